@@ -1,0 +1,31 @@
+cmake_minimum_required(VERSION 3.25)
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  # g++ 12 destroys temporaries twice inside co_await.
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+project(millpond VERSION 0.1.0 LANGUAGES CXX)
+
+option(MILLPOND_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -fno-omit-frame-pointer")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
+add_link_options(-fuse-ld=lld-19)
+if(MILLPOND_SANITIZE)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/library.cmake)
+
+enable_testing()
+millpond_add_folders(src)
+millpond_add_folders(tests)

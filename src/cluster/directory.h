@@ -1,0 +1,32 @@
+// What one thread last heard about the cluster's nodes and groups. It keeps answering from that
+// while no manager can be reached.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.h"
+#include "cluster/cluster.pb.h"
+#include "io/scheduler.h"
+
+namespace millpond::cluster {
+
+// Pointers and references from a Directory last until the caller next suspends.
+class Directory {
+ public:
+  // Empty, with zero copies, until the first update.
+  const pb::ClusterView& view() const { return view_; }
+  const pb::NodeView* node(NodeId id) const;
+  const pb::GroupView* group(GroupId id) const;
+
+  // Ignores a view whose records are older than the present one's.
+  void update(pb::ClusterView view);
+  Condition& changed() { return changed_; }
+
+ private:
+  pb::ClusterView view_;
+  absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
+  absl::flat_hash_map<GroupId, const pb::GroupView*> groups_;
+  Condition changed_;
+};
+
+}  // namespace millpond::cluster

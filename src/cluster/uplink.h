@@ -1,0 +1,39 @@
+// A host's or node's link to the managers, on one thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/directory.h"
+#include "meta/client.h"
+#include "rpc/network.h"
+
+namespace millpond::cluster {
+
+// Sends a heartbeat to every manager a few times a second, keeps a Directory from the answers, and
+// reaches the metadata store through whichever manager responds.
+class Uplink {
+ public:
+  Uplink(rpc::Network& network, std::vector<std::string> managers,
+         std::function<pb::Heartbeat()> report);
+  ~Uplink();
+
+  Directory& directory();
+  meta::Client meta();
+
+  // Record this process under its name, and return once the directory has a view. They throw
+  // kExists if another node or host of that name is up at another address.
+  Task<> register_node(pb::Node node);
+  Task<> register_host(pb::Host host);
+
+  // Asks a manager whether the log nodes have stopped hearing from this run of a host.
+  Task<bool> is_silent(SessionId session);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::cluster

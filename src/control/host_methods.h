@@ -1,0 +1,21 @@
+// What managers, and other hosts, ask of a host. Orders that only an owner can carry out throw
+// kStale on any other host: read the disk's record again.
+#pragma once
+
+#include "control/host.pb.h"
+#include "rpc/method.h"
+
+namespace millpond::control {
+
+// Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
+inline constexpr rpc::Method<pb::AttachOrder, pb::Done> kAttach{0x0501};
+// Returns once the disk is destaged and has no owner.
+inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
+// Throws kExists if the name is taken.
+inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
+// The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
+// Cleans the layer that the disk is filling.
+inline constexpr rpc::Method<pb::CleanOrder, pb::Done> kClean{0x0505};
+
+}  // namespace millpond::control

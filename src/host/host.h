@@ -1,0 +1,25 @@
+// The host role: serves disks over NBD. It keeps nothing durable.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "io/sync.h"
+#include "rpc/network.h"
+
+namespace millpond::host {
+
+struct Options {
+  std::string name;
+  std::vector<std::string> managers;
+  std::string address;  // for managers and other hosts
+  std::string socket;   // for NBD clients
+  std::string socket_group;
+  uint64_t memory_bytes = kGiB;
+};
+
+// Runs until `stop` is set, then finishes the requests in flight and returns.
+Task<> serve(rpc::Network& network, Options options, Promise<> stop);
+
+}  // namespace millpond::host

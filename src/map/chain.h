@@ -1,0 +1,42 @@
+// Chains of frozen layers, and the views that make a read cost the same at any depth.
+#pragma once
+
+#include <memory>
+
+#include "map/layer_map.h"
+#include "meta/client.h"
+
+namespace millpond::map {
+
+// A frozen layer and its ancestors, as they were recorded at one revision. It never changes, and is
+// cheap to copy. The default one is empty.
+class Chain {
+ public:
+  // As LayerMap::lookup, over the whole chain. Gaps read as zeros.
+  Task<Extents> lookup(BlockRange range) const;
+
+ private:
+  friend class Chains;
+  struct Link;
+  std::shared_ptr<const Link> top_;
+};
+
+// Makes chains that share their links and views, so that all clones on a host use the same ones.
+class Chains {
+ public:
+  explicit Chains(PageCache& pages);
+  ~Chains();
+
+  // The chain from `layer` down, or the empty one for layer zero, at the reader's revision. Throws
+  // kBusy while one of its layers is still being filled from a disk's log.
+  Task<Chain> load(meta::Reader& reader, LayerId layer);
+
+  // `below` with a layer on top that its owner has just finished.
+  Chain extend(Chain below, const meta::Versioned<pb::Layer>& layer);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::map

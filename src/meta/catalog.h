@@ -1,0 +1,37 @@
+// The rules for names, and the changes to records that both hosts and managers make.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "meta/client.h"
+
+namespace millpond::meta {
+
+// "DISK", or "DISK@SNAPSHOT".
+struct Path {
+  std::string disk;
+  std::string snapshot;
+};
+
+// Both throw kInvalid, with the rule that was broken.
+void check_name(std::string_view name);
+Path parse_path(std::string_view text);
+
+// Both throw kNotFound, with a message for the user.
+Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name);
+Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name);
+
+// An empty layer for `disk` to fill, in term 1, on `parent` if there is one.
+pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
+
+// Ends the term of the layer's writer: its uncommitted segments become garbage.
+void next_term(pb::Layer& layer);
+
+// Adds a snapshot of `disk`, whose writable layer is `top`, to `transaction`: puts the snapshot's
+// record, which it expects to be absent, and a new writable layer, which it returns and sets in
+// `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
+pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
+                       const std::string& name);
+
+}  // namespace millpond::meta

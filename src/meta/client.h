@@ -1,0 +1,119 @@
+// Typed reads and exactly-once commits over a Store. Every call here keeps trying while the store
+// is unavailable: bound it with with_timeout where somebody is waiting.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "io/env.h"
+#include "meta/keys.h"
+#include "meta/store.h"
+
+namespace millpond::meta {
+
+enum class Urgency : uint8_t { kNormal, kUrgent };
+
+// A record, and the revision of its last change.
+template <class Record>
+struct Versioned {
+  Record record;
+  Revision revision = 0;
+};
+
+struct Client {
+  Env& env;
+  Store& store;
+};
+
+// A stored value is a format version, the id of the commit that wrote it, and a protobuf message.
+// Throws kDamaged, also for a later format.
+void decode_value(const pb::Entry& entry, google::protobuf::MessageLite& record);
+
+// Reads at one revision: the latest at the time of its first read, unless one is given. Throws
+// kStale if that revision is no longer kept.
+class Reader {
+ public:
+  explicit Reader(Client client, Urgency urgency = Urgency::kNormal, Revision revision = 0)
+      : client_(client), urgency_(urgency), revision_(revision) {}
+
+  Revision revision() const { return revision_; }
+
+  template <class Record>
+  Task<std::optional<Versioned<Record>>> get(Key<Record> key) {
+    co_return std::move((co_await get_all(std::vector{std::move(key)})).front());
+  }
+
+  template <class Record>
+  Task<std::vector<std::optional<Versioned<Record>>>> get_all(std::vector<Key<Record>> keys) {
+    std::vector<std::string> texts;
+    texts.reserve(keys.size());
+    for (Key<Record>& key : keys) texts.push_back(std::move(key.text));
+    std::vector<std::optional<Versioned<Record>>> records;
+    for (const std::optional<pb::Entry>& entry : co_await get_entries(std::move(texts))) {
+      records.push_back(entry ? std::optional(decode<Record>(*entry)) : std::nullopt);
+    }
+    co_return records;
+  }
+
+  // In key order, however many there are.
+  template <class Record>
+  Task<std::vector<Versioned<Record>>> list(Prefix<Record> prefix) {
+    std::vector<Versioned<Record>> records;
+    for (const pb::Entry& entry : co_await list_entries(std::move(prefix.text))) {
+      records.push_back(decode<Record>(entry));
+    }
+    co_return records;
+  }
+
+  Task<std::vector<std::optional<pb::Entry>>> get_entries(std::vector<std::string> keys);
+  Task<std::vector<pb::Entry>> list_entries(std::string prefix);
+
+ private:
+  template <class Record>
+  static Versioned<Record> decode(const pb::Entry& entry) {
+    Versioned<Record> versioned{.revision = entry.revision()};
+    decode_value(entry, versioned.record);
+    return versioned;
+  }
+
+  Client client_;
+  Urgency urgency_;
+  Revision revision_;
+};
+
+// One atomic change. It must expect the revision of every record that it was computed from, and of
+// every key that it puts or erases.
+class Transaction {
+ public:
+  explicit Transaction(Client client, Urgency urgency = Urgency::kNormal);
+
+  // A revision of zero expects the key to be absent.
+  template <class Record>
+  void expect(const Key<Record>& key, Revision revision) {
+    add_compare(key.text, revision);
+  }
+  template <class Record>
+  void put(const Key<Record>& key, const Record& record) {
+    add_put(key.text, record);
+  }
+  template <class Record>
+  void erase(const Key<Record>& key) {
+    add_erase(key.text);
+  }
+
+  // The commit's revision, or nothing if an expectation failed and it was not applied. A commit
+  // that gets no answer is sent again unchanged, and then looked for in its keys' history. Throws
+  // kUndecided if that history is gone; even then, it cannot be applied any more.
+  Task<std::optional<Revision>> commit();
+
+ private:
+  void add_compare(const std::string& key, Revision revision);
+  void add_put(const std::string& key, const google::protobuf::MessageLite& record);
+  void add_erase(const std::string& key);
+
+  Client client_;
+  uint64_t id_;
+  pb::CommitRequest request_;
+};
+
+}  // namespace millpond::meta

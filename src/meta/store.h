@@ -1,0 +1,24 @@
+// The metadata store: a linearizable, versioned map of bytes. Managers reach etcd through it, every
+// other role reaches a manager through it, and the simulator keeps it in memory.
+#pragma once
+
+#include "io/task.h"
+#include "meta/store.pb.h"
+
+namespace millpond::meta {
+
+// The most ranges in a read, and the most compares, or puts and erases, in a commit.
+inline constexpr int kMaxOperations = 120;
+
+// Each call makes one attempt, and returns or throws kUnavailable within seconds.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Throws kStale if the revision asked for is no longer kept.
+  virtual Task<pb::ReadReply> read(pb::ReadRequest request) = 0;
+  // After kUnavailable the commit may have been applied, or may be applied at any later time.
+  virtual Task<pb::CommitReply> commit(pb::CommitRequest request) = 0;
+};
+
+}  // namespace millpond::meta

@@ -1,0 +1,59 @@
+// What the NBD server serves. The server validates every request first: ranges here are whole
+// sectors, not empty, and inside the export.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "io/task.h"
+
+namespace millpond::nbd {
+
+struct ExportInfo {
+  uint64_t size = 0;
+  bool read_only = false;
+};
+
+// A run of bytes that is either stored data, or a hole that reads as zeros.
+struct Run {
+  uint64_t length = 0;
+  bool hole = false;
+};
+
+// One client's hold on a disk or snapshot. The server never cancels a write or a zeroing, short of
+// its own destruction, and destroys the Export only when all its requests have returned.
+//
+// kNoSpace, kDamaged, kDenied and kInvalid become error replies. Any other Error is a passing fault
+// or a lost disk: it closes the connection with no reply, so that the client reconnects.
+class Export {
+ public:
+  virtual ~Export() = default;
+
+  virtual ExportInfo info() const = 0;
+  virtual Task<Rope> read(uint64_t offset, uint32_t length) = 0;
+  // Durable on return, so flush and FUA need nothing more. `data` may be a slice of a large buffer.
+  virtual Task<> write(uint64_t offset, Bytes data) = 0;
+  // Serves both zeroing and trimming.
+  virtual Task<> zero(uint64_t offset, uint64_t length) = 0;
+  // Runs from `offset` on: at least one, and covering at most `length`.
+  virtual Task<std::vector<Run>> allocation(uint64_t offset, uint64_t length) = 0;
+
+  // Returns when the export can serve no more. The server then closes the connection.
+  virtual Task<> revoked() = 0;
+  // The client has gone. Requests that were already passed on may still be running.
+  virtual void disconnected() = 0;
+};
+
+// An Error's message reaches the client.
+class Exports {
+ public:
+  virtual ~Exports() = default;
+  virtual Task<std::vector<std::string>> list() = 0;
+  // Attaches nothing.
+  virtual Task<ExportInfo> describe(std::string name) = 0;
+  virtual Task<std::unique_ptr<Export>> open(std::string name) = 0;
+};
+
+}  // namespace millpond::nbd

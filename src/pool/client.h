@@ -1,0 +1,53 @@
+// One thread's access to the pool.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/directory.h"
+#include "meta/client.h"
+#include "pool/blocks.h"
+#include "rpc/network.h"
+
+namespace millpond::pool {
+
+// Reads through one bounded cache, in which concurrent misses on a block make one request.
+class Client : public BlockSource {
+ public:
+  Client(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+         uint64_t cache_bytes);
+  ~Client() override;
+
+  Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
+
+  // Offers the cache a block that was just written. It keeps `data` itself if that is a whole
+  // buffer of its own, and so the caller passes no slice.
+  void remember(Address address, Block block);
+
+ private:
+  friend class Writer;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// The segments of one commit to one layer. A layer has one Writer at a time.
+class Writer : public SegmentSink {
+ public:
+  // `next` names the first segment. The Writer counts it up, and never uses a name twice; it
+  // belongs to whoever holds the layer's term, and outlives the Writer.
+  Writer(Client& client, SegmentId& next, Purpose purpose);
+
+  Task<Address> write(std::vector<Block> blocks) override;
+
+  // Makes `transaction` expect each group's record as it was when a segment was written there, and
+  // sets the floor in `layer`. If that commit fails, the segments must be written again.
+  void prepare_commit(meta::Transaction& transaction, pb::Layer& layer) const;
+
+ private:
+  Client& client_;
+  SegmentId& next_;
+  Purpose purpose_;
+  std::map<GroupId, Revision> groups_;
+};
+
+}  // namespace millpond::pool
