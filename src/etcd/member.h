@@ -1,0 +1,38 @@
+// Starting a member of etcd safely.
+//
+// Raft assumes that a member never forgets a vote or an entry, and nothing on a member's disk shows
+// that the disk is an old copy. So whenever the other members have a quorum without it, a member
+// starts afresh as a learner, and gets its vote back only once it has caught up. When they have
+// none, as after a power cut, it starts from what its disk holds.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/options.h"
+#include "io/env.h"
+
+namespace millpond::etcd {
+
+struct MemberAddress {
+  std::string name;
+  std::string client;  // "HOST:PORT"
+  std::string peer;    // "HOST:PORT"
+};
+
+struct MemberOptions {
+  std::string name;
+  std::string directory;               // for its data
+  std::vector<MemberAddress> members;  // all of them, with this one
+  Credentials credentials;             // this member's
+  std::string token;                   // unique to the cluster
+};
+
+// Call before each start of a member. Returns the arguments to run etcd with, without argv[0].
+Task<std::vector<std::string>> prepare_member(Env& env, MemberOptions options);
+
+// Call once the member has been started. Returns when it votes and the cluster has a quorum,
+// promoting it if it is a learner. Waits as long as that takes.
+Task<> await_member(Env& env, MemberOptions options);
+
+}  // namespace millpond::etcd

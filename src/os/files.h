@@ -1,0 +1,19 @@
+// Small files, such as keys and certificates. These calls block: keep them off a busy loop.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace millpond::os {
+
+// Creates `path` for its owner alone, whole or not at all, and durably. Throws kExists or kIo.
+void write_private_file(const std::filesystem::path& path, std::string_view contents);
+
+// Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
+std::string read_private_file(const std::filesystem::path& path);
+
+// Makes durable the name of `path` in its directory. Throws kIo.
+void sync_parent(const std::filesystem::path& path);
+
+}  // namespace millpond::os

@@ -1,0 +1,1 @@
+millpond_library(tls os rpc)

@@ -1,0 +1,38 @@
+// TLS 1.3 over a Stream, with a pre-shared key that both ends prove, and ECDHE so that a key which
+// leaks later does not open recorded traffic. A Context may be shared by all threads.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/env.h"
+#include "tls/key.h"
+
+struct ssl_ctx_st;
+
+namespace millpond::tls {
+
+class Session;
+
+class Context {
+ public:
+  // `identity` is the name that a client gives for the key: QEMU's "username".
+  Context(Key key, std::string identity);
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+  ~Context();
+
+  // These return the encrypted stream. They throw kDenied if the peer does not prove the key, and
+  // kUnavailable if the stream ends. The caller sets the time limit.
+  Task<std::unique_ptr<Session>> connect(std::unique_ptr<Stream> stream) const;
+  Task<std::unique_ptr<Session>> accept(std::unique_ptr<Stream> stream) const;
+
+ private:
+  struct Callbacks;
+
+  Key key_;
+  std::string identity_;
+  ssl_ctx_st* context_;
+};
+
+}  // namespace millpond::tls
