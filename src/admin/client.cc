@@ -1,0 +1,106 @@
+#include "admin/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "io/sync.h"
+#include "io/task_group.h"
+
+namespace millpond::admin {
+namespace {
+
+constexpr Duration kHelloTimeout = 5s;
+constexpr Duration kPingInterval = 500ms;
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kNoLimit = 24h * 365;
+
+// The answers of all managers to one hello.
+struct Poll {
+  std::vector<std::pair<std::string, pb::HelloReply>> alive;
+  std::vector<std::string> failures;
+  Code code = Code::kUnavailable;
+  Condition changed;
+};
+
+Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello, Poll& poll) {
+  const auto reply = co_await attempt(network.peer(manager).call(kHello, hello, kHelloTimeout));
+  if (reply) {
+    poll.alive.emplace_back(manager, *reply);
+  } else {
+    poll.failures.push_back(fmt::format("{}: {}", manager, reply.error().what()));
+    if (reply.error().code() == Code::kDenied) poll.code = Code::kDenied;
+  }
+  poll.changed.notify_all();
+}
+
+Task<> forward(Task<Bytes> call, Promise<Bytes> answer) {
+  const Result<Bytes> result = co_await attempt(std::move(call));
+  result ? answer.set(*result) : answer.fail(result.error());
+}
+
+Task<> watch(rpc::Network& network, std::string manager, Promise<Bytes> answer) {
+  do {
+    co_await network.env().sleep(kPingInterval);
+  } while (co_await attempt(network.peer(manager).call(kHello, {}, kPingTimeout)));
+  answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
+}
+
+}  // namespace
+
+Task<Bytes> Client::send(uint16_t method, bool changes,
+                         std::function<Rope(const pb::Intent&)> encode) {
+  Env& env = network_.env();
+  pb::Intent intent;
+  intent.set_id(env.random() | 1);
+  std::optional<Time> give_up;
+  for (;;) {
+    try {
+      const Contact contact = co_await find_manager(changes && intent.revision() == 0);
+      if (intent.revision() == 0) intent.set_revision(contact.revision);
+      co_return co_await call_while_alive(contact.manager, method, encode(intent));
+    } catch (const Error& error) {
+      if (!give_up) give_up = env.now() + patience_;
+      if (error.code() != Code::kUnavailable || env.now() >= *give_up) throw;
+    }
+    co_await env.sleep(kRetryPause);
+  }
+}
+
+Task<Client::Contact> Client::find_manager(bool want_revision) {
+  pb::HelloRequest hello;
+  hello.set_want_revision(want_revision);
+  Poll poll;
+  TaskGroup greetings(network_.env());
+  for (const std::string& manager : managers_) {
+    greetings.spawn(greet(network_, manager, hello, poll));
+  }
+  while (poll.alive.empty() && poll.failures.size() < managers_.size()) {
+    co_await poll.changed.wait();
+  }
+  if (poll.alive.empty()) {
+    std::ranges::sort(poll.failures);
+    throw Error(poll.code, "no manager can serve ({}); check that a manager and etcd are running",
+                fmt::join(poll.failures, "; "));
+  }
+  co_return Contact{poll.alive.front().first, poll.alive.front().second.revision()};
+}
+
+Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request) {
+  const Promise<Bytes> answer;
+  TaskGroup tasks(network_.env());
+  rpc::Caller& caller = network_.peer(manager);
+  tasks.spawn(forward(caller.call_bytes(method, std::move(request), kNoLimit), answer));
+  tasks.spawn(watch(network_, manager, answer));
+  co_return co_await answer.get();
+}
+
+void require_success(const pb::Outcomes& outcomes) {
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() != 0) throw Error(static_cast<Code>(outcome.code()), "{}", outcome.error());
+  }
+}
+
+}  // namespace millpond::admin

@@ -1,0 +1,50 @@
+// An operator's link to the managers, on one thread.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "admin/methods.h"
+#include "rpc/network.h"
+
+namespace millpond::admin {
+
+// Finds a live manager for each command, and repeats the command at another if that one dies or
+// freezes. A command takes effect once, however often it is sent. Calls may overlap.
+class Client {
+ public:
+  // A command may run for any time while a manager works on it. It fails with kUnavailable once
+  // its attempts have been failing for `patience`; it may then have been carried out, or not.
+  Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
+      : network_(network), managers_(std::move(managers)), patience_(patience) {}
+
+  template <class Request, class Reply>
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
+    constexpr bool kChanges = requires { request.mutable_intent(); };
+    const auto encode = [&]([[maybe_unused]] const pb::Intent& intent) {
+      if constexpr (kChanges) *request.mutable_intent() = intent;
+      return rpc::encode(request);
+    };
+    co_return rpc::decode<Reply>(co_await send(method.id, kChanges, encode));
+  }
+
+ private:
+  struct Contact {
+    std::string manager;
+    int64_t revision = 0;
+  };
+
+  Task<Bytes> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  Task<Contact> find_manager(bool want_revision);
+  Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request);
+
+  rpc::Network& network_;
+  std::vector<std::string> managers_;
+  Duration patience_;
+};
+
+// Throws the first failure among `outcomes`, if there is one.
+void require_success(const pb::Outcomes& outcomes);
+
+}  // namespace millpond::admin

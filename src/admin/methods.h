@@ -1,0 +1,48 @@
+// What operators ask of a manager. Call these through admin::Client. An Error's message is written
+// for the operator.
+#pragma once
+
+#include "admin/admin.pb.h"
+#include "rpc/method.h"
+
+namespace millpond::admin {
+
+// Shows that a manager is alive and, if it is asked for a revision, that it reaches etcd.
+inline constexpr rpc::Method<pb::HelloRequest, pb::HelloReply> kHello{0x0601};
+
+inline constexpr rpc::Method<pb::CreateDiskRequest, pb::AdminDone> kCreateDisk{0x0610};
+inline constexpr rpc::Method<pb::ListDisksRequest, pb::DiskList> kListDisks{0x0611};
+inline constexpr rpc::Method<pb::DiskInfoRequest, pb::DiskInfo> kDiskInfo{0x0612};
+inline constexpr rpc::Method<pb::AttachRequest, pb::Outcomes> kAttach{0x0613};
+// Returns once the disks' logs are destaged. A disk with no owner is left as it is.
+inline constexpr rpc::Method<pb::DetachRequest, pb::Outcomes> kDetach{0x0614};
+// Refuses, with kBusy, a disk that has a client or a snapshot.
+inline constexpr rpc::Method<pb::RemoveRequest, pb::Outcomes> kRemoveDisks{0x0615};
+// Only grows.
+inline constexpr rpc::Method<pb::ResizeRequest, pb::AdminDone> kResize{0x0616};
+inline constexpr rpc::Method<pb::RenameRequest, pb::AdminDone> kRename{0x0617};
+// Restores the snapshot's contents and size. Refuses, with kBusy, a disk that has a client.
+inline constexpr rpc::Method<pb::SnapshotRequest, pb::AdminDone> kRollback{0x0618};
+// As a rollback, for many disks and to a snapshot of any disk.
+inline constexpr rpc::Method<pb::ResetRequest, pb::Outcomes> kReset{0x0619};
+inline constexpr rpc::Method<pb::LimitsRequest, pb::Limits> kSetLimits{0x061a};
+// Lets a disk serve again without the log records that it lost.
+inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AdminDone> kAcceptLoss{0x061b};
+
+inline constexpr rpc::Method<pb::SnapshotRequest, pb::AdminDone> kCreateSnapshot{0x0620};
+inline constexpr rpc::Method<pb::DiskInfoRequest, pb::SnapshotList> kListSnapshots{0x0621};
+inline constexpr rpc::Method<pb::RemoveRequest, pb::Outcomes> kRemoveSnapshots{0x0622};
+// If any of the names is taken, throws kExists and makes none.
+inline constexpr rpc::Method<pb::CloneRequest, pb::CloneReply> kClone{0x0623};
+
+// Answers while etcd is down too. It also serves `node ls`.
+inline constexpr rpc::Method<pb::StatusRequest, pb::ClusterStatus> kStatus{0x0630};
+inline constexpr rpc::Method<pb::CheckRequest, pb::CheckReport> kCheck{0x0631};
+// Returns at once: NodeStatus.groups falls to zero as the data moves.
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kDrainNode{0x0632};
+// Forgets a node for good. It must be drained, or else down.
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveNode{0x0633};
+// Forgets a host that is down and owns no disks.
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x0634};
+
+}  // namespace millpond::admin
