@@ -11,6 +11,14 @@
 
 namespace millpond::pool {
 
+struct StoredSegment {
+  SegmentId id;
+  GroupId group = 0;
+  uint32_t blocks = 0;
+
+  auto operator<=>(const StoredSegment&) const = default;
+};
+
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
 class Client : public BlockSource {
  public:
@@ -19,6 +27,18 @@ class Client : public BlockSource {
   ~Client() override;
 
   Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
+
+  // As read, past the cache and with whatever tags the blocks have: for moving scattered blocks
+  // with one request. The pieces are slices of one buffer.
+  Task<std::vector<Block>> read_blocks(Address address, uint32_t count);
+
+  // Every segment that some reachable node of the group holds, committed or not, in order of name.
+  // Throws kUnavailable if no node answers.
+  Task<std::vector<StoredSegment>> inventory(GroupId group);
+
+  // Deletes the segments from the nodes that can be reached, and leaves the rest to a later sweep.
+  // It ignores `blocks`, and throws nothing.
+  Task<> erase(std::vector<StoredSegment> segments);
 
   // Offers the cache a block that was just written. It keeps `data` itself if that is a whole
   // buffer of its own, and so the caller passes no slice.

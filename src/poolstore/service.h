@@ -1,0 +1,41 @@
+// A node's pool as the cluster sees it. It belongs to the thread of the Network that opened it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/directory.h"
+#include "meta/client.h"
+#include "rpc/network.h"
+
+namespace millpond::poolstore {
+
+struct Options {
+  std::string path;  // a file or a block device
+  uint64_t size_if_new = 16 * kGiB;
+  uint64_t cache_bytes = kGiB;
+  uint64_t destage_limit = 0;       // bytes a second of new segments; zero for no limit
+  Duration scrub_period = 7 * 24h;  // in which every block is read once
+};
+
+class Service {
+ public:
+  // Opens the pool, or formats it if it is blank. Throws kInvalid if it holds something else.
+  static Task<std::unique_ptr<Service>> open(rpc::Network& network, Options options, BootId boot);
+  ~Service();
+
+  NodeId id() const;
+  pb::PoolReport report() const;
+
+  // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.
+  Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
+               meta::Client meta);
+
+ private:
+  struct State;
+  explicit Service(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::poolstore
