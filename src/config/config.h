@@ -1,0 +1,53 @@
+// millpond.toml, read and checked. docs/configuration.md describes the file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "etcd/member.h"
+#include "host/host.h"
+#include "manager/manager.h"
+#include "node/node.h"
+#include "tls/handshake.h"
+
+namespace millpond::config {
+
+inline constexpr int kMinCopies = 2;
+inline constexpr int kMaxCopies = 3;
+inline constexpr size_t kMaxSocketPath = 107;
+
+struct Manager {
+  std::string name;
+  manager::Options options;
+};
+
+// Every path is absolute, and every list is in the order of the file.
+struct Config {
+  std::filesystem::path file;
+  std::string key_file;
+  tls::Encryption encryption = tls::Encryption::kBetweenMachines;
+  std::vector<std::string> manager_addresses;
+  etcd::Options etcd;
+
+  std::vector<etcd::MemberOptions> etcd_members;  // none if the operator runs etcd
+  std::vector<Manager> managers;
+  std::vector<node::Options> nodes;
+  std::vector<host::Options> hosts;
+};
+
+// `flag` if it is not empty, else $MILLPOND_CONFIG, else /etc/millpond/millpond.toml.
+std::filesystem::path locate(const std::string& flag);
+
+// Throws kNotFound, kDenied, or kInvalid with the line of the mistake.
+Config load(const std::filesystem::path& file);
+// As if `file` held `text`.
+Config parse(std::string_view text, const std::filesystem::path& file);
+
+// Reads the cluster's key, to make an rpc::Network with.
+tls::Handshake handshake(const Config& config);
+
+// This machine's host name, without its DNS domain.
+std::string machine_name();
+
+}  // namespace millpond::config

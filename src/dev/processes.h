@@ -1,0 +1,27 @@
+// The processes of a cluster on one machine, as `millpond dev` keeps them.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace millpond::dev {
+
+struct Process {
+  std::string name;
+  std::string role;           // etcd, manager, node or host
+  std::filesystem::path dir;  // holds all that it stores
+  std::filesystem::path log;  // its standard output and error
+  std::optional<pid_t> pid;   // none when stopped
+};
+
+// Every process that `config` lists, in the order in which they start. Only those that
+// `millpond dev` started have a pid.
+std::vector<Process> processes(const config::Config& config);
+
+}  // namespace millpond::dev
