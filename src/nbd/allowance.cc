@@ -1,0 +1,44 @@
+#include "nbd/allowance.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace millpond::nbd {
+
+Allowance::Charge::Charge(Allowance& from, uint64_t bytes, std::optional<Semaphore::Permit> loan)
+    : from_(&from), bytes_(bytes), loan_(std::move(loan)) {
+  account() += bytes_;
+}
+
+Allowance::Charge::~Charge() {
+  if (from_ == nullptr) return;
+  account() -= bytes_;
+  from_->returned_.notify_all();
+}
+
+std::optional<Allowance::Charge> Allowance::try_take(uint64_t bytes) {
+  if (own_ + bytes > limits_.own_bytes) return std::nullopt;
+  return Charge(*this, bytes, std::nullopt);
+}
+
+Task<Allowance::Charge> Allowance::take(uint64_t bytes) {
+  while (true) {
+    if (std::optional<Charge> charge = try_take(bytes)) co_return std::move(*charge);
+    if (may_borrow(bytes)) break;
+    co_await returned_.wait();
+  }
+  queued_ = true;
+  ++shared_.waiting;
+  const absl::Cleanup leave_queue = [this] {
+    queued_ = false;
+    --shared_.waiting;
+  };
+  co_return Charge(*this, bytes, co_await shared_.bytes.acquire(bytes));
+}
+
+bool Allowance::may_borrow(uint64_t bytes) const {
+  if (borrowed_ != 0 && borrowed_ + bytes > limits_.borrowed_bytes) return false;
+  if (bytes > limits_.own_bytes) return true;
+  return shared_.waiting == 0 && shared_.bytes.held() + bytes <= limits_.shared_bytes / 2;
+}
+
+}  // namespace millpond::nbd

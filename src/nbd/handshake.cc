@@ -1,0 +1,229 @@
+#include "nbd/handshake.h"
+
+#include "io/task_group.h"
+#include "nbd/protocol.h"
+#include "nbd/request.h"
+
+namespace millpond::nbd {
+namespace {
+
+// Room for an export's name and a few context names, each of the greatest length.
+constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+
+// Ends one option with an error reply. The handshake goes on.
+struct Rejection {
+  uint32_t type;
+  std::string why;
+};
+
+Rejection rejection_for(const Error& error) {
+  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy;
+  return {policy ? kRepErrPolicy : kRepErrUnknown, error.what()};
+}
+
+template <class T>
+Task<T> or_reject(Task<T> task) {
+  Result<T> result = co_await attempt(std::move(task));
+  if (!result) throw rejection_for(result.error());
+  co_return std::move(*result);
+}
+
+// Takes an option's payload apart.
+class Fields {
+ public:
+  explicit Fields(Bytes payload) : rest_(std::move(payload)) {}
+
+  template <class T>
+  T number() {
+    return load<Big<T>>(take(sizeof(T)));
+  }
+  std::string string() {
+    const Bytes text = take(number<uint32_t>());
+    if (text.size() > kMaxStringBytes) throw Rejection{kRepErrTooBig, "a name is too long"};
+    return std::string(text.text());
+  }
+  void end() const {
+    if (!rest_.empty()) throw Rejection{kRepErrInvalid, "the option is too long"};
+  }
+
+ private:
+  Bytes take(size_t size) {
+    if (size > rest_.size()) throw Rejection{kRepErrInvalid, "the option is cut short"};
+    return std::exchange(rest_, rest_.slice(size)).slice(0, size);
+  }
+
+  Bytes rest_;
+};
+
+class Handshake {
+ public:
+  Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
+      : scheduler_(scheduler), stream_(stream), exports_(exports), patience_(patience) {}
+
+  Task<Agreement> run() {
+    stream_.write(Bytes::copy(bytes_of(Greeting{.flags = kFixedNewstyle | kNoZeroes})));
+    client_flags_ = load<Big32>(co_await from_client(stream_.read(sizeof(Big32))));
+    if ((client_flags_ & ~uint32_t{kFixedNewstyle | kNoZeroes}) != 0) {
+      throw Error(Code::kInvalid, "unknown client flags {:#x}", client_flags_);
+    }
+    while (!served_) {
+      co_await from_client(stream_.drain(kMaxUnsentBytes));
+      try {
+        co_await answer(co_await from_client(read_option()));
+      } catch (const Rejection& rejection) {
+        // This option has no way to report an error.
+        if (option_ == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
+        reply(rejection.type, {}, std::string_view(rejection.why).substr(0, kMaxStringBytes));
+      }
+    }
+    co_return Agreement{std::move(served_), terms_};
+  }
+
+ private:
+  template <class T>
+  Task<T> from_client(Task<T> task) {
+    return with_timeout(scheduler_, patience_, std::move(task));
+  }
+
+  // Nothing if the payload was too large to keep.
+  Task<std::optional<Bytes>> read_option() {
+    const auto header = load<OptionHeader>(co_await stream_.read(sizeof(OptionHeader)));
+    if (header.magic != kOptionMagic || header.length > kMaxPayloadBytes) {
+      throw Error(Code::kInvalid, "not an NBD option");
+    }
+    option_ = header.option;
+    if (header.length == 0) co_return Bytes();
+    if (header.length <= kMaxOptionBytes) co_return co_await stream_.read(header.length);
+    co_await skip(stream_, header.length);
+    co_return std::nullopt;
+  }
+
+  Task<> answer(std::optional<Bytes> payload) {
+    const auto kept = [&] {
+      if (!payload) throw Rejection{kRepErrTooBig, "the option is too large"};
+      return *payload;
+    };
+    switch (option_) {
+      case kOptExportName:
+        co_return co_await export_name(kept());
+      case kOptAbort:
+        reply(kRepAck);
+        throw Error(Code::kUnavailable, "the client left");
+      case kOptList:
+        Fields(kept()).end();
+        co_await list();
+        break;
+      case kOptInfo:
+      case kOptGo:
+        co_await info_or_go(Fields(kept()));
+        break;
+      case kOptStructuredReply:
+        Fields(kept()).end();
+        terms_.structured_replies = true;
+        break;
+      case kOptListMetaContext:
+      case kOptSetMetaContext:
+        if (option_ == kOptSetMetaContext) context_export_.reset();
+        meta_context(Fields(kept()));
+        break;
+      case kOptStartTls:
+        throw Rejection{kRepErrPolicy, "this socket does not offer TLS"};
+      default:
+        throw Rejection{kRepErrUnsup, "the option is not supported"};
+    }
+    reply(kRepAck);
+  }
+
+  Task<> export_name(Bytes name) {
+    if (name.size() > kMaxStringBytes) throw Rejection{kRepErrTooBig, "the name is too long"};
+    co_await open(std::string(name.text()));
+    stream_.write(Bytes::copy(bytes_of(details(terms_.info))));
+    if ((client_flags_ & kNoZeroes) == 0) stream_.write(Bytes::zeros(kExportReplyPadding));
+  }
+
+  Task<> list() {
+    for (const std::string& name : co_await or_reject(exports_.list())) {
+      reply(kRepServer, bytes_of(Big32(name.size())), name);
+    }
+  }
+
+  Task<> info_or_go(Fields fields) {
+    const std::string name = fields.string();
+    bool wants_name = false;
+    for (auto left = fields.number<uint16_t>(); left > 0; --left) {
+      wants_name |= fields.number<uint16_t>() == kInfoName;
+    }
+    fields.end();
+
+    if (option_ == kOptGo) co_await open(name);
+    const ExportInfo info = served_ ? terms_.info : co_await or_reject(exports_.describe(name));
+    if (wants_name) reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
+    // A client that did not ask is served all the same, and gets errors if it misaligns.
+    reply(kRepInfo, bytes_of(InfoBlockSize{}));
+    reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
+  }
+
+  // Every export has the same context, so the name is looked up only when it is opened.
+  void meta_context(Fields fields) {
+    const bool listing = option_ == kOptListMetaContext;
+    if (!listing && !terms_.structured_replies) {
+      throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
+    }
+    const std::string name = fields.string();
+    const auto queries = fields.number<uint32_t>();
+    bool matched = listing && queries == 0;
+    for (uint32_t i = 0; i < queries; ++i) {
+      const std::string query = fields.string();
+      matched |= query == kAllocationContext || (listing && query == "base:");
+    }
+    fields.end();
+    if (!matched) return;
+    if (!listing) context_export_ = name;
+    reply(kRepMetaContext, bytes_of(Big32(listing ? 0 : kAllocationContextId)), kAllocationContext);
+  }
+
+  Task<> open(std::string name) {
+    served_ = co_await or_reject(exports_.open(name));
+    terms_.info = served_->info();
+    terms_.block_status = context_export_ == name;
+  }
+
+  ExportReply details(ExportInfo info) const {
+    // Every write is durable when answered, so a flush on one connection covers all of them.
+    uint16_t flags = kHasFlags | kSendFlush | kSendFua | kCanMultiConn | kSendCache;
+    flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
+    if (terms_.structured_replies) flags |= kSendDf;
+    return {.size = info.size, .flags = flags};
+  }
+
+  void reply(uint32_t type, ByteSpan fixed = {}, std::string_view text = {}) {
+    const auto length = static_cast<uint32_t>(fixed.size() + text.size());
+    stream_.write(flatten({
+        Bytes::copy(bytes_of(OptionReply{.option = option_, .type = type, .length = length})),
+        Bytes::copy(fixed),
+        Bytes::copy(text),
+    }));
+  }
+
+  Scheduler& scheduler_;
+  Stream& stream_;
+  Exports& exports_;
+  Duration patience_;
+
+  uint32_t client_flags_ = 0;
+  uint32_t option_ = 0;                        // the one being answered
+  std::optional<std::string> context_export_;  // for which block status was selected
+  Terms terms_;
+  std::unique_ptr<Export> served_;
+};
+
+}  // namespace
+
+Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
+                            Duration patience) {
+  Handshake handshake(scheduler, stream, exports, patience);
+  co_return co_await handshake.run();
+}
+
+}  // namespace millpond::nbd

@@ -1,0 +1,26 @@
+// The server's side of the fixed newstyle handshake.
+#pragma once
+
+#include "io/env.h"
+#include "nbd/export.h"
+
+namespace millpond::nbd {
+
+// What a client and the server agreed on.
+struct Terms {
+  ExportInfo info;
+  bool structured_replies = false;
+  bool block_status = false;
+};
+
+struct Agreement {
+  std::unique_ptr<Export> served;
+  Terms terms;
+};
+
+// Throws if the client gives up, breaks the protocol or is silent for `patience`. A last reply may
+// then still be queued on `stream`. Does not suspend between opening the export and returning it.
+Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
+                            Duration patience);
+
+}  // namespace millpond::nbd

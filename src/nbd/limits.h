@@ -1,0 +1,22 @@
+// What an NBD server lets its clients hold.
+#pragma once
+
+#include "base/units.h"
+
+namespace millpond::nbd {
+
+struct Limits {
+  // Further clients are turned away.
+  size_t connections = 16384;
+
+  // These three apply to reads and to writes separately: see Allowance.
+  uint64_t own_bytes = 2 * kMiB + 64 * kKiB;
+  uint64_t borrowed_bytes = 16 * kMiB;
+  uint64_t shared_bytes = 96 * kMiB;
+
+  // How long the server waits for a client: for each step of the handshake, for it to take its last
+  // replies, and while it holds shared memory that others want. An idle client may stay for ever.
+  Duration patience = 10s;
+};
+
+}  // namespace millpond::nbd
