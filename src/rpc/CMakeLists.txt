@@ -1,1 +1,1 @@
-millpond_library(rpc io protobuf::libprotobuf)
+millpond_library(rpc io absl::cleanup protobuf::libprotobuf)

@@ -1,0 +1,24 @@
+#include "rpc/method.h"
+
+#include "base/checksum.h"
+
+namespace millpond::rpc {
+
+Rope encode(const google::protobuf::MessageLite& message) {
+  Bytes bytes = Bytes::allocate(sizeof(uint32_t) + message.ByteSizeLong());
+  message.SerializeWithCachedSizesToArray(bytes.mutable_data() + sizeof(uint32_t));
+  const uint32_t sum = checksum(ByteSpan(bytes).subspan(sizeof(uint32_t)));
+  std::memcpy(bytes.mutable_data(), &sum, sizeof sum);
+  return {std::move(bytes)};
+}
+
+void parse(const Bytes& bytes, google::protobuf::MessageLite& message) {
+  const auto sum = load<uint32_t>(bytes);
+  const ByteSpan body = ByteSpan(bytes).subspan(sizeof sum);
+  if (sum != checksum(body) ||
+      !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    throw Error(Code::kDamaged, "a {} message is damaged", message.GetTypeName());
+  }
+}
+
+}  // namespace millpond::rpc

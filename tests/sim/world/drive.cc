@@ -1,0 +1,235 @@
+#include "sim/world/drive.h"
+
+#include "io/sync.h"
+#include "sim/world/world.h"
+
+namespace millpond::sim {
+
+namespace {
+
+// Zeros are kept as an empty block, since logs are written full of them when they are formatted.
+Bytes stored_form(const Bytes& block) {
+  return block == Bytes::zeros(kBlockBytes) ? Bytes() : Bytes::copy(ByteSpan(block));
+}
+
+Bytes full_form(const Bytes& block) { return block.empty() ? Bytes::zeros(kBlockBytes) : block; }
+
+Bytes with_bit_flipped(const Bytes& block, size_t offset, int bit) {
+  Bytes changed = Bytes::copy(ByteSpan(full_form(block)));
+  changed.mutable_data()[offset] ^= 1U << bit;
+  return changed;
+}
+
+}  // namespace
+
+class Drive::Handle final : public File {
+ public:
+  explicit Handle(Drive& drive) : drive_(drive), world_(drive.world_) { drive_.holder_ = this; }
+  ~Handle() override {
+    if (drive_.holder_ == this) drive_.close();
+  }
+
+  uint64_t size() const override { return drive_.durable_.size; }
+
+  Task<Bytes> read(uint64_t offset, size_t size) override {
+    check(offset, size);
+    ++drive_.counts_.reads;
+    drive_.counts_.bytes_read += size;
+    co_await world_.sleep(world_.random().draw(drive_.read_latency));
+    if (world_.random().chance(drive_.read_error_rate)) throw Error(Code::kIo, "a read failed");
+    co_return drive_.peek(offset, size);
+  }
+
+  Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
+    check(offset, bytes.size());
+    CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0);
+    ++drive_.counts_.writes;
+    drive_.counts_.bytes_written += bytes.size();
+    const uint64_t id = ++drive_.issued_;
+    drive_.in_flight_.emplace(id, Write{offset, std::move(bytes)});
+    // The write goes ahead even if this task is cancelled.
+    const Promise<Result<>> done;
+    world_.after(
+        world_.random().draw(drive_.write_latency), [&drive = drive_, id, durability, done] {
+          const auto write = drive.in_flight_.extract(id);
+          done.set(write ? drive.finish(write.mapped(), durability) : std::unexpected(closed()));
+        });
+    unwrap(co_await done.get());
+  }
+
+  Task<> sync() override {
+    check(0, 0);
+    ++drive_.counts_.syncs;
+    const uint64_t through = drive_.applied_;
+    co_await world_.sleep(world_.random().draw(drive_.write_latency));
+    check(0, 0);
+    if (world_.random().chance(drive_.write_error_rate)) {
+      drive_.lose_unsynced();
+      throw Error(Code::kIo, "a sync failed");
+    }
+    drive_.make_durable(through, 0, size());
+  }
+
+  Task<> discard(uint64_t offset, uint64_t size) override {
+    co_await world_.sleep(world_.random().draw(drive_.write_latency));
+    check(offset, size);
+    // A device is free to ignore it.
+    if (drive_.full || world_.random().chance(0.75)) drive_.discard(offset, size);
+  }
+
+ private:
+  static Error closed() { return {Code::kIo, "the file's process has died"}; }
+
+  void check(uint64_t offset, uint64_t length) const {
+    if (drive_.holder_ != this) throw closed();
+    CHECK(offset % kBlockBytes == 0 && length % kBlockBytes == 0);
+    if (offset > size() || length > size() - offset) {
+      throw Error(Code::kIo, "{} bytes at {} are past the end of the file", length, offset);
+    }
+  }
+
+  Drive& drive_;
+  World& world_;
+};
+
+Task<std::unique_ptr<File>> Drive::open(uint64_t size_if_new) {
+  co_await world_.sleep(world_.random().draw(write_latency));
+  if (holder_ != nullptr) throw Error(Code::kBusy, "the file is in use");
+  if (durable_.size == 0) durable_.size = size_if_new;
+  co_return std::make_unique<Handle>(*this);
+}
+
+void Drive::close() {
+  for (const auto& [id, write] : std::exchange(in_flight_, {})) {
+    if (world_.random().chance(0.75)) apply(write);
+  }
+  holder_ = nullptr;
+}
+
+Bytes Drive::block(uint64_t index) const {
+  if (const auto it = unsynced_.find(index); it != unsynced_.end()) return it->second.back().data;
+  const auto it = durable_.blocks.find(index);
+  return it != durable_.blocks.end() ? it->second : Bytes();
+}
+
+Bytes Drive::peek(uint64_t offset, size_t size) const {
+  const uint64_t first = offset / kBlockBytes;
+  const uint64_t count = ceil_div(offset + size, kBlockBytes) - first;
+  Bytes bytes = Bytes::allocate_aligned(count * kBlockBytes);
+  for (uint64_t i = 0; i < count; ++i) {
+    std::memcpy(bytes.mutable_data() + i * kBlockBytes, full_form(block(first + i)).data(),
+                kBlockBytes);
+  }
+  return bytes.slice(offset % kBlockBytes, size);
+}
+
+uint64_t Drive::apply(const Write& write) {
+  ++applied_;
+  for (size_t at = 0; at < write.bytes.size(); at += kBlockBytes) {
+    const uint64_t index = (write.offset + at) / kBlockBytes;
+    durable_.blocks.try_emplace(index);
+    unsynced_[index].push_back({applied_, stored_form(write.bytes.slice(at, kBlockBytes))});
+  }
+  return applied_;
+}
+
+Result<> Drive::finish(const Write& write, File::Durability durability) {
+  for (size_t at = 0; full && at < write.bytes.size(); at += kBlockBytes) {
+    if (durable_.blocks.contains((write.offset + at) / kBlockBytes)) continue;
+    apply({write.offset, write.bytes.slice(0, at)});
+    return std::unexpected(Error(Code::kNoSpace, "the file system is full"));
+  }
+  if (world_.random().chance(write_error_rate)) {
+    const uint64_t blocks = world_.random().between(0, write.bytes.size() / kBlockBytes);
+    apply({write.offset, write.bytes.slice(0, blocks * kBlockBytes)});
+    return std::unexpected(Error(Code::kIo, "a write failed"));
+  }
+  const uint64_t number = apply(write);
+  if (durability == File::Durability::kOnReturn) {
+    make_durable(number, write.offset, write.bytes.size());
+  }
+  return {};
+}
+
+void Drive::make_durable(uint64_t through, uint64_t offset, uint64_t size) {
+  auto it = unsynced_.lower_bound(offset / kBlockBytes);
+  while (it != unsynced_.end() && it->first * kBlockBytes < offset + size) {
+    std::vector<Version>& versions = it->second;
+    const auto later = std::ranges::upper_bound(versions, through, {}, &Version::write);
+    if (later != versions.begin()) durable_.blocks[it->first] = std::prev(later)->data;
+    versions.erase(versions.begin(), later);
+    it = versions.empty() ? unsynced_.erase(it) : std::next(it);
+  }
+}
+
+void Drive::discard(uint64_t offset, uint64_t size) {
+  const uint64_t first = offset / kBlockBytes;
+  const uint64_t end = first + size / kBlockBytes;
+  durable_.blocks.erase(durable_.blocks.lower_bound(first), durable_.blocks.lower_bound(end));
+  unsynced_.erase(unsynced_.lower_bound(first), unsynced_.lower_bound(end));
+}
+
+void Drive::lose_unsynced() {
+  Random& random = world_.random();
+  // Whole blocks that survive or vanish make damage that only sequence numbers can reveal.
+  const double tear_rate = random.one_of({0.0, 0.1, 1.0});
+  const double garbage_rate = random.one_of({0.0, 0.2});
+  const double survival_rate = random.one_of({0.0, 0.5, 0.9, 1.0});
+  for (const auto& [index, versions] : std::exchange(unsynced_, {})) {
+    Bytes& durable = durable_.blocks[index];
+    if (random.chance(tear_rate)) {
+      durable = tear(versions, durable, garbage_rate);
+    } else if (random.chance(survival_rate)) {
+      durable = random.pick(versions).data;
+    }
+  }
+}
+
+Bytes Drive::tear(const std::vector<Version>& versions, const Bytes& old, double garbage_rate) {
+  Random& random = world_.random();
+  Bytes torn = Bytes::copy(ByteSpan(full_form(old)));
+  for (size_t at = 0; at < kBlockBytes; at += kSectorBytes) {
+    uint8_t* sector = torn.mutable_data() + at;
+    if (random.chance(garbage_rate)) {
+      random.fill({sector, kSectorBytes});
+    } else if (random.chance(0.5)) {
+      std::memcpy(sector, full_form(random.pick(versions).data).data() + at, kSectorBytes);
+    }
+  }
+  return torn;
+}
+
+Drive::Image Drive::save() const {
+  Image image = durable_;
+  for (const auto& [index, versions] : unsynced_) image.blocks[index] = versions.back().data;
+  return image;
+}
+
+void Drive::restore(Image image) {
+  CHECK(holder_ == nullptr);
+  durable_ = std::move(image);
+  unsynced_.clear();
+}
+
+void Drive::flip_bit(uint64_t offset, int bit) {
+  const uint64_t index = offset / kBlockBytes;
+  const auto it = unsynced_.find(index);
+  Bytes& data = it != unsynced_.end() ? it->second.back().data : durable_.blocks[index];
+  data = with_bit_flipped(data, offset % kBlockBytes, bit);
+}
+
+std::optional<uint64_t> Drive::rot() {
+  std::vector<uint64_t> candidates;
+  for (const auto& [index, data] : durable_.blocks) {
+    if (!data.empty()) candidates.push_back(index);
+  }
+  if (candidates.empty()) return std::nullopt;
+  Random& random = world_.random();
+  const uint64_t start = random.pick(candidates) * kBlockBytes;
+  // Headers lie at the start of a block, and the rest of it is often padding.
+  const uint64_t offset = start + random.below(random.chance(0.5) ? 64 : kBlockBytes);
+  flip_bit(offset, static_cast<int>(random.below(8)));
+  return offset;
+}
+
+}  // namespace millpond::sim

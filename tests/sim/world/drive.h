@@ -1,0 +1,94 @@
+// What is behind one path of a simulated machine: a sparse file in memory, which keeps only the
+// promises of File. Every write takes effect at one instant between its call and its return.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "io/env.h"
+#include "sim/world/random.h"
+
+namespace millpond::sim {
+
+class World;
+
+class Drive {
+ public:
+  // The durable contents. A block that is absent takes no space; an empty one holds zeros.
+  struct Image {
+    uint64_t size = 0;  // zero if there is no file
+    absl::btree_map<uint64_t, Bytes> blocks;
+  };
+
+  struct Counts {
+    uint64_t reads = 0;
+    uint64_t writes = 0;
+    uint64_t syncs = 0;
+    uint64_t bytes_read = 0;
+    uint64_t bytes_written = 0;
+  };
+
+  explicit Drive(World& world) : world_(world) {}
+
+  Task<std::unique_ptr<File>> open(uint64_t size_if_new);
+  // Ends the open File's use of the drive. Each write in flight happens now, or never.
+  void close();
+  // Each unsynced sector keeps any of its versions, or turns to garbage.
+  void lose_unsynced();
+
+  // An old copy, as a backup would take it; restore() and wipe() need the file to be closed.
+  Image save() const;
+  void restore(Image image);
+  void wipe() { restore({}); }
+
+  // The present contents, at once and at any alignment.
+  Bytes peek(uint64_t offset, size_t size) const;
+  void flip_bit(uint64_t offset, int bit = 0);
+  // Flips one bit in a block that holds data, and returns its offset, if there is such a block.
+  std::optional<uint64_t> rot();
+
+  const Counts& counts() const { return counts_; }
+  uint64_t allocated_bytes() const { return durable_.blocks.size() * kBlockBytes; }
+
+  Latency read_latency{50us, 200us};
+  Latency write_latency{100us, 600us};
+  double read_error_rate = 0;
+  // Covers syncs too. A failed write may have happened in part, and a failed sync loses data.
+  double write_error_rate = 0;
+  // The file system is full: a write to a block that takes no space yet fails.
+  bool full = false;
+
+ private:
+  class Handle;
+
+  struct Version {
+    uint64_t write;
+    Bytes data;
+  };
+  struct Write {
+    uint64_t offset;
+    Bytes bytes;
+  };
+
+  Bytes block(uint64_t index) const;
+  // Returns the number by which make_durable() knows this write.
+  uint64_t apply(const Write& write);
+  void make_durable(uint64_t through, uint64_t offset, uint64_t size);
+  Result<> finish(const Write& write, File::Durability durability);
+  void discard(uint64_t offset, uint64_t size);
+  Bytes tear(const std::vector<Version>& versions, const Bytes& old, double garbage_rate);
+
+  World& world_;
+  Image durable_;
+  absl::btree_map<uint64_t, std::vector<Version>> unsynced_;  // by block, oldest first
+  std::map<uint64_t, Write> in_flight_;
+  uint64_t issued_ = 0;
+  uint64_t applied_ = 0;
+  const Handle* holder_ = nullptr;
+  Counts counts_;
+};
+
+}  // namespace millpond::sim

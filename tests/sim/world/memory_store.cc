@@ -1,0 +1,132 @@
+#include "sim/world/memory_store.h"
+
+#include <set>
+
+#include "io/sync.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr size_t kMaxRequestBytes = 3 * kMiB / 2;
+
+void check_limits(const pb::CommitRequest& request) {
+  const int changes = request.puts_size() + request.erases_size();
+  if (request.compares_size() > meta::kMaxOperations || changes > meta::kMaxOperations) {
+    throw Error(Code::kInvalid, "too many operations in a commit");
+  }
+  if (request.ByteSizeLong() > kMaxRequestBytes)
+    throw Error(Code::kInvalid, "a commit is too large");
+  std::set<std::string_view> keys(request.erases().begin(), request.erases().end());
+  for (const pb::Entry& put : request.puts()) {
+    if (!keys.insert(put.key()).second) {
+      throw Error(Code::kInvalid, "a commit changes {} twice", put.key());
+    }
+  }
+  if (keys.contains("")) throw Error(Code::kInvalid, "a key is empty");
+}
+
+}  // namespace
+
+Task<> MemoryStore::travel(double loss_rate) {
+  const bool lost = !available || world_.random().chance(loss_rate);
+  co_await world_.sleep(lost ? timeout : world_.random().draw(latency));
+  if (lost) throw Error(Code::kUnavailable, "the metadata store did not answer");
+}
+
+Task<pb::ReadReply> MemoryStore::read(pb::ReadRequest request) {
+  co_await travel(lost_request_rate);
+  pb::ReadReply reply = read_now(request);
+  co_await travel(lost_reply_rate);
+  co_return reply;
+}
+
+Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
+  check_limits(request);
+  Random& random = world_.random();
+  if (!available || random.chance(lost_request_rate)) co_await travel(1);
+
+  // From here the commit goes ahead, even if its caller dies.
+  const bool late = random.chance(late_commit_rate);
+  const Promise<pb::CommitReply> applied;
+  world_.after(late ? timeout + random.between(0ns, lateness) : random.draw(latency),
+               [self = std::weak_ptr(self_), request = std::move(request), applied] {
+                 if (const auto store = self.lock()) applied.set((*store)->commit_now(request));
+               });
+  if (late) co_await travel(1);
+  pb::CommitReply reply = co_await applied.get();
+  co_await travel(lost_reply_rate);
+  co_return reply;
+}
+
+const MemoryStore::Version* MemoryStore::version_at(const History& history, Revision revision) {
+  const auto later = std::ranges::upper_bound(history, revision, {}, &Version::revision);
+  return later != history.begin() && std::prev(later)->value ? &*std::prev(later) : nullptr;
+}
+
+Revision MemoryStore::last_change(const std::string& key) const {
+  const auto it = keys_.find(key);
+  return it != keys_.end() && it->second.back().value ? it->second.back().revision : 0;
+}
+
+pb::ReadReply MemoryStore::read_now(const pb::ReadRequest& request) const {
+  if (request.ranges_size() > meta::kMaxOperations) throw Error(Code::kInvalid, "too many ranges");
+  const Revision revision = request.revision() != 0 ? request.revision() : revision_;
+  if (revision < compacted_ || revision > revision_) {
+    throw Error(Code::kStale, "revision {} is not kept", revision);
+  }
+  pb::ReadReply reply;
+  reply.set_revision(revision);
+  for (const pb::KeyRange& range : request.ranges()) {
+    pb::RangeResult& result = *reply.add_results();
+    const std::string end = range.end().empty() ? range.begin() + '\0' : range.end();
+    for (auto it = keys_.lower_bound(range.begin()); it != keys_.end() && it->first < end; ++it) {
+      const Version* version = version_at(it->second, revision);
+      if (version == nullptr) continue;
+      if (range.limit() != 0 && std::cmp_equal(result.entries_size(), range.limit())) {
+        result.set_more(true);
+        break;
+      }
+      pb::Entry& entry = *result.add_entries();
+      entry.set_key(it->first);
+      entry.set_value(*version->value);
+      entry.set_revision(version->revision);
+    }
+  }
+  return reply;
+}
+
+pb::CommitReply MemoryStore::commit_now(const pb::CommitRequest& request) {
+  check_limits(request);
+  pb::CommitReply reply;
+  reply.set_applied(std::ranges::all_of(request.compares(), [&](const pb::Compare& compare) {
+    return last_change(compare.key()) == compare.revision();
+  }));
+  if (reply.applied()) {
+    const Revision next = revision_ + 1;
+    const auto change = [&](const std::string& key, std::optional<std::string> value) {
+      keys_[key].push_back({next, std::move(value)});
+      revision_ = next;
+    };
+    for (const pb::Entry& put : request.puts()) change(put.key(), put.value());
+    for (const std::string& key : request.erases()) {
+      if (last_change(key) != 0) change(key, std::nullopt);
+    }
+    if (on_commit) on_commit(request);
+  }
+  reply.set_revision(revision_);
+  return reply;
+}
+
+void MemoryStore::compact(Revision revision) {
+  compacted_ = std::clamp(revision, compacted_, revision_);
+  for (auto it = keys_.begin(); it != keys_.end();) {
+    History& history = it->second;
+    auto kept = std::ranges::upper_bound(history, compacted_, {}, &Version::revision);
+    if (version_at(history, compacted_) != nullptr) --kept;
+    history.erase(history.begin(), kept);
+    it = history.empty() ? keys_.erase(it) : std::next(it);
+  }
+}
+
+}  // namespace millpond::sim

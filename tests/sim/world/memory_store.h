@@ -1,0 +1,63 @@
+// The metadata store in memory, with etcd's history, limits and ways of failing. Tasks of any
+// process may call it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "meta/store.h"
+#include "sim/world/world.h"
+
+namespace millpond::sim {
+
+class MemoryStore final : public meta::Store {
+ public:
+  explicit MemoryStore(World& world) : world_(world) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override;
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+
+  // The same, at once and without faults. Both throw kInvalid for what etcd would refuse.
+  pb::ReadReply read_now(const pb::ReadRequest& request) const;
+  pb::CommitReply commit_now(const pb::CommitRequest& request);
+
+  Revision revision() const { return revision_; }
+  // Forgets the history before `revision`.
+  void compact(Revision revision);
+
+  Latency latency{200us, 2ms};  // each way
+  Duration timeout = 2s;        // after which a call with no answer throws
+  bool available = true;
+  double lost_request_rate = 0;
+  double lost_reply_rate = 0;
+  // How often a commit times out, and is applied up to `lateness` after that.
+  double late_commit_rate = 0;
+  Duration lateness = 5s;
+  // Called after each commit that was applied.
+  std::function<void(const pb::CommitRequest&)> on_commit;
+
+ private:
+  struct Version {
+    Revision revision;
+    std::optional<std::string> value;  // none once erased
+  };
+  using History = std::vector<Version>;
+
+  static const Version* version_at(const History& history, Revision revision);
+  Revision last_change(const std::string& key) const;
+  // Throws kUnavailable, after the timeout, if the message is lost.
+  Task<> travel(double loss_rate);
+
+  World& world_;
+  std::map<std::string, History> keys_;
+  Revision revision_ = 1;
+  Revision compacted_ = 0;
+  // Commits on their way hold this weakly, since the world may run on without the store.
+  std::shared_ptr<MemoryStore*> self_ = std::make_shared<MemoryStore*>(this);
+};
+
+}  // namespace millpond::sim

@@ -1,0 +1,124 @@
+#include "sim/world/process.h"
+
+#include "sim/world/world.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr int64_t kUnixSecondsAtStart = 1'800'000'000;
+
+Duration scaled(Duration duration, double factor) {
+  return Duration(static_cast<int64_t>(static_cast<double>(duration.count()) * factor));
+}
+
+}  // namespace
+
+Loop::Loop(Process& process) : process_(process), world_(process.world()) {
+  world_.loops_.push_back(this);
+}
+
+Loop::~Loop() { std::erase(world_.loops_, this); }
+
+Time Loop::now() const { return process_.clock(); }
+
+uint64_t Loop::random() { return world_.random()(); }
+
+int64_t Loop::unix_seconds() const { return kUnixSecondsAtStart + world_.now() / 1s; }
+
+Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
+  return world_.wires().connect(process_, std::move(address));
+}
+
+std::unique_ptr<Listener> Loop::listen(const std::string& address, const std::string& /*group*/) {
+  return world_.wires().listen(process_, address);
+}
+
+Task<std::unique_ptr<File>> Loop::open(std::string path, uint64_t size_if_new) {
+  return process_.drive(path).open(size_if_new);
+}
+
+Task<> Loop::offload(std::function<void()> work) {
+  co_await sleep(world_.random().draw(process_.offload_latency));
+  work();
+}
+
+Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)> main) {
+  std::optional<Result<>> result;
+  Condition done;
+  Loop thread(process_);
+  TaskGroup tasks(thread);
+  tasks.spawn(detail::deliver(main(thread), result, done));
+  co_await done.wait();
+  unwrap(std::move(*result));
+}
+
+Duration Loop::next_turn() const {
+  if (process_.paused()) return Duration::max();
+  const Duration earliest = std::max(world_.now(), busy_until_);
+  if (has_ready()) return earliest;
+  const Time deadline = next_deadline();
+  return deadline == kNever ? Duration::max() : std::max(earliest, process_.true_time(deadline));
+}
+
+void Loop::take_turn() {
+  busy_until_ = world_.now() + world_.random().draw(process_.turn_latency);
+  run();
+}
+
+Process::Process(World& world, std::string name) : world_(world), name_(std::move(name)) {
+  set_clock(Time(world_.random().between(1h, 1000h)));
+}
+
+void Process::spawn(Task<> task) {
+  restore_power();
+  tasks_.spawn(watch(std::move(task)));
+}
+
+Task<> Process::watch(Task<> task) {
+  const Result<> result = co_await attempt(std::move(task));
+  if (!result) world_.failure_ = fmt::format("{} failed: {}", name_, result.error().what());
+}
+
+void Process::kill() {
+  // Sockets and files go first, so that no destructor gets a last word that a signal would deny it.
+  world_.wires().close_all(*this);
+  for (auto& [path, drive] : drives_) drive.close();
+  tasks_.cancel();
+  paused_ = false;
+}
+
+void Process::cut_power() {
+  powered_ = false;
+  kill();
+  for (auto& [path, drive] : drives_) drive.lose_unsynced();
+  set_clock(Time(world_.random().between(5s, 60s)));
+}
+
+void Process::set_clock(Time time) {
+  clock_set_at_ = world_.now();
+  clock_set_to_ = time;
+}
+
+void Process::set_drift(double drift) {
+  set_clock(clock());
+  drift_ = drift;
+}
+
+Time Process::clock() const {
+  const Duration elapsed = world_.now() - clock_set_at_;
+  return clock_set_to_ + elapsed + scaled(elapsed, drift_);
+}
+
+Duration Process::true_time(Time time) const {
+  const Duration shown = time - clock_set_to_;
+  if (drift_ == 0) return clock_set_at_ + shown;
+  constexpr Duration kRounding = 3ns;
+  return clock_set_at_ + scaled(shown, 1 / (1 + drift_)) + kRounding;
+}
+
+Drive& Process::drive(const std::string& path) {
+  return drives_.try_emplace(path, world_).first->second;
+}
+
+}  // namespace millpond::sim

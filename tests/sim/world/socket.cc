@@ -1,0 +1,178 @@
+#include "sim/world/socket.h"
+
+#include "base/checksum.h"
+#include "sim/world/world.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr Duration kRetransmit = 200ms;
+
+}  // namespace
+
+void Socket::Queue::push(Bytes bytes) {
+  size_ += bytes.size();
+  pieces_.push_back(std::move(bytes));
+}
+
+// Always copies, so that no reader comes to rely on how the writer's buffers were aligned.
+Bytes Socket::Queue::pop(size_t size) {
+  Bytes bytes = Bytes::allocate(size);
+  for (size_t at = 0; at < size;) {
+    Bytes& piece = pieces_.front();
+    const size_t taken = std::min(piece.size(), size - at);
+    std::memcpy(bytes.mutable_data() + at, piece.data(), taken);
+    at += taken;
+    piece = piece.slice(taken);
+    if (piece.empty()) pieces_.pop_front();
+  }
+  size_ -= size;
+  return bytes;
+}
+
+class Socket::Handle final : public Stream {
+ public:
+  explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  ~Handle() override { socket_->close(); }
+
+  Task<Bytes> read_some(size_t least, size_t most) override {
+    Socket& socket = *socket_;
+    CHECK(least <= most && !socket.readable_.has_waiters());
+    socket.wanted_ = least;
+    while (socket.closed_ || socket.received_.size() < least) {
+      if (socket.ended_) throw Error(Code::kUnavailable, "the connection has ended");
+      if (const auto peer = socket.peer_.lock()) peer->flush_soon();
+      co_await socket.readable_.wait();
+    }
+    socket.wanted_ = 0;
+    Bytes bytes = socket.received_.pop(std::min(most, socket.received_.size()));
+    if (const auto peer = socket.peer_.lock()) {
+      peer->unread_ -= bytes.size();
+      peer->flush_soon();
+    }
+    co_return bytes;
+  }
+
+  void write(Bytes bytes) override {
+    if (socket_->ended_ || bytes.empty()) return;
+    socket_->backlog_.push(std::move(bytes));
+    socket_->flush_soon();
+  }
+
+  size_t backlog() const override { return socket_->backlog_.size(); }
+
+  Task<> drain(size_t limit) override {
+    while (backlog() > limit) co_await socket_->drained_.wait();
+  }
+
+  void close() override { socket_->close(); }
+  bool is_local() const override { return socket_->local_; }
+
+ private:
+  std::shared_ptr<Socket> socket_;
+};
+
+Socket::Socket(Process& process, Process& remote, bool local)
+    : process_(process),
+      remote_(remote),
+      world_(process.world()),
+      wires_(world_.wires()),
+      local_(local) {}
+
+std::pair<std::shared_ptr<Socket>, std::shared_ptr<Socket>> Socket::pair(Process& a, Process& b,
+                                                                         bool local) {
+  auto near = std::make_shared<Socket>(a, b, local);
+  auto far = std::make_shared<Socket>(b, a, local);
+  near->peer_ = far;
+  far->peer_ = near;
+  return {near, far};
+}
+
+std::unique_ptr<Stream> Socket::stream() { return std::make_unique<Handle>(shared_from_this()); }
+
+void Socket::close() {
+  if (std::exchange(closed_, true)) return;
+  hear_end();
+  if (process_.powered()) {
+    send({});
+  } else {
+    // Only the first packet can have left the machine.
+    packets_.resize(std::min<size_t>(packets_.size(), world_.random().below(2)));
+  }
+}
+
+void Socket::reset() {
+  if (closed_) return;
+  packets_.clear();
+  close();
+}
+
+void Socket::hear_end() {
+  ended_ = true;
+  backlog_ = {};
+  readable_.notify_all();
+  drained_.notify_all();
+}
+
+void Socket::flush_soon() {
+  if (backlog_.size() == 0 || std::exchange(flush_due_, true)) return;
+  world_.after(0ns, [self = shared_from_this()] { self->flush(); });
+}
+
+void Socket::flush() {
+  flush_due_ = false;
+  const std::shared_ptr<Socket> peer = peer_.lock();
+  const size_t window = std::max(wires_.window, peer ? peer->wanted_ : 0);
+  if (backlog_.size() == 0 || unread_ >= window) return;
+
+  Bytes bytes = backlog_.pop(std::min(backlog_.size(), window - unread_));
+  unread_ += bytes.size();
+  wires_.bytes_sent_ += bytes.size();
+  world_.add_to_trace(checksum(bytes));
+  if (bytes.size() > 1 && world_.random().chance(wires_.split_rate)) {
+    const size_t split = world_.random().between(1, bytes.size() - 1);
+    send(bytes.slice(0, split));
+    bytes = bytes.slice(split);
+  }
+  send(std::move(bytes));
+  drained_.notify_all();
+}
+
+void Socket::send(Bytes bytes) {
+  const Duration delay = wires_.delay(process_, remote_);
+  packets_.push_back({world_.now() + delay, std::move(bytes)});
+  deliver_after(delay);
+}
+
+void Socket::deliver_after(Duration delay) {
+  if (std::exchange(delivery_due_, true)) return;
+  world_.after(delay, [self = shared_from_this()] { self->deliver(); });
+}
+
+void Socket::deliver() {
+  delivery_due_ = false;
+  const std::shared_ptr<Socket> peer = peer_.lock();
+  const bool peer_closed = !peer || peer->closed_;
+  if (closed_ && peer_closed) return;
+
+  for (; !packets_.empty(); packets_.pop_front()) {
+    Packet& packet = packets_.front();
+    if (packet.arrival > world_.now()) return deliver_after(packet.arrival - world_.now());
+    if (!wires_.reaches(process_, remote_)) return deliver_after(kRetransmit);
+    if (peer_closed) {
+      // The other kernel answers with a reset, which is how a loss of power is found out.
+      if (!wires_.reaches(remote_, process_)) return deliver_after(kRetransmit);
+      packets_.clear();
+      return hear_end();
+    }
+    if (packet.bytes.empty()) {
+      peer->hear_end();
+    } else if (!peer->ended_) {
+      peer->received_.push(std::move(packet.bytes));
+      if (peer->received_.size() >= peer->wanted_) peer->readable_.notify_all();
+    }
+  }
+}
+
+}  // namespace millpond::sim

@@ -1,0 +1,78 @@
+// The simulated network. Streams behave as TCP's do: ordered, in arbitrary pieces, with bounded
+// buffers. A cut holds bytes back until it is healed.
+//
+// An address is any "HOST:PORT" or unix path, and all processes share one space of them. A listener
+// on port 0 is given a port, and one on 0.0.0.0 takes its process's name as its host.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/env.h"
+#include "sim/world/random.h"
+
+namespace millpond::sim {
+
+class Process;
+class Socket;
+class World;
+
+class Wires {
+ public:
+  explicit Wires(World& world) : world_(world) {}
+
+  Task<std::unique_ptr<Stream>> connect(Process& from, std::string address);
+  std::unique_ptr<Listener> listen(Process& process, const std::string& address);
+
+  // Cuts nest: traffic flows again once each has been healed.
+  void cut_one_way(const Process& from, const Process& to) { cuts_.emplace(&from, &to); }
+  void heal_one_way(const Process& from, const Process& to);
+  void cut(const Process& a, const Process& b);
+  void heal(const Process& a, const Process& b);
+  // From every other process, in both directions.
+  void isolate(const Process& process) { isolated_.insert(&process); }
+  void rejoin(const Process& process);
+  void heal_all();
+  bool reaches(const Process& from, const Process& to) const;
+
+  // Breaks each of the process's connections with probability `rate`. Bytes on their way are lost.
+  void reset_connections(const Process& process, double rate = 1);
+  void close_all(const Process& process);
+
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+  Latency latency{20us, 150us};
+  size_t window = 256 * kKiB;  // what the two kernels together hold, in each direction
+  double split_rate = 0.1;     // how often what was sent together arrives in two pieces
+
+ private:
+  friend class Socket;
+  class OpenListener;
+
+  // Kept after its listener has gone, since the machine behind it decides who is refused.
+  struct Port {
+    Process* process = nullptr;
+    const Listener* listener = nullptr;
+    std::deque<std::unique_ptr<Stream>> waiting;
+    Condition changed;
+
+    void close();
+  };
+
+  Duration delay(const Process& from, const Process& to);
+  std::vector<std::shared_ptr<Socket>> sockets_of(const Process& process);
+
+  World& world_;
+  std::multiset<std::pair<const Process*, const Process*>> cuts_;
+  std::multiset<const Process*> isolated_;
+  std::vector<std::weak_ptr<Socket>> sockets_;
+  std::map<std::string, Port> ports_;
+  int last_port_ = 40000;
+  uint64_t bytes_sent_ = 0;
+};
+
+}  // namespace millpond::sim

@@ -1,0 +1,1 @@
+millpond_test(rpc rpc sim_world)
