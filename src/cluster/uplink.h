@@ -12,11 +12,13 @@
 
 namespace millpond::cluster {
 
+class Managers;
+
 // Sends a heartbeat to every manager a few times a second, keeps a Directory from the answers, and
 // reaches the metadata store through whichever manager responds.
 class Uplink {
  public:
-  Uplink(rpc::Network& network, std::vector<std::string> managers,
+  Uplink(rpc::Network& network, const std::vector<std::string>& managers,
          std::function<pb::Heartbeat()> report);
   ~Uplink();
 
@@ -32,8 +34,8 @@ class Uplink {
   Task<bool> is_silent(SessionId session);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  Env& env_;
+  std::unique_ptr<Managers> managers_;
 };
 
 }  // namespace millpond::cluster

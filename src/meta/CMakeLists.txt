@@ -1,1 +1,1 @@
-millpond_library(meta rpc)
+millpond_library(meta rpc absl::strings)

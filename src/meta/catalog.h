@@ -14,7 +14,12 @@ struct Path {
   std::string snapshot;
 };
 
-// Both throw kInvalid, with the rule that was broken.
+inline constexpr size_t kMaxNameLength = 100;
+inline constexpr uint64_t kMaxDiskBytes = 64 * kTiB;
+
+// These throw kInvalid, with the rule that was broken. A name is safe, unquoted, in a URI, a file
+// name and a shell command.
+void check_size(uint64_t bytes);
 void check_name(std::string_view name);
 Path parse_path(std::string_view text);
 
@@ -22,7 +27,12 @@ Path parse_path(std::string_view text);
 Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name);
 Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name);
 
-// An empty layer for `disk` to fill, in term 1, on `parent` if there is one.
+// Random, and never zero.
+uint64_t new_id(Env& env);
+
+// An empty layer for `disk` to fill, in term 1, on `parent` if there is one. Its `ancestors` are
+// the nearest few and ever sparser further ones, as in a skip list: a reader that fetches the hints
+// of every layer that it has so far loads a chain in a logarithmic number of rounds.
 pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 
 // Ends the term of the layer's writer: its uncommitted segments become garbage.
@@ -32,6 +42,6 @@ void next_term(pb::Layer& layer);
 // record, which it expects to be absent, and a new writable layer, which it returns and sets in
 // `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name);
+                       const std::string& name, uint64_t intent = 0);
 
 }  // namespace millpond::meta

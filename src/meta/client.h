@@ -1,5 +1,5 @@
 // Typed reads and exactly-once commits over a Store. Every call here keeps trying while the store
-// is unavailable: bound it with with_timeout where somebody is waiting.
+// is unavailable: where somebody is waiting, set the Client's patience or use with_timeout.
 #pragma once
 
 #include <optional>
@@ -8,6 +8,7 @@
 #include "io/env.h"
 #include "meta/keys.h"
 #include "meta/store.h"
+#include "meta/value.h"
 
 namespace millpond::meta {
 
@@ -23,11 +24,12 @@ struct Versioned {
 struct Client {
   Env& env;
   Store& store;
+  // If set, a call throws kUnavailable once it has been failing for this long.
+  std::optional<Duration> patience = std::nullopt;
 };
 
-// A stored value is a format version, the id of the commit that wrote it, and a protobuf message.
-// Throws kDamaged, also for a later format.
-void decode_value(const pb::Entry& entry, google::protobuf::MessageLite& record);
+// The range that holds every key which starts with `prefix`.
+pb::KeyRange prefix_range(std::string prefix);
 
 // Reads at one revision: the latest at the time of its first read, unless one is given. Throws
 // kStale if that revision is no longer kept.
@@ -76,13 +78,20 @@ class Reader {
     return versioned;
   }
 
+  Task<pb::ReadReply> read(pb::ReadRequest request);
+
   Client client_;
   Urgency urgency_;
   Revision revision_;
 };
 
 // One atomic change. It must expect the revision of every record that it was computed from, and of
-// every key that it puts or erases.
+// every key that it puts or erases unless an expected record guards that key. A later put or erase
+// of a key replaces an earlier one.
+//
+// It is applied at most once because it changes a record whose revision it expects: its witness.
+// If it only creates records, which could all be gone again when a late copy of it arrives, it
+// first stores a ticket to be the witness. That takes one of its kMaxOperations.
 class Transaction {
  public:
   explicit Transaction(Client client, Urgency urgency = Urgency::kNormal);
@@ -103,15 +112,23 @@ class Transaction {
 
   // The commit's revision, or nothing if an expectation failed and it was not applied. A commit
   // that gets no answer is sent again unchanged, and then looked for in its keys' history. Throws
-  // kUndecided if that history is gone; even then, it cannot be applied any more.
+  // kUndecided if that history is gone, or cannot tell because the commit only erases; even then,
+  // it cannot be applied any more.
   Task<std::optional<Revision>> commit();
 
  private:
   void add_compare(const std::string& key, Revision revision);
   void add_put(const std::string& key, const google::protobuf::MessageLite& record);
   void add_erase(const std::string& key);
+  void forget_change(const std::string& key);
+
+  std::optional<pb::Compare> find_witness() const;
+  Task<pb::Compare> take_ticket();
+  Task<> spoil(pb::Compare witness);
+  Task<std::optional<Revision>> find_in_history(pb::Compare witness);
 
   Client client_;
+  Urgency urgency_;
   uint64_t id_;
   pb::CommitRequest request_;
 };

@@ -32,6 +32,8 @@ inline Prefix<pb::Disk> disks() { return {"disk/"}; }          // by id
 inline Prefix<pb::DiskRef> disk_names() { return {"name/"}; }  // by name
 inline Prefix<pb::Layer> layers() { return {"layer/"}; }       // by id
 
+inline Prefix<pb::Ticket> tickets() { return {"ticket/"}; }  // by commit
+
 // A disk's snapshots, by name.
 inline Prefix<pb::Snapshot> all_snapshots() { return {"snapshot/"}; }
 inline Prefix<pb::Snapshot> snapshots(DiskId disk) { return {(all_snapshots() / disk).text + "/"}; }
