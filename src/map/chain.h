@@ -12,12 +12,15 @@ namespace millpond::map {
 // cheap to copy. The default one is empty.
 class Chain {
  public:
-  // As LayerMap::lookup, over the whole chain. Gaps read as zeros.
+  // As LayerMap::lookup, over the whole chain. Gaps read as zeros. A call keeps its chain alive.
   Task<Extents> lookup(BlockRange range) const;
 
  private:
   friend class Chains;
   struct Link;
+
+  static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
+
   std::shared_ptr<const Link> top_;
 };
 
@@ -25,18 +28,21 @@ class Chain {
 class Chains {
  public:
   explicit Chains(PageCache& pages);
-  ~Chains();
 
   // The chain from `layer` down, or the empty one for layer zero, at the reader's revision. Throws
-  // kBusy while one of its layers is still being filled from a disk's log.
+  // kBusy while one of its layers is still being filled from a disk's log, and kStale if `layer` is
+  // gone.
   Task<Chain> load(meta::Reader& reader, LayerId layer);
 
-  // `below` with a layer on top that its owner has just finished.
+  // `below` with a layer on top that its owner has just finished. Throws kStale if `below` does not
+  // start at that layer's parent.
   Chain extend(Chain below, const meta::Versioned<pb::Layer>& layer);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  friend struct Chain::Link;
+  struct Registry;
+
+  std::shared_ptr<Registry> registry_;  // links keep it alive
 };
 
 }  // namespace millpond::map
