@@ -1,0 +1,1 @@
+millpond_library(logstore log cluster absl::btree absl::flat_hash_map)

@@ -1,0 +1,242 @@
+#include "logstore/service.h"
+
+#include "base/probe.h"
+#include "io/sync.h"
+#include "logstore/compactor.h"
+#include "logstore/fences.h"
+#include "logstore/peers.h"
+#include "logstore/reader.h"
+#include "logstore/reclaimer.h"
+#include "logstore/suspects.h"
+
+namespace millpond::logstore {
+namespace {
+
+using log::Verdict;
+using ConnectionPtr = std::shared_ptr<rpc::Connection>;
+
+constexpr uint64_t kFetchMemoryBytes = 128 * kMiB;
+// A session that is not reported has been silent for at least this long, or since the start.
+constexpr Duration kSessionMemory = 10min;
+
+// The log as recovery found it.
+struct Storage {
+  explicit Storage(Device opened)
+      : device(std::move(opened)), space(device.layout()), index(space) {}
+
+  Device device;
+  Space space;
+  Index index;
+};
+
+}  // namespace
+
+class Service::State {
+ public:
+  State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage, Recovered start);
+
+  pb::LogReport report() const;
+  Task<> catch_up(meta::Client meta);
+  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
+
+ private:
+  void append(const ConnectionPtr& from, const Bytes& message);
+  std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
+  void answer(std::span<const Append> appends, Verdict verdict);
+  Task<pb::RenewReply> renew(pb::RenewRequest request);
+  Task<pb::SurveyReply> survey(pb::SurveyRequest request);
+  Task<Rope> fetch(pb::FetchRequest request);
+
+  rpc::Network& network_;
+  Env& env_;
+  Options options_;
+  std::unique_ptr<Storage> storage_;
+  Index& index_;
+  Fences fences_;
+  absl::btree_map<SessionId, Time> renewals_;
+  Semaphore fetch_memory_{kFetchMemoryBytes};
+  Peers peers_;
+  Writer writer_;
+  Reclaimer reclaimer_;
+  Compactor compactor_;
+  Suspects suspects_;
+  rpc::Router router_;
+};
+
+Service::State::State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage,
+                      Recovered start)
+    : network_(network),
+      env_(network.env()),
+      options_(std::move(options)),
+      storage_(std::move(storage)),
+      index_(storage_->index),
+      fences_(env_.now()),
+      peers_(env_),
+      writer_(env_, storage_->device, storage_->space, index_, std::move(start),
+              std::bind_front(&State::answer, this)),
+      reclaimer_(env_, storage_->space, index_, writer_),
+      compactor_(env_, storage_->device, storage_->space, index_, writer_),
+      suspects_(env_, writer_, options_.node, options_.boot) {
+  router_.on(log::kAppend, std::bind_front(&State::append, this));
+  router_.on(log::kRenew, std::bind_front(&State::renew, this));
+  router_.on(log::kSurvey, std::bind_front(&State::survey, this));
+  router_.on(log::kFetch, std::bind_front(&State::fetch, this));
+  router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
+    index_.release(release);
+  });
+}
+
+// The answer to an append that is not to be written.
+std::optional<Verdict> Service::State::judge(std::string_view boot,
+                                             const log::RecordHeader& header) const {
+  if (boot != options_.boot) return Verdict::kWrongBoot;
+  if (fences_.is_fenced(header.disk, log::term_of(header.epoch))) return Verdict::kFenced;
+  if (!writer_.failure().empty()) return Verdict::kFailed;
+  const Entry* held = index_.find(header.disk, header.epoch, header.seq);
+  if (held != nullptr && !held->lost) {
+    probe("log.duplicate");
+    return Verdict::kDurable;
+  }
+  return std::nullopt;
+}
+
+void Service::State::append(const ConnectionPtr& from, const Bytes& message) {
+  if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
+  Bytes rest = message.slice(log::kBootIdBytes);
+  log::Record record = log::take_record(rest);
+  const log::RecordHeader& header = record.header;
+  const std::shared_ptr<Peer>& peer = peers_.of(from);
+  if (const auto verdict = judge(message.text().substr(0, log::kBootIdBytes), header)) {
+    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
+    return;
+  }
+  // The records after a gap cannot be acknowledged, and so not released, until it is filled.
+  const Index::Disk* disk = index_.find(header.disk);
+  const bool unblocks = header.recovery != 0 || (disk != nullptr && header.seq <= disk->last_seq);
+  writer_.submit({Listing::of(header), std::move(record.data),
+                  unblocks ? Claim::kRecovery : Claim::kOrdinary, peer});
+}
+
+void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
+  const Time now = env_.now();
+  for (const Append& append : appends) {
+    if (!append.from) continue;
+    const Listing& listing = append.listing;
+    peers_.acknowledge(append.from, {listing.disk, listing.epoch, listing.entry.seq, verdict});
+    if (verdict == Verdict::kDurable) {
+      reclaimer_.note_stored(listing.disk, append.from->connection, now);
+    }
+  }
+}
+
+Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
+  const Time now = env_.now();
+  if (renewals_.insert_or_assign(request.session(), now).second) {
+    absl::erase_if(renewals_,
+                   [now](const auto& renewal) { return renewal.second + kSessionMemory < now; });
+  }
+  pb::RenewReply reply;
+  reply.set_node(options_.node);
+  reply.set_boot(options_.boot);
+  reply.set_accepting(writer_.failure().empty());
+  for (const pb::Tenure& tenure : request.disks()) {
+    if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
+  }
+  co_return reply;
+}
+
+Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
+  const DiskId disk = request.successor().disk();
+  const Time leased_until = fences_.fence(disk, request.successor().term());
+  co_await writer_.settle();
+  if (leased_until > env_.now()) co_await env_.sleep_until(leased_until);
+
+  const Index::Disk* held = index_.find(disk);
+  pb::SurveyReply reply;
+  reply.set_node(options_.node);
+  reply.set_boot(options_.boot);
+  reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
+  reply.set_headers(index_.headers(disk, request.after()));
+  co_return reply;
+}
+
+Task<Rope> Service::State::fetch(pb::FetchRequest request) {
+  std::vector<Listing> wanted;
+  uint64_t data_bytes = 0;
+  for (const pb::RecordName& name : request.records()) {
+    const Entry* entry = index_.find(request.disk(), name.epoch(), name.seq());
+    if (entry == nullptr) continue;
+    wanted.push_back({request.disk(), name.epoch(), *entry});
+    data_bytes += entry->data_bytes();
+  }
+  if (data_bytes > log::kMaxFetchBytes ||
+      wanted.size() > log::kMaxFetchBytes / sizeof(log::RecordHeader)) {
+    throw Error(Code::kInvalid, "a fetch may ask for {} MiB at most", log::kMaxFetchBytes / kMiB);
+  }
+  const Semaphore::Permit memory = co_await fetch_memory_.acquire(data_bytes);
+  Rope reply;
+  for (Stored& record : co_await read_records(env_, storage_->device, index_, std::move(wanted))) {
+    if (record.listing.entry.lost) continue;
+    reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
+    if (!record.data.empty()) reply.push_back(std::move(record.data));
+  }
+  co_return reply;
+}
+
+pb::LogReport Service::State::report() const {
+  pb::LogReport report;
+  report.set_node(options_.node);
+  report.set_boot(options_.boot);
+  report.set_used_bytes(storage_->space.live_bytes());
+  report.set_capacity_bytes(storage_->space.capacity_bytes());
+  report.set_device_written_bytes(storage_->device.written_bytes());
+  report.set_failure(writer_.failure());
+  const Time now = env_.now();
+  for (const auto& [session, renewed] : renewals_) {
+    if (renewed + kSessionMemory < now) continue;
+    pb::Renewal& renewal = *report.add_renewals();
+    renewal.set_session(session);
+    renewal.set_age_ms(static_cast<uint32_t>((now - renewed) / 1ms));
+  }
+  return report;
+}
+
+Task<> Service::State::catch_up(meta::Client meta) {
+  // What a failure leaves undone is done again in the background.
+  co_await attempt(reclaimer_.audit_all(meta));
+  co_await attempt(suspects_.refresh(meta));
+}
+
+Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+  TaskGroup upkeep(env_);
+  upkeep.spawn(reclaimer_.ask_owners());
+  upkeep.spawn(reclaimer_.audit_stragglers(meta));
+  upkeep.spawn(compactor_.run());
+  upkeep.spawn(suspects_.outlast(meta));
+  const rpc::Server server(network_, std::move(listener), router_);
+  while (true) {
+    co_await env_.sleep(1min);
+    fences_.forget_expired(env_.now());
+  }
+}
+
+Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options) {
+  CHECK(options.boot.size() == log::kBootIdBytes);
+  Env& env = network.env();
+  auto storage = std::make_unique<Storage>(
+      co_await Device::open(env, options.path, options.size_if_new, options.node));
+  Recovered start = co_await recover(env, storage->device, storage->space, storage->index);
+  co_return std::unique_ptr<Service>(new Service(
+      std::make_unique<State>(network, std::move(options), std::move(storage), std::move(start))));
+}
+
+Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Service::~Service() = default;
+
+pb::LogReport Service::report() const { return state_->report(); }
+Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
+Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+  return state_->serve(std::move(listener), meta);
+}
+
+}  // namespace millpond::logstore
