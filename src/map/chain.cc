@@ -200,32 +200,32 @@ Chain Chains::extend(Chain below, const meta::Versioned<pb::Layer>& layer) {
 }
 
 Task<Chain> Chains::load(meta::Reader& reader, LayerId layer) {
-  std::vector<meta::Versioned<pb::Layer>> records;  // newest first
-  std::set<LayerId> seen;
-  for (LayerId next = layer; next != 0;) {
-    std::vector keys{meta::layers() / next};
-    if (!records.empty()) {
-      for (const LayerId hint : records.back().record.ancestors()) {
-        if (!seen.contains(hint) && hint != next) keys.push_back(meta::layers() / hint);
-      }
-    }
-    std::map<LayerId, meta::Versioned<pb::Layer>> found;
-    for (auto& record : co_await reader.get_all(std::move(keys))) {
-      if (record) found.emplace(record->record.id(), std::move(*record));
-    }
-    if (!found.contains(next)) {
-      throw Error(records.empty() ? Code::kStale : Code::kDamaged, "layer {:016x} is gone", next);
-    }
-    while (auto entry = found.extract(next)) {
-      if (!seen.insert(next).second) {
-        throw Error(Code::kDamaged, "layer {:016x} is its own ancestor", next);
-      }
-      next = entry.mapped().record.parent();
-      records.push_back(std::move(entry.mapped()));
+  // Each round follows the hints of every layer that the last one found.
+  std::map<LayerId, meta::Versioned<pb::Layer>> records;
+  std::set<LayerId> asked{0};
+  std::vector<meta::Key<pb::Layer>> keys;
+  const auto ask = [&](LayerId id) {
+    if (asked.insert(id).second) keys.push_back(meta::layers() / id);
+  };
+  for (ask(layer); !keys.empty();) {
+    for (auto& found : co_await reader.get_all(std::exchange(keys, {}))) {
+      if (!found) continue;
+      ask(found->record.parent());
+      std::ranges::for_each(found->record.ancestors(), ask);
+      records.emplace(found->record.id(), std::move(*found));
     }
   }
+
+  std::vector<meta::Versioned<pb::Layer>> lineage;  // newest first
+  for (LayerId next = layer; next != 0; next = lineage.back().record.parent()) {
+    auto entry = records.extract(next);
+    if (!entry) {
+      throw Error(lineage.empty() ? Code::kStale : Code::kDamaged, "layer {:016x} is gone", next);
+    }
+    lineage.push_back(std::move(entry.mapped()));
+  }
   Chain chain;
-  for (const auto& record : std::views::reverse(records)) chain = extend(std::move(chain), record);
+  for (const auto& record : std::views::reverse(lineage)) chain = extend(std::move(chain), record);
   co_return chain;
 }
 

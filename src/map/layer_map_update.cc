@@ -66,11 +66,14 @@ Task<uint64_t> count_replaced(const LayerMap& map, PageCache& cache, const Exten
 // A version in the making. Each level is edited at most once.
 class LayerMap::Successor {
  public:
-  Successor(const Version& old, pool::SegmentSink& sink)
-      : old_(old), writer_(old.cache, sink), levels_(old.levels) {}
+  // `data_blocks` may be too high.
+  Successor(const Version& old, uint64_t data_blocks, pool::SegmentSink& sink)
+      : old_(old), data_blocks_(data_blocks), writer_(old.cache, sink), levels_(old.levels) {}
 
   // Puts `changes` in the top level, and what that has no room for in the next, and so on.
   Task<> add(Extents changes) {
+    // As after a long trim: one extent may hide any number, and they should not linger.
+    const bool mostly_hidden = data_blocks_ < data_in_levels() / 2;
     if (levels_.empty() ||
         (levels_.size() < kMaxLevels && changes.size() <= allowance(levels_.front().tree))) {
       levels_.insert(levels_.begin(), {Tree(old_.cache, nullptr)});
@@ -81,7 +84,8 @@ class LayerMap::Successor {
       if (i + 1 == levels_.size()) {
         // Down here, zeros have nothing left to hide.
         if (!old_.has_parent) std::erase_if(edits.added, [](auto& e) { return !e.address; });
-      } else if (levels_[i].tree.extents() + edits.added.size() > allowance(levels_[i + 1].tree)) {
+      } else if (mostly_hidden ||
+                 levels_[i].tree.extents() + edits.added.size() > allowance(levels_[i + 1].tree)) {
         changes = co_await fold(levels_[i], edits);
       }
       co_await edit(i, std::move(edits));
@@ -94,8 +98,8 @@ class LayerMap::Successor {
     drafts_.emplace_back(level, std::move(draft));
   }
 
-  // Writes the pages. `data_blocks` may be too high.
-  Task<LayerMap> finish(uint64_t data_blocks) {
+  // Writes the pages.
+  Task<LayerMap> finish() {
     const auto next = std::make_shared<Version>(old_.cache, old_.has_parent);
     co_await writer_.flush();
     for (auto& [level, draft] : drafts_) {
@@ -108,15 +112,19 @@ class LayerMap::Successor {
     }
     std::erase_if(levels_, [](const Level& level) { return !level.tree.top(); });
 
-    uint64_t in_levels = 0;
-    for (const Level& level : levels_) in_levels += level.tree.data_blocks();
-    next->data_blocks = std::min(data_blocks, in_levels);
+    next->data_blocks = std::min(data_blocks_, data_in_levels());
     next->levels = std::move(levels_);
     old_.retired = writer_.take_retired();
     co_return LayerMap(next);
   }
 
  private:
+  uint64_t data_in_levels() const {
+    uint64_t blocks = 0;
+    for (const Level& level : levels_) blocks += level.tree.data_blocks();
+    return blocks;
+  }
+
   // Changes `edits` so that they empty a range of `level`, and returns what belonged there. The
   // ranges go round the disk, so each fold takes the part that has had the longest to fill.
   static Task<Extents> fold(Level& level, Edits& edits) {
@@ -137,6 +145,7 @@ class LayerMap::Successor {
   }
 
   const Version& old_;
+  uint64_t data_blocks_;
   PageWriter writer_;
   std::vector<Level> levels_;
   std::vector<std::pair<size_t, Tree::Draft>> drafts_;
@@ -155,9 +164,9 @@ Task<LayerMap> LayerMap::apply(LayerMap map, Extents changes, pool::SegmentSink&
   const uint64_t data_blocks =
       old.data_blocks - std::min(replaced, old.data_blocks) + count_data(changes);
 
-  Successor next(old, sink);
+  Successor next(old, data_blocks, sink);
   co_await next.add(std::move(changes));
-  co_return co_await next.finish(data_blocks);
+  co_return co_await next.finish();
 }
 
 Task<LayerMap> LayerMap::move_pages(std::set<pool::SegmentId> segments,
@@ -168,7 +177,7 @@ Task<LayerMap> LayerMap::move_pages(std::set<pool::SegmentId> segments,
 Task<LayerMap> LayerMap::move_pages(LayerMap map, std::set<pool::SegmentId> segments,
                                     pool::SegmentSink& sink) {
   const Version& old = *map.version_;
-  Successor next(old, sink);
+  Successor next(old, old.data_blocks, sink);
   for (size_t i = 0; i < old.levels.size(); ++i) {
     // Setting a page's first block to what it is already rewrites that page and those above it.
     const Tree& tree = old.levels[i].tree;
@@ -186,7 +195,7 @@ Task<LayerMap> LayerMap::move_pages(LayerMap map, std::set<pool::SegmentId> segm
     }
     co_await next.edit(i, {same, same});
   }
-  co_return co_await next.finish(old.data_blocks);
+  co_return co_await next.finish();
 }
 
 }  // namespace millpond::map
