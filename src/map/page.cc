@@ -256,4 +256,13 @@ std::pair<size_t, size_t> Page::overlapping(BlockRange range) const {
   return {first, end};
 }
 
+Rows rows_within(std::span<const PageRef> pages, BlockRange range) {
+  Rows rows;
+  for (const PageRef& page : pages) {
+    const auto [first, end] = page->overlapping(range);
+    for (size_t i = first; i < end; ++i) rows.push_back(page->row(i));
+  }
+  return rows;
+}
+
 }  // namespace millpond::map

@@ -82,4 +82,7 @@ class Page : public Cached {
 
 using PageRef = std::shared_ptr<const Page>;
 
+// The rows of `pages` that overlap `range`, unclipped.
+Rows rows_within(std::span<const PageRef> pages, BlockRange range);
+
 }  // namespace millpond::map

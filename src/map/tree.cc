@@ -21,15 +21,6 @@ Task<> load_child(PageCache& cache, uint8_t height, Row row, PageRef& into) {
       PageCache::page_key(*row.extent.address), read_child(cache, height, row)));
 }
 
-Rows rows_within(const std::vector<PageRef>& pages, BlockRange range) {
-  Rows rows;
-  for (const PageRef& page : pages) {
-    const auto [first, end] = page->overlapping(range);
-    for (size_t i = first; i < end; ++i) rows.push_back(page->row(i));
-  }
-  return rows;
-}
-
 void append_within(const Page& leaf, BlockRange range, Extents& found) {
   const auto [first, end] = leaf.overlapping(range);
   for (size_t i = first; i < end; ++i) append(found, leaf.extent(i).clip(range));
@@ -89,7 +80,7 @@ Task<uint64_t> Tree::reach(uint64_t from, uint64_t extents) const {
   uint64_t end = kAllBlocks.end();
   for (PageRef page = top_; page;) {
     std::optional<Row> last;
-    for (const Row& row : rows_within({page}, {from, end - from})) {
+    for (const Row& row : rows_within({&page, 1}, {from, end - from})) {
       if (row.extents >= extents) {
         last = row;
         break;

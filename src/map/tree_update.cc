@@ -69,31 +69,31 @@ class Tree::Update {
  public:
   Update(const Tree& tree, PageWriter& writer) : tree_(tree), writer_(writer) {}
 
-  // The rows of `pages`, which are neighbours at `height`, after the edits.
-  Task<Rows> edit(uint8_t height, std::span<const PageRef> pages, ExtentSpan cleared,
-                  ExtentSpan added) {
-    if (height == 0) co_return edit_leaves(pages, cleared, added);
+  // The rows of `pages`, which are neighbours at `height`, after the edits. If they are the `whole`
+  // tree, and all of it is rewritten, the result may be lower: that is how a tree shrinks.
+  Task<Draft> edit(uint8_t height, std::span<const PageRef> pages, ExtentSpan cleared,
+                   ExtentSpan added, bool whole) {
+    if (height == 0) co_return {0, edit_leaves(pages, cleared, added)};
+
+    const Plan work = plan(rows_within(pages, kAllBlocks), cleared, writer_);
+    const std::vector<PageRef> loaded = co_await tree_.load(height - 1, work.to_read);
+    if (whole && work.batches.size() == 1 && work.batches[0].kept.empty() && work.kept.empty()) {
+      co_return co_await edit(height - 1, loaded, cleared, added, true);
+    }
 
     Rows rows;
-    for (const PageRef& page : pages) {
-      for (size_t i = 0; i < page->size(); ++i) rows.push_back(page->row(i));
-    }
-    const Plan work = plan(rows, cleared, writer_);
-    const std::vector<PageRef> loaded = co_await tree_.load(height - 1, work.to_read);
-
-    Rows result;
     std::span<const PageRef> children = loaded;
     for (const Batch& batch : work.batches) {
-      Rows edited =
+      Draft edited =
           co_await edit(height - 1, children.first(batch.pages), take_before(cleared, batch.limit),
-                        take_before(added, batch.limit));
-      const Rows packed = co_await writer_.pack(height - 1, std::move(edited));
-      result.insert(result.end(), batch.kept.begin(), batch.kept.end());
-      result.insert(result.end(), packed.begin(), packed.end());
+                        take_before(added, batch.limit), false);
+      const Rows packed = co_await writer_.pack(edited.height, std::move(edited.rows));
+      rows.insert(rows.end(), batch.kept.begin(), batch.kept.end());
+      rows.insert(rows.end(), packed.begin(), packed.end());
       children = children.subspan(batch.pages);
     }
-    result.insert(result.end(), work.kept.begin(), work.kept.end());
-    co_return result;
+    rows.insert(rows.end(), work.kept.begin(), work.kept.end());
+    co_return {height, std::move(rows)};
   }
 
  private:
@@ -113,10 +113,10 @@ class Tree::Update {
 };
 
 Task<Tree::Draft> Tree::update(Edits edits, PageWriter& writer) const {
-  Draft draft{.height = top_ ? top_->height() : uint8_t{0}};
   Update update(*this, writer);
-  draft.rows =
-      co_await update.edit(draft.height, {&top_, top_ ? 1U : 0U}, edits.cleared, edits.added);
+  const std::span<const PageRef> top(&top_, top_ ? 1 : 0);
+  Draft draft =
+      co_await update.edit(top_ ? top_->height() : 0, top, edits.cleared, edits.added, true);
   while (draft.rows.size() > (draft.height == 0 ? kTopLeafRows : kTopBranchRows)) {
     draft.rows = co_await writer.pack(draft.height++, std::move(draft.rows));
   }
