@@ -1,6 +1,7 @@
 // Small files, such as keys and certificates. These calls block: keep them off a busy loop.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -9,6 +10,9 @@ namespace millpond::os {
 
 // Creates `path` for its owner alone, whole or not at all, and durably. Throws kExists or kIo.
 void write_private_file(const std::filesystem::path& path, std::string_view contents);
+
+// Likewise, for a sparse file of zeros.
+void create_sparse_file(const std::filesystem::path& path, uint64_t size);
 
 // Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
 std::string read_private_file(const std::filesystem::path& path);

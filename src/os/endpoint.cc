@@ -1,0 +1,91 @@
+#include "os/endpoint.h"
+
+#include <netdb.h>
+#include <sys/un.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "base/error.h"
+
+namespace millpond::os {
+
+namespace {
+
+Endpoint unix_endpoint(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof address.sun_path) {
+    throw Error(Code::kInvalid, "the socket path {} is longer than {} bytes: choose a shorter one",
+                path, sizeof address.sun_path - 1);
+  }
+  path.copy(address.sun_path, path.size());
+  Endpoint endpoint{.size = sizeof address};
+  std::memcpy(&endpoint.storage, &address, sizeof address);
+  return endpoint;
+}
+
+bool is_port(std::string_view text) {
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc() && end == text.end();
+}
+
+}  // namespace
+
+std::vector<Endpoint> Endpoint::resolve(const std::string& address, Lookup lookup) {
+  if (address.starts_with('/')) return {unix_endpoint(address)};
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos || colon == 0 || !is_port(address.substr(colon + 1))) {
+    throw Error(Code::kInvalid, "'{}' is not an address: write HOST:PORT", address);
+  }
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNames ? 0 : AI_NUMERICHOST),
+                       .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &found)) {
+    if (lookup == Lookup::kNumbersOnly) return {};
+    throw Error(Code::kUnavailable, "cannot look up {}: {}", host, gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  std::vector<Endpoint> endpoints;
+  for (; found != nullptr; found = found->ai_next) {
+    endpoints.push_back({.size = found->ai_addrlen});
+    std::memcpy(&endpoints.back().storage, found->ai_addr, found->ai_addrlen);
+  }
+  return endpoints;
+}
+
+Endpoint Endpoint::near_end(int socket) {
+  Endpoint endpoint;
+  getsockname(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size);
+  return endpoint;
+}
+
+Endpoint Endpoint::far_end(int socket) {
+  Endpoint endpoint;
+  getpeername(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size);
+  return endpoint;
+}
+
+std::string Endpoint::host() const {
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(get(), size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
+}
+
+std::string Endpoint::port() const {
+  std::array<char, NI_MAXSERV> text{};
+  getnameinfo(get(), size, nullptr, 0, text.data(), text.size(), NI_NUMERICSERV);
+  return text.data();
+}
+
+bool Endpoint::is_loopback() const {
+  const std::string text = host();
+  return text.starts_with("127.") || text.starts_with("::ffff:127.") || text == "::1";
+}
+
+}  // namespace millpond::os

@@ -1,0 +1,32 @@
+// Socket addresses, to and from the text of Env's.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <vector>
+
+namespace millpond::os {
+
+struct Endpoint {
+  enum class Lookup : uint8_t { kNumbersOnly, kNames };
+
+  // Throws kInvalid for a malformed address. Looking up names blocks, and throws kUnavailable if it
+  // fails; without it, a name gives no endpoints.
+  static std::vector<Endpoint> resolve(const std::string& address, Lookup lookup);
+  static Endpoint near_end(int socket);
+  static Endpoint far_end(int socket);
+
+  int family() const { return storage.ss_family; }
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+
+  // For TCP only.
+  std::string host() const;
+  std::string port() const;
+  bool is_loopback() const;
+
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+};
+
+}  // namespace millpond::os

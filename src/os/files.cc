@@ -1,0 +1,66 @@
+#include "os/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "os/descriptor.h"
+
+namespace millpond::os {
+
+namespace {
+
+void create(const std::filesystem::path& path, std::string_view contents, uint64_t size) {
+  const std::string& name = path.native();
+  std::string draft = name + ".XXXXXX";
+  const Descriptor fd(must(mkostemp(draft.data(), O_CLOEXEC), "create", name));
+  {
+    const absl::Cleanup remove_draft = [&] { ::unlink(draft.c_str()); };
+    while (!contents.empty()) {
+      contents.remove_prefix(
+          must(::write(fd.get(), contents.data(), contents.size()), "write", name));
+    }
+    must(ftruncate(fd.get(), static_cast<off_t>(size)), "set the size of", name);
+    must(fsync(fd.get()), "sync", name);
+    must(::link(draft.c_str(), name.c_str()), "create", name);
+  }
+  sync_parent(path);
+}
+
+}  // namespace
+
+void write_private_file(const std::filesystem::path& path, std::string_view contents) {
+  create(path, contents, contents.size());
+}
+
+void create_sparse_file(const std::filesystem::path& path, uint64_t size) {
+  create(path, {}, size);
+}
+
+std::string read_private_file(const std::filesystem::path& path) {
+  const std::string& name = path.native();
+  const Descriptor fd(must(::open(name.c_str(), O_RDONLY | O_CLOEXEC), "open", name));
+  struct stat status{};
+  must(fstat(fd.get(), &status), "examine", name);
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error(Code::kDenied, "{0} is open to other users: run `chmod 600 {0}`", name);
+  }
+  std::string contents;
+  std::array<char, 4096> piece{};
+  while (const ssize_t size = must(::read(fd.get(), piece.data(), piece.size()), "read", name)) {
+    contents.append(piece.data(), size);
+  }
+  return contents;
+}
+
+void sync_parent(const std::filesystem::path& path) {
+  const std::string parent = std::filesystem::absolute(path).parent_path();
+  const Descriptor fd(must(::open(parent.c_str(), O_DIRECTORY | O_CLOEXEC), "open", parent));
+  must(fsync(fd.get()), "sync", parent);
+}
+
+}  // namespace millpond::os

@@ -1,0 +1,114 @@
+#include "os/socket.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
+
+#include "os/driver.h"
+
+#pragma clang diagnostic ignored "-Winconsistent-missing-override"
+
+namespace millpond::os {
+
+namespace {
+
+// Worth another try, and no news about the connection.
+bool is_transient(ssize_t result) {
+  return result == -EAGAIN || result == -EINTR || result == -ENOBUFS || result == -ECANCELED;
+}
+
+}  // namespace
+
+class Socket::Handle final : public Stream {
+ public:
+  Handle(Driver& driver, std::shared_ptr<Socket> socket, bool is_local)
+      : driver_(driver), socket_(std::move(socket)), is_local_(is_local) {}
+  ~Handle() override { close(); }
+
+  Task<Bytes> read_some(size_t least, size_t most) override { return read(socket_, least, most); }
+
+  void write(Bytes bytes) override {
+    if (socket_->output_ended_) return;
+    socket_->outbox_.push(std::move(bytes));
+    socket_->schedule();
+  }
+
+  size_t backlog() const override { return socket_->output_ended_ ? 0 : socket_->outbox_.size(); }
+  Task<> drain(size_t limit) override { return drain(socket_, limit); }
+  Task<> hung_up() { return await_hang_up(driver_, socket_); }
+
+  void close() override {
+    Socket& socket = *socket_;
+    if (std::exchange(socket.closed_, true)) return;
+    socket.input_ended_ = socket.output_ended_ = true;
+    // This also completes whatever the kernel has in flight on the socket.
+    ::shutdown(socket.fd(), SHUT_RDWR);
+    socket.arrived_.notify_all();
+    socket.drained_.notify_all();
+  }
+
+  bool is_local() const override { return is_local_; }
+
+ private:
+  // These hold the socket, so that the stream may be destroyed while they wait.
+  static Task<Bytes> read(std::shared_ptr<Socket> socket, size_t least, size_t most) {
+    Inbox& inbox = socket->inbox_;
+    inbox.expect(least);
+    const absl::Cleanup leave = [&] { inbox.expect(0); };
+    socket->schedule();
+    while (!inbox.satisfied() && !socket->input_ended_) co_await socket->arrived_.wait();
+    if (inbox.satisfied() && !socket->closed_) co_return inbox.take(least, most);
+    if (socket->error_ == 0) throw Error(Code::kUnavailable, "the connection was closed");
+    throw failure(socket->error_, "read from", "the connection", Code::kUnavailable);
+  }
+
+  static Task<> drain(std::shared_ptr<Socket> socket, size_t limit) {
+    while (socket->outbox_.size() > limit && !socket->output_ended_) {
+      co_await socket->drained_.wait();
+    }
+  }
+
+  static Task<> await_hang_up(Driver& driver, std::shared_ptr<Socket> socket) {
+    const Descriptor proxy = make_proxy(socket->fd(), POLLHUP);
+    co_await driver.wait_ready(proxy.get(), POLLIN);
+  }
+
+  Driver& driver_;
+  std::shared_ptr<Socket> socket_;
+  bool is_local_;
+};
+
+std::unique_ptr<Stream> Socket::stream(Driver& driver, std::shared_ptr<Socket> socket,
+                                       bool is_local) {
+  return std::make_unique<Handle>(driver, std::move(socket), is_local);
+}
+
+void Socket::on_received(ssize_t result) {
+  if (result <= 0 && !is_transient(result) && !std::exchange(input_ended_, true)) {
+    error_ = static_cast<int>(-result);
+  }
+  if (input_ended_ || inbox_.satisfied()) arrived_.notify_all();
+  schedule();
+}
+
+void Socket::on_sent(ssize_t result) {
+  if (result < 0 && !is_transient(result)) output_ended_ = true;
+  outbox_.pop(output_ended_ ? outbox_.size() : std::max<ssize_t>(result, 0));
+  drained_.notify_all();
+  if (wants_to_send()) schedule();
+}
+
+void Socket::Agenda::serve() {
+  // Serving one socket may reuse memory that was lent to another, or schedule it again.
+  Link due;
+  while (!empty()) {
+    static_cast<Socket&>(sockets_.front()).inbox_.keep();
+    due.push_back(sockets_.front());
+  }
+  while (!due.alone()) {
+    auto& socket = static_cast<Socket&>(due.front());
+    socket.unlink();
+    if (!socket.closed_) socket.serve();
+  }
+}
+
+}  // namespace millpond::os

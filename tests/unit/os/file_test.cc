@@ -1,0 +1,87 @@
+#include <sys/stat.h>
+
+#include "os/files.h"
+#include "unit/os/fixture.h"
+
+namespace millpond::os {
+namespace {
+
+using Durability = File::Durability;
+
+uint64_t bytes_on_disk(const std::string& path) {
+  struct stat status{};
+  CHECK(stat(path.c_str(), &status) == 0);
+  return status.st_blocks * kSectorBytes;
+}
+
+LOOP_TEST(Files, KeepWhatWasWritten) {
+  const ScratchDirectory directory;
+  const std::string path = directory / "file";
+  auto file = co_await env.open(path, kGiB);
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
+  EXPECT_LT(bytes_on_disk(path), kMiB);
+
+  const Bytes bytes = noise(12 * kMiB, 1);
+  std::vector<Task<>> writes;
+  writes.reserve(401);
+  for (size_t i = 0; i < 400; ++i) {
+    writes.push_back(file->write(i * kBlockBytes, bytes.slice(i * kBlockBytes, kBlockBytes),
+                                 i % 8 == 0 ? Durability::kOnReturn : Durability::kAtNextSync));
+  }
+  writes.push_back(
+      file->write(400 * kBlockBytes, bytes.slice(400 * kBlockBytes), Durability::kOnReturn));
+  co_await run_all(env, std::move(writes));
+  co_await file->sync();
+
+  file.reset();
+  file = co_await env.open(path, kMiB);
+  EXPECT_EQ(file->size(), kGiB);
+  EXPECT_TRUE(co_await file->read(0, bytes.size()) == bytes);
+  EXPECT_TRUE(co_await file->read(kGiB - kMiB, kMiB) == Bytes::zeros(kMiB));
+  co_await file->discard(0, bytes.size());
+  EXPECT_LT(bytes_on_disk(path), kMiB);
+}
+
+LOOP_TEST(Files, HaveOneUser) {
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "file", kMiB);
+  EXPECT_EQ(co_await error_of(env.open(directory / "file", kMiB)), Code::kBusy);
+}
+
+LOOP_TEST(Files, RefuseWhatLiesOutside) {
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "file", kMiB);
+  EXPECT_EQ(co_await error_of(file->read(kMiB, kBlockBytes)), Code::kIo);
+  EXPECT_EQ(co_await error_of(file->write(kBlockBytes, Bytes::zeros(kMiB), Durability::kOnReturn)),
+            Code::kIo);
+  std::filesystem::resize_file(directory / "file", kBlockBytes);
+  EXPECT_EQ(co_await error_of(file->read(0, kMiB)), Code::kIo);
+  EXPECT_EQ(co_await error_of(env.open(directory.path(), kMiB)), Code::kInvalid);
+  EXPECT_EQ(co_await error_of(env.open(directory / "no/file", kMiB)), Code::kNotFound);
+}
+
+LOOP_TEST(Files, AreNotReopenedUnderACancelledWrite) {
+  const ScratchDirectory directory;
+  const Bytes bytes = noise(16 * kMiB, 2);
+  auto file = co_await env.open(directory / "file", bytes.size());
+  co_await attempt(with_timeout(env, 500us, file->write(0, bytes, Durability::kOnReturn)));
+  file.reset();
+  file = co_await env.open(directory / "file", bytes.size());
+  const Bytes found = co_await file->read(0, bytes.size());
+  EXPECT_TRUE(found == bytes || found == Bytes::zeros(bytes.size()));
+}
+
+TEST(PrivateFiles, AreNeitherReplacedNorReadWhenOthersCanRead) {
+  const ScratchDirectory directory;
+  const std::string path = directory / "key";
+  EXPECT_EQ(error_of_call([&] { read_private_file(path); }), Code::kNotFound);
+  write_private_file(path, "secret");
+  EXPECT_EQ(error_of_call([&] { write_private_file(path, "other"); }), Code::kExists);
+  EXPECT_EQ(read_private_file(path), "secret");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.path()), {}), 1);
+  chmod(path.c_str(), 0640);
+  EXPECT_EQ(error_of_call([&] { read_private_file(path); }), Code::kDenied);
+}
+
+}  // namespace
+}  // namespace millpond::os

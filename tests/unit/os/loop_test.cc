@@ -1,0 +1,114 @@
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include "os/descriptor.h"
+#include "unit/os/fixture.h"
+
+namespace millpond::os {
+namespace {
+
+Task<> fail(Env& env) {
+  co_await env.sleep(1ms);
+  throw Error(Code::kFenced, "on purpose");
+}
+
+TEST(Loops, RethrowWhatMainThrows) {
+  EXPECT_EQ(error_of_call([] { run(fail); }), Code::kFenced);
+}
+
+long sleeps_so_far() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+LOOP_TEST(Loops, SleepUntilTheDeadlineWithoutPolling) {
+  const auto pair = co_await connect_pair(env);
+  const long sleeps = sleeps_so_far();
+  const std::clock_t cpu = std::clock();
+  const Time deadline = env.now() + 300ms;
+  co_await env.sleep_until(deadline);
+  EXPECT_GE(env.now(), deadline);
+  EXPECT_LE(sleeps_so_far() - sleeps, 5);
+  EXPECT_LT(std::clock() - cpu, CLOCKS_PER_SEC / 10);
+}
+
+LOOP_TEST(Loops, NeverRepeatARandomNumber) {
+  std::set<uint64_t> seen;
+  for (int i = 0; i < 1000; ++i) seen.insert(env.random());
+  EXPECT_EQ(seen.size(), 1000);
+  co_return;
+}
+
+LOOP_TEST(Offloading, ReturnsResultsAndErrors) {
+  EXPECT_NE(co_await compute(env, [] { return gettid(); }), gettid());
+  EXPECT_EQ(co_await error_of(env.offload([] { throw Error(Code::kDamaged, "on purpose"); })),
+            Code::kDamaged);
+  std::atomic<int> sum = 0;
+  std::vector<Task<>> jobs;
+  for (int i = 1; i <= 1000; ++i) jobs.push_back(env.offload([&sum, i] { sum += i; }));
+  co_await run_all(env, std::move(jobs));
+  EXPECT_EQ(sum, 500'500);
+}
+
+LOOP_TEST(Offloading, OutlivesACancelledCaller) {
+  const auto released = std::make_shared<std::atomic<bool>>(false);
+  EXPECT_EQ(co_await error_of(
+                with_timeout(env, 20ms, env.offload([released] { released->wait(false); }))),
+            Code::kUnavailable);
+  *released = true;
+  released->notify_all();
+}
+
+Task<> sleep_for_ever(Env& env, std::atomic<bool>& started, bool& unwound) {
+  const absl::Cleanup mark = [&] { unwound = true; };
+  started = true;
+  co_await env.sleep_until(kNever);
+}
+
+LOOP_TEST(Threads, RethrowAndAreCancelled) {
+  EXPECT_EQ(co_await error_of(env.run_on_new_thread("a name too long for a thread", fail)),
+            Code::kFenced);
+  std::atomic<bool> started = false;
+  bool unwound = false;
+  TaskGroup group(env);
+  group.spawn(env.run_on_new_thread("sleeper", [&](Env& other) {
+    EXPECT_EQ(backend_of(other), backend_of(env));
+    return sleep_for_ever(other, started, unwound);
+  }));
+  while (!started) co_await env.sleep(1ms);
+  group.cancel();
+  EXPECT_TRUE(unwound);
+}
+
+LOOP_TEST(Readiness, IsReportedAgainAfterACancelledWait) {
+  const Doorbell doorbell;
+  EXPECT_EQ(co_await error_of(with_timeout(env, 5ms, wait_ready(env, doorbell.fd(), POLLIN))),
+            Code::kUnavailable);
+  EXPECT_EQ(co_await wait_ready(env, doorbell.fd(), POLLIN | POLLOUT), POLLOUT);
+  doorbell.ring();
+  EXPECT_EQ(co_await wait_ready(env, doorbell.fd(), POLLIN), POLLIN);
+}
+
+Task<> raise_signal(int number) {
+  std::raise(number);
+  co_return;
+}
+
+LOOP_TEST(Signals, AreCaughtWhileAwaited) {
+  for (const int number : {SIGTERM, SIGINT}) {
+    TaskGroup group(env);
+    group.spawn(raise_signal(number));
+    EXPECT_EQ(co_await stop_signal(env), number);
+  }
+}
+
+}  // namespace
+}  // namespace millpond::os
