@@ -11,7 +11,7 @@ namespace millpond::config {
 struct Setting {
   std::string key;
   std::variant<std::string, int64_t, bool> value;
-  std::string comment;
+  std::string comment{};
 };
 
 class Draft {

@@ -46,8 +46,8 @@ std::vector<Section> Section::named_tables(std::string_view key) const {
   const Section outer = table(key);
   std::vector<Section> sections;
   for (const auto& [name, value] : *outer.table_) sections.push_back(outer.table(name.str()));
-  std::ranges::stable_sort(
-      sections, {}, [](const Section& section) { return section.table_->source().begin.line; });
+  std::ranges::sort(sections, {},
+                    [](const Section& section) { return section.table_->source().begin.line; });
   return sections;
 }
 

@@ -1,1 +1,1 @@
-millpond_library(dev admin config)
+millpond_library(dev admin config os process)

@@ -1,0 +1,51 @@
+#include "cli/output.h"
+
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace millpond::cli {
+
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+void complain(std::string_view message) { fmt::print(stderr, "millpond: {}\n", message); }
+
+Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+Json or_null(uint64_t number) { return number == 0 ? Json() : Json(number); }
+std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
+
+std::string date_text(int64_t unix_seconds) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(unix_seconds));
+}
+
+std::string count_text(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+Table::Table(std::vector<std::string> headings) {
+  for (std::string& heading : headings) {
+    to_the_right_.push_back(heading.starts_with('>'));
+    if (to_the_right_.back()) heading.erase(0, 1);
+  }
+  if (!std::ranges::all_of(headings, &std::string::empty)) add(std::move(headings));
+}
+
+void Table::print() const {
+  std::vector<size_t> widths(to_the_right_.size());
+  for (const auto& row : rows_) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const auto& row : rows_) {
+    std::string line;
+    for (size_t i = 0; i < row.size(); ++i) {
+      line += to_the_right_[i] ? fmt::format("{:>{}}  ", row[i], widths[i])
+                               : fmt::format("{:<{}}  ", row[i], widths[i]);
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+}  // namespace millpond::cli

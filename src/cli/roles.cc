@@ -1,0 +1,164 @@
+#include "cli/roles.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+
+#include "cli/output.h"
+#include "etcd/store.h"
+#include "io/task_group.h"
+#include "os/files.h"
+#include "os/os.h"
+#include "process/descriptor.h"
+#include "process/spawn.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Finds the process to be, and starts its log.
+template <class Options>
+const Options& assume(const config::Config& config, const std::vector<Options>& listed,
+                      std::string_view role, const std::string& name) {
+  const std::string wanted = !name.empty()        ? name
+                             : listed.size() == 1 ? listed.front().name
+                                                  : config::machine_name();
+  const auto found = std::ranges::find(listed, wanted, &Options::name);
+  if (found == listed.end()) {
+    std::vector<std::string> names(listed.size());
+    std::ranges::transform(listed, names.begin(), &Options::name);
+    throw Error(
+        Code::kNotFound, "{} has no [{}.{}]{}", config.file.string(), role, wanted,
+        names.empty() ? "" : fmt::format(": give --name, one of {}", fmt::join(names, ", ")));
+  }
+  spdlog::set_level(spdlog::level::info);
+  spdlog::cfg::load_env_levels();
+  spdlog::info("starting {} {}, millpond " MILLPOND_VERSION, role, wanted);
+  return *found;
+}
+
+void make_parent(const fs::path& path) {
+  const fs::path parent = path.parent_path();
+  if (fs::exists(parent)) return;
+  make_parent(parent);
+  fs::create_directory(parent);
+  os::sync_parent(parent);
+}
+
+void prepare_store(const fs::path& path) {
+  // A misspelt device would otherwise become a file in memory.
+  if (path.string().starts_with("/dev/") && !path.string().starts_with("/dev/shm/") &&
+      !fs::exists(path)) {
+    throw Error(Code::kNotFound, "there is no device {}", path.string());
+  }
+  make_parent(path);
+}
+
+Task<> settle(Task<> task, Promise<> promise) {
+  const Result<> result = co_await attempt(std::move(task));
+  result ? promise.set() : promise.fail(result.error());
+}
+
+// Cancels the other task when one ends.
+Task<> either(Env& env, Task<> one, Task<> other) {
+  const Promise<> ended;
+  TaskGroup tasks(env);
+  tasks.spawn(settle(std::move(one), ended));
+  tasks.spawn(settle(std::move(other), ended));
+  co_await ended.get();
+}
+
+Task<> stop_request(Env& env) {
+  spdlog::info("stopping on SIG{}", sigabbrev_np(co_await os::stop_signal(env)));
+}
+
+Task<> serve_host(rpc::Network& network, host::Options options) {
+  const Promise<> stop;
+  TaskGroup tasks(network.env());
+  tasks.spawn(settle(stop_request(network.env()), stop));
+  co_await host::serve(network, std::move(options), stop);
+}
+
+Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Options options) {
+  Env& env = network.env();
+  const std::unique_ptr<meta::Store> store = etcd::open_store(env, std::move(access));
+  co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
+}
+
+Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
+
+// Leaves a process behind that, once the result is closed, sees the member through to its vote. It
+// ends with the member. Call this before any thread is started.
+process::Descriptor fork_promoter(const etcd::MemberOptions& member) {
+  const process::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  std::array<int, 2> ends{};
+  const pid_t child = self && pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
+  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
+  if (child > 0) {
+    waitpid(child, nullptr, 0);
+    close(ends[0]);
+    return process::Descriptor(ends[1]);
+  }
+  // etcd would never reap a child, so this is left to a grandchild.
+  if (fork() != 0) _exit(0);
+  close(ends[1]);
+  char nothing = 0;
+  std::ignore = read(ends[0], &nothing, 1);
+  try {
+    os::run([&](Env& env) {
+      return either(env, readable(env, self.get()), etcd::await_member(env, member));
+    });
+  } catch (const std::exception& error) {
+    complain(error.what());
+  }
+  _exit(0);
+}
+
+Task<> prepare_etcd(Env& env, etcd::MemberOptions member, process::Command& command) {
+  std::ranges::copy(co_await etcd::prepare_member(env, std::move(member)),
+                    std::back_inserter(command));
+}
+
+}  // namespace
+
+void run_node(Context& context, const std::string& name) {
+  const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
+  prepare_store(options.log_path);
+  prepare_store(options.pool_path);
+  context.run([&](rpc::Network& network) {
+    return either(network.env(), stop_request(network.env()), node::serve(network, options));
+  });
+}
+
+void run_host(Context& context, const std::string& name) {
+  const host::Options& options = assume(context.config(), context.config().hosts, "host", name);
+  make_parent(options.socket);
+  context.run([&](rpc::Network& network) { return serve_host(network, options); });
+}
+
+void run_manager(Context& context, const std::string& name) {
+  const config::Config& config = context.config();
+  const config::Manager& manager = assume(config, config.managers, "manager", name);
+  context.run(
+      [&](rpc::Network& network) { return serve_manager(network, config.etcd, manager.options); });
+}
+
+void run_etcd(Context& context, const std::string& name) {
+  const etcd::MemberOptions& member =
+      assume(context.config(), context.config().etcd_members, "etcd", name);
+  make_parent(member.directory);
+  const process::Descriptor closed_by_exec = fork_promoter(member);
+  process::Command command{"etcd"};
+  os::run([&](Env& env) { return prepare_etcd(env, member, command); });
+  process::become(command);
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,73 @@
+#include "cli/vm_arguments.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace millpond::cli {
+namespace {
+
+// Longer than an upgrade of the host, or a wait for etcd to elect a leader.
+constexpr int kReconnectSeconds = 300;
+
+bool is_plain(char c, std::string_view punctuation) {
+  return absl::ascii_isalnum(c) || punctuation.contains(c);
+}
+
+std::string percent_encoded(const std::string& text) {
+  std::string encoded;
+  for (const char c : text) {
+    encoded +=
+        is_plain(c, "-._~/@") ? std::string(1, c) : fmt::format("%{:02X}", static_cast<uint8_t>(c));
+  }
+  return encoded;
+}
+
+std::string xml_text(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}});
+}
+
+// a to z, then aa.
+std::string drive_letters(size_t index) {
+  return (index < 26 ? "" : drive_letters(index / 26 - 1)) + static_cast<char>('a' + index % 26);
+}
+
+}  // namespace
+
+std::string qemu_arguments(const Attachment& disk, size_t index) {
+  const std::string node = fmt::format("millpond{}", index);
+  const std::string blockdev = fmt::format(
+      "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},{}",
+      node, absl::StrReplaceAll(disk.socket, {{",", ",,"}}), disk.name, kReconnectSeconds,
+      disk.name.contains('@') ? "read-only=on" : "discard=unmap");
+  return fmt::format("-blockdev {} -device virtio-blk-pci,drive={}", shell_word(blockdev), node);
+}
+
+std::string libvirt_xml(const Attachment& disk, size_t index) {
+  return fmt::format(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+  <source protocol='nbd' name='{}'>
+    <host transport='unix' socket='{}'/>
+    <reconnect delay='{}'/>
+  </source>
+  <target dev='vd{}' bus='virtio'/>{}
+</disk>)",
+                     xml_text(disk.name), xml_text(disk.socket), kReconnectSeconds,
+                     drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
+}
+
+std::string nbd_uri(const Attachment& disk) {
+  return fmt::format("nbd+unix:///{}?socket={}", percent_encoded(disk.name),
+                     percent_encoded(disk.socket));
+}
+
+std::string shell_word(const std::string& text) {
+  if (!text.empty() && std::ranges::all_of(text, [](char c) { return is_plain(c, "-._/@=,:+"); })) {
+    return text;
+  }
+  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
+}
+
+}  // namespace millpond::cli

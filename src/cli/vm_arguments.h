@@ -1,0 +1,22 @@
+// An attached disk, as QEMU and libvirt want to be told of it. Both are set to wait for a host that
+// restarts, where by default they would fail the guest's requests at once.
+#pragma once
+
+#include <string>
+
+namespace millpond::cli {
+
+struct Attachment {
+  std::string name;  // DISK, or DISK@SNAPSHOT
+  std::string socket;
+};
+
+// `index` tells a VM's disks apart, from zero.
+std::string qemu_arguments(const Attachment& disk, size_t index);
+std::string libvirt_xml(const Attachment& disk, size_t index);
+std::string nbd_uri(const Attachment& disk);
+
+// `text`, quoted if a shell would take it for anything but one word.
+std::string shell_word(const std::string& text);
+
+}  // namespace millpond::cli

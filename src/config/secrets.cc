@@ -1,0 +1,42 @@
+#include "config/secrets.h"
+
+#include "etcd/certificates.h"
+
+namespace millpond::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+void issue(const etcd::Credentials& wanted, const std::vector<std::string>& hosts) {
+  if (fs::exists(wanted.certificate)) return;
+  etcd::issue_certificate(fs::path(wanted.authority).parent_path(),
+                          fs::path(wanted.certificate).stem(), hosts);
+}
+
+}  // namespace
+
+void create_root_secrets(const Config& config) {
+  if (!fs::exists(config.key_file)) tls::Key::generate().save(config.key_file);
+  const fs::path authority = config.etcd.credentials.authority;
+  if (fs::exists(authority)) return;
+  fs::create_directories(authority.parent_path());
+  fs::permissions(authority.parent_path(), fs::perms::owner_all);
+  etcd::create_authority(authority.parent_path());
+}
+
+void issue_missing_certificates(const Config& config) {
+  issue(config.etcd.credentials, {});
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    const auto self = std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
+    std::vector hosts{host_of(self->client)};
+    if (host_of(self->peer) != hosts.front()) hosts.push_back(host_of(self->peer));
+    issue(member.credentials, hosts);
+  }
+}
+
+std::string host_of(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
+}  // namespace millpond::config

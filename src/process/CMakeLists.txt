@@ -1,0 +1,1 @@
+millpond_library(process base absl::cleanup absl::strings)

@@ -1,0 +1,46 @@
+"""Run with `/usr/bin/python3 -m pytest tests/cluster`. $MILLPOND names the program to test."""
+
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+pytest.register_assert_rewrite("cluster")
+
+from cluster import Cluster  # noqa: E402
+
+SMALL = {"log_size": "128M", "pool_size": "2G", "node_cache": "32M", "host_memory": "128M"}
+
+
+@pytest.fixture
+def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts a cluster: small, unless flags of `dev up` say otherwise."""
+    made: list[Cluster] = []
+
+    def make(directory: str = "pond", **flags: object) -> Cluster:
+        made.append(Cluster(tmp_path / directory))
+        made[-1].up(**{**SMALL, **flags})
+        return made[-1]
+
+    yield make
+    for each in made[1:]:
+        each.cli("dev", "down", each.dir, status=None)
+    for each in made:
+        each.destroy()
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three nodes, two hosts, a manager and etcd, for this test alone."""
+    return make_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """For the tests of one file that harm no process, and each use disks of their own."""
+    shared = Cluster(tmp_path_factory.mktemp("shared") / "pond")
+    try:
+        shared.up(**SMALL)
+        yield shared
+    finally:
+        shared.destroy()
