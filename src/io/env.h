@@ -33,6 +33,11 @@ class Stream {
 
   // Ends the stream at once, in both directions, and wakes whoever waits on it.
   virtual void close() = 0;
+  // Returns once the peer has closed or the stream has ended, even if bytes remain unread.
+  virtual Task<> hung_up() {
+    Condition never;
+    co_await never.wait();
+  }
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;
 };
