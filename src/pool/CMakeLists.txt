@@ -1,1 +1,1 @@
-millpond_library(pool cluster)
+millpond_library(pool cluster absl::node_hash_map)

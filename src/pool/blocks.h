@@ -32,6 +32,14 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+struct StoredSegment {
+  SegmentId id;
+  GroupId group = 0;
+  uint32_t blocks = 0;
+
+  auto operator<=>(const StoredSegment&) const = default;
+};
+
 // A block's tag says what it is: for guest data, its block number on the disk; for a page of a map,
 // kPageTag plus its slot.
 inline constexpr uint64_t kPageTag = uint64_t{1} << 63;

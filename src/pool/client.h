@@ -11,13 +11,7 @@
 
 namespace millpond::pool {
 
-struct StoredSegment {
-  SegmentId id;
-  GroupId group = 0;
-  uint32_t blocks = 0;
-
-  auto operator<=>(const StoredSegment&) const = default;
-};
+struct Placement;
 
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
 class Client : public BlockSource {
@@ -64,9 +58,14 @@ class Writer : public SegmentSink {
   void prepare_commit(meta::Transaction& transaction, pb::Layer& layer) const;
 
  private:
+  Task<Placement> place(uint32_t blocks);
+
   Client& client_;
   SegmentId& next_;
   Purpose purpose_;
+  GroupId current_ = 0;
+  uint64_t blocks_in_current_ = 0;
+  uint32_t rotations_ = 0;
   std::map<GroupId, Revision> groups_;
 };
 

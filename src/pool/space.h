@@ -2,6 +2,8 @@
 // upkeep may use; room for what is in the logs, which destage may use too; and the rest.
 #pragma once
 
+#include <optional>
+
 #include "cluster/cluster.pb.h"
 #include "pool/blocks.h"
 
@@ -9,6 +11,7 @@ namespace millpond::pool {
 
 // How full a write for `purpose` may leave a pool.
 uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose);
+uint64_t room_on(const pb::NodeView& node, Purpose purpose);
 
 // How many more bytes destage can place, with all their copies, on the nodes that are up. Guest
 // writes must be refused once the logs hold this much. Nothing while too few nodes are up to tell.

@@ -1,0 +1,23 @@
+// What a Client and its Writers share.
+#pragma once
+
+#include "io/sync.h"
+#include "pool/client.h"
+#include "pool/copy_reader.h"
+#include "pool/read_through.h"
+
+namespace millpond::pool {
+
+struct Client::State {
+  State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+        uint64_t cache_bytes);
+
+  Peers peers;
+  GroupRecords groups;
+  CopyReader copies;
+  ReadThrough cached;
+  Semaphore write_window{32 * kMiB};
+  TaskGroup tidying;  // deletes what failed writes left behind
+};
+
+}  // namespace millpond::pool
