@@ -32,6 +32,9 @@ class Links {
   bool outdated(const LogSet& members) const {
     return has_log_set() && !same_members(members, log_set_);
   }
+  Task<> wait_for_log_set() {
+    while (!has_log_set()) co_await log_set_changed_.wait();
+  }
   Condition& log_set_changed() { return log_set_changed_; }
 
   // The link stays up for as long as somebody holds it.

@@ -22,6 +22,7 @@ class Stream {
   // Between `least` and `most` bytes. Throws kUnavailable once the stream has ended. One reader at
   // a time; a stream that nobody reads buffers a bounded amount and then holds its peer back.
   virtual Task<Bytes> read_some(size_t least, size_t most) = 0;
+  // The result is a buffer of its own, fit to be kept.
   Task<Bytes> read(size_t size) { return read_some(size, size); }
 
   // Queues `bytes`. All that one turn of the loop queues leaves together. No-op on an ended stream.

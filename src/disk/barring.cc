@@ -1,0 +1,38 @@
+#include "disk/barring.h"
+
+#include <algorithm>
+
+namespace millpond::disk {
+namespace {
+
+using Hosts = google::protobuf::RepeatedPtrField<std::string>;
+
+bool contains(const Hosts& hosts, const std::string& host) {
+  return std::ranges::find(hosts, host) != hosts.end();
+}
+
+void add(Hosts& hosts, std::string host) {
+  if (!contains(hosts, host)) hosts.Add(std::move(host));
+}
+
+}  // namespace
+
+bool is_barred(const pb::Disk& disk, const std::string& host) {
+  return contains(disk.barred(), host);
+}
+
+void displace(pb::Disk& disk, const std::string& host) { add(*disk.mutable_displaced(), host); }
+
+void unbar(pb::Disk& disk, const std::string& host) {
+  Hosts& barred = *disk.mutable_barred();
+  barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
+}
+
+void bar_displaced(pb::Disk& disk, const std::string& server) {
+  for (const std::string& host : disk.displaced()) {
+    if (host != server) add(*disk.mutable_barred(), host);
+  }
+  disk.clear_displaced();
+}
+
+}  // namespace millpond::disk

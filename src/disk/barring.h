@@ -1,0 +1,19 @@
+// Keeps a VM that outlived its host's ownership from reconnecting and resending its writes.
+//
+// A host that loses a disk while it may have clients is displaced. It is barred once another host
+// serves a client, and until an operator attaches the disk there.
+#pragma once
+
+#include <string>
+
+#include "meta/records.pb.h"
+
+namespace millpond::disk {
+
+bool is_barred(const pb::Disk& disk, const std::string& host);
+void displace(pb::Disk& disk, const std::string& host);
+void unbar(pb::Disk& disk, const std::string& host);
+// Bars every displaced host but `server`.
+void bar_displaced(pb::Disk& disk, const std::string& server);
+
+}  // namespace millpond::disk

@@ -1,0 +1,203 @@
+#include "disk/destager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "meta/catalog.h"
+
+namespace millpond::disk {
+namespace {
+
+// A takeover reads a header for each record of the tail, from each log.
+constexpr size_t kBatchRecords = 8192;
+constexpr size_t kMostTailRecords = 4 * kBatchRecords;
+constexpr uint64_t kMostTailBytes = 512 * kMiB;
+
+// Each destage is a commit, so a quiet disk waits one to two of these.
+constexpr Duration kLeastAge = 60s;
+// A disk that has done real work and then stopped gives its log space, and trimmed space, back.
+constexpr Duration kIdleTime = 5s;
+constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
+
+constexpr size_t kBatchesAtOnce = 8;
+constexpr size_t kBaseReadsAtOnce = 16;
+constexpr Duration kLeastRetryPause = 10ms;
+constexpr Duration kMostRetryPause = 1s;
+
+Task<Bytes> read_base(Context& context, const LayerView& view, uint64_t block) {
+  co_return flatten(co_await view.read(context.env, context.pool, block * kBlockBytes, kBlockBytes,
+                                       pool::Purpose::kDestage));
+}
+
+}  // namespace
+
+Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail,
+                   std::function<void()> on_progress)
+    : context_(context),
+      tenure_(tenure),
+      stack_(stack),
+      tail_(tail),
+      on_progress_(std::move(on_progress)) {}
+
+void Destager::hurry() {
+  wanted_ = tail_.last();
+  wake_.notify_all();
+}
+
+void Destager::on_record() {
+  last_record_ = context_.env.now();
+  if (oldest_due_ == kNever) {
+    oldest_due_ = last_record_ + kLeastAge + Duration(context_.env.random() % kLeastAge.count());
+    wake_.notify_all();
+  } else if (is_pressing()) {
+    wake_.notify_all();
+  }
+}
+
+bool Destager::tail_is_full() const {
+  return tail_.size() >= kMostTailRecords || tail_.written_bytes() >= kMostTailBytes;
+}
+
+bool Destager::is_pressing() const {
+  return tail_.destaged() < wanted_ || !tenure_.record().cuts().empty() ||
+         tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.batch_bytes ||
+         (tail_.size() > 0 && tail_.crowds_memory());
+}
+
+Time Destager::due_at() const {
+  if (tail_.written_bytes() + tail_.zeroed_bytes() < kWorthIdleDestage) return oldest_due_;
+  return std::min(oldest_due_, last_record_ + kIdleTime);
+}
+
+Task<> Destager::run() {
+  Env& env = context_.env;
+  Duration pause = kLeastRetryPause;
+  while (!tenure_.has_ended()) {
+    if (!is_pressing() && env.now() < due_at()) {
+      co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : kNever);
+      continue;
+    }
+    const std::shared_ptr<const LayerView> view = stack_.view();
+    const Result<> done = co_await attempt(destage());
+    if (done) {
+      pause = kLeastRetryPause;
+      continue;
+    }
+    if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
+    if (pause < kMostRetryPause && 2 * pause >= kMostRetryPause && !tenure_.has_ended()) {
+      spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
+    }
+    co_await env.sleep(pause);
+    pause = std::min(2 * pause, kMostRetryPause);
+  }
+}
+
+// A batch stays within one layer, and within bounds that keep its memory and its time small.
+Seq Destager::batch_end() const {
+  const auto& cuts = tenure_.record().cuts();
+  const Seq limit =
+      std::min(cuts.empty() ? tail_.last() : cuts[0].through(), tail_.destaged() + kBatchRecords);
+  Seq end = tail_.destaged();
+  for (uint64_t bytes = 0; end < limit && bytes < context_.batch_bytes;) {
+    const TailRecord& record = tail_.at(++end);
+    bytes += record.zero ? 0 : round_up(record.range.length, kBlockBytes);
+  }
+  return end;
+}
+
+Task<> Destager::destage() {
+  const uint64_t least_share = 2 * context_.batch_bytes / kBatchesAtOnce;
+  const Semaphore::Permit writing = co_await writing_.acquire();
+  const Semaphore::Permit memory = co_await context_.destaging.acquire(
+      std::clamp(tail_.written_bytes(), least_share, context_.batch_bytes));
+  Seq end = 0;
+  {
+    // A snapshot holds the lock from fixing its cut to committing it.
+    const Tenure::Lock lock = co_await tenure_.lock();
+    tenure_.check();
+    end = batch_end();
+  }
+
+  const Batch batch = co_await build(end);
+  pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
+  const std::vector<pool::Address> segments = co_await write(batch, writer);
+  map::LayerMap map = *stack_.view()->top;
+  if (map::Extents changes = extents_of(batch, segments); !changes.empty()) {
+    map = co_await map.apply(std::move(changes), writer);
+  }
+  if (!co_await commit(end, map, writer)) {
+    probe("disk.destage_conflict");
+    throw Error(Code::kBusy, "a placement group changed during the batch");
+  }
+
+  for (size_t i = 0; i < batch.blocks.size(); ++i) {
+    if (batch.cacheable[i]) context_.pool.remember(address_of(segments, i), batch.blocks[i]);
+  }
+  context_.totals.destaged_bytes += batch.blocks.size() * kBlockBytes;
+  oldest_due_ = kNever;
+  if (tail_.size() > 0) on_record();
+  on_progress_();
+}
+
+Task<Batch> Destager::build(Seq end) {
+  std::vector<TailRecord> records;
+  records.reserve(end - tail_.destaged());
+  for (Seq seq = tail_.destaged() + 1; seq <= end; ++seq) records.push_back(tail_.at(seq));
+  if (records.empty()) co_return {};
+  Survivors survivors = co_await compute(
+      context_.env, [records = std::move(records)] { return find_survivors(records); });
+  co_await load_data(context_, tenure_, survivors.records);
+
+  const std::shared_ptr<const LayerView> view = stack_.view();
+  std::vector<Task<Bytes>> reads;
+  reads.reserve(survivors.partial_blocks.size());
+  for (const uint64_t block : survivors.partial_blocks)
+    reads.push_back(read_base(context_, *view, block));
+  std::vector<Bytes> bases = co_await gather(context_.env, std::move(reads), kBaseReadsAtOnce);
+  co_return co_await compute(context_.env,
+                             [survivors = std::move(survivors), bases = std::move(bases)] {
+                               return assemble(survivors, bases);
+                             });
+}
+
+Task<std::vector<pool::Address>> Destager::write(const Batch& batch, pool::SegmentSink& sink) {
+  std::vector<Task<pool::Address>> writes;
+  for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
+    const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
+    writes.push_back(sink.write({from, to}));
+    from = to;
+  }
+  co_return co_await gather(context_.env, std::move(writes));
+}
+
+Task<bool> Destager::commit(Seq end, const map::LayerMap& map, const pool::Writer& writer) {
+  const Tenure::Lock lock = co_await tenure_.lock();
+  const auto& cuts = tenure_.record().cuts();
+  const bool finishes_layer = !cuts.empty() && cuts[0].through() == end;
+  pb::Layer layer;
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    disk.set_destaged(end);
+    layer = stack_.filling().record;
+    map.store_in(layer);
+    writer.prepare_commit(transaction, layer);
+    if (finishes_layer) {
+      disk.mutable_cuts()->DeleteSubrange(0, 1);
+      layer.clear_disk();
+      meta::next_term(layer);
+    }
+    transaction.expect(meta::layers() / layer.id(), stack_.filling().revision);
+    transaction.put(meta::layers() / layer.id(), layer);
+  };
+  const std::optional<Revision> revision =
+      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+  if (!revision) co_return false;
+  if (finishes_layer) {
+    stack_.finish({std::move(layer), *revision});
+  } else {
+    stack_.update({std::move(layer), *revision}, map);
+  }
+  tail_.drop_through(end);
+  co_return true;
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,183 @@
+#include "disk/disk.h"
+
+#include "base/probe.h"
+#include "meta/catalog.h"
+
+namespace millpond::disk {
+namespace {
+
+// Bounds the disk's record, and the layers that a takeover reads.
+constexpr int kMostCuts = 16;
+
+}  // namespace
+
+Disk::Disk(Context& context, Claim claim)
+    : context_(context),
+      needs_recovery_(claim.needs_recovery),
+      tenure_(context, std::move(claim.disk), [this] { on_end(); }),
+      stack_(context, tenure_, std::move(claim.layers)),
+      tail_(context.tails, record().destaged()),
+      destager_(context, tenure_, stack_, tail_, [this] { progress_.notify_all(); }),
+      reading_{context, tenure_, stack_, tail_},
+      tasks_(context.env) {}
+
+Task<> Disk::open(bool accept_loss) {
+  if (needs_recovery_) {
+    for (log::Record& recovered : co_await recover(context_, tenure_, accept_loss)) {
+      tail_.add(std::move(recovered));
+    }
+  }
+  co_await stack_.reload(nullptr);
+  appender_.emplace(
+      context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
+      appender::Appender::Events{
+          .acknowledged = [this](log::Record done) { on_acknowledged(std::move(done)); },
+          .fenced = [this] { tenure_.end_by_takeover(); },
+          .destage_wanted = [this] { destager_.hurry(); }});
+  // Recovered records may have lost a copy along with their host.
+  destager_.hurry();
+  tasks_.spawn(destager_.run());
+  tasks_.spawn(keep_epoch_current());
+}
+
+Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
+  if (!appender_->has_lease()) co_await appender_->wait_for_lease();
+  co_return co_await reading_.read(offset, length);
+}
+
+Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
+  co_await appender_->wait_for_lease();
+  co_return co_await reading_.allocation(offset, length);
+}
+
+Task<> Disk::write(uint64_t offset, Bytes data) {
+  Seq last = 0;
+  for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
+    const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
+    last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)});
+  }
+  co_await appender_->wait_for(last);
+}
+
+Task<> Disk::zero(uint64_t offset, uint64_t length) {
+  const Seq seq =
+      co_await append({.header = {.offset = offset, .length = length, .kind = log::Kind::kZero}});
+  co_await appender_->wait_for(seq);
+}
+
+Task<Seq> Disk::append(log::Record record) {
+  while (!tenure_.has_ended() && (!appender_->has_room() || destager_.tail_is_full())) {
+    co_await progress_.wait();
+  }
+  co_return appender_->append(std::move(record));
+}
+
+void Disk::on_acknowledged(log::Record record) {
+  context_.totals.written_bytes += record.data.size();
+  tail_.add(std::move(record));
+  destager_.on_record();
+  progress_.notify_all();
+}
+
+void Disk::on_end() {
+  if (appender_) appender_->stop();
+  progress_.notify_all();
+}
+
+Task<> Disk::snapshot(std::string name, uint64_t intent) {
+  Tenure::Lock lock = co_await tenure_.lock();
+  while (record().cuts_size() >= kMostCuts && !tenure_.has_ended()) {
+    lock = {};
+    co_await progress_.wait();
+    lock = co_await tenure_.lock();
+  }
+  pb::Layer next;
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    const VersionedLayer& top = stack_.writable();
+    pb::Cut& cut = *disk.add_cuts();
+    cut.set_layer(top.record.id());
+    cut.set_through(appender_->acknowledged());
+    transaction.expect(meta::layers() / top.record.id(), top.revision);
+    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent);
+  };
+  const std::optional<Revision> revision =
+      co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit);
+  if (!revision) throw Error(Code::kExists, "snapshot {}@{} already exists", record().name(), name);
+  stack_.push({std::move(next), *revision});
+  destager_.on_cut();
+}
+
+Task<> Disk::refresh() { co_await tenure_.refresh(co_await tenure_.lock()); }
+
+Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { change(disk); };
+  co_await tenure_.commit(co_await tenure_.lock(), meta::Urgency::kUrgent, edit);
+}
+
+Task<> Disk::detach() {
+  const auto settled = [this] {
+    return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
+  };
+  const auto edit = [this](pb::Disk& disk, meta::Transaction& transaction) {
+    disk.set_term(disk.term() + 1);
+    disk.clear_owner();
+    disk.clear_owner_session();
+    disk.clear_epochs();
+    transaction.erase(meta::owned_by(context_.host) / disk.id());
+    pb::Layer layer = stack_.filling().record;
+    meta::next_term(layer);
+    transaction.expect(meta::layers() / layer.id(), stack_.filling().revision);
+    transaction.put(meta::layers() / layer.id(), layer);
+  };
+  for (;;) {
+    while (!settled()) {
+      tenure_.check();
+      destager_.hurry();
+      co_await progress_.wait();
+    }
+    const Tenure::Lock lock = co_await tenure_.lock();
+    // A snapshot may have slipped in.
+    if (!settled()) continue;
+    if (co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit)) {
+      tenure_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
+      co_return;
+    }
+    tenure_.end(
+        Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
+    tenure_.check();
+  }
+}
+
+Task<> Disk::keep_epoch_current() {
+  while (!tenure_.has_ended()) {
+    if (context_.links.outdated(appender_->epoch().members())) {
+      co_await attempt(replace_epoch());
+    } else {
+      co_await context_.links.log_set_changed().wait();
+    }
+  }
+}
+
+// Between the two commits both epochs are open, so a takeover would search both.
+Task<> Disk::replace_epoch() {
+  const Tenure::Lock lock = co_await tenure_.lock();
+  if (!context_.links.outdated(appender_->epoch().members())) co_return;
+  probe("disk.epoch_replaced");
+  const pb::Epoch next = tenure_.draft_epoch();
+  const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    *disk.add_epochs() = next;
+  };
+  co_await tenure_.commit(lock, meta::Urgency::kNormal, begin);
+  tenure_.check();
+
+  appender_->use_epoch(next);
+  const Seq end = appender_->acknowledged();
+  const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
+  };
+  co_await tenure_.commit(lock, meta::Urgency::kNormal, end_previous);
+  // The old epoch's records may be down to one copy, and destage is the log's only repair.
+  destager_.hurry();
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,58 @@
+// One attached disk, for one tenure. Owned by the host's thread.
+//
+// Reads and writes may be cancelled. Every other call commits, and must be left to finish unless
+// the Disk is destroyed. Once the tenure has ended, every call throws.
+#pragma once
+
+#include "appender/appender.h"
+#include "disk/destager.h"
+#include "disk/reading.h"
+#include "disk/takeover.h"
+
+namespace millpond::disk {
+
+class Disk {
+ public:
+  Disk(Context& context, Claim claim);
+
+  // Recovers the log and loads the chain. Nothing else may be called before it returns.
+  Task<> open(bool accept_loss);
+
+  const pb::Disk& record() const { return tenure_.record(); }
+  Revision revision() const { return tenure_.revision(); }
+  bool has_ended() const { return tenure_.has_ended(); }
+  Task<Error> ended() { return tenure_.ended(); }
+
+  Task<Rope> read(uint64_t offset, uint64_t length);
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
+  Task<> write(uint64_t offset, Bytes data);
+  Task<> zero(uint64_t offset, uint64_t length);
+
+  Task<> snapshot(std::string name, uint64_t intent);
+  // Picks up an operator's changes to the record, or learns of a takeover.
+  Task<> refresh();
+  // Commits a change to the record alone.
+  Task<> amend(std::function<void(pb::Disk&)> change);
+  // Destages everything and gives up ownership. No read or write may be running.
+  Task<> detach();
+
+ private:
+  Task<Seq> append(log::Record record);
+  void on_acknowledged(log::Record record);
+  void on_end();
+  Task<> keep_epoch_current();
+  Task<> replace_epoch();
+
+  Context& context_;
+  const bool needs_recovery_;
+  Tenure tenure_;
+  Stack stack_;
+  Tail tail_;
+  Destager destager_;
+  Reading reading_;
+  std::optional<appender::Appender> appender_;
+  Condition progress_;  // a record was acknowledged, a batch destaged, or the tenure ended
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::disk

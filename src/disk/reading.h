@@ -1,0 +1,22 @@
+// Reads of an attached disk: the tail, laid over the layers.
+#pragma once
+
+#include "disk/allocation.h"
+#include "disk/stack.h"
+#include "disk/tail.h"
+
+namespace millpond::disk {
+
+// Each call looks at the tail and the view at one instant, and looks again if its sources have gone
+// by the time that it reaches them. The caller holds the lease.
+struct Reading {
+  Context& context;
+  Tenure& tenure;
+  Stack& stack;
+  const Tail& tail;
+
+  Task<Rope> read(uint64_t offset, uint64_t length) const;
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,56 @@
+// A disk's records that are acknowledged and not yet destaged. Their data stays in memory while the
+// host has room for it, and must otherwise be read from the log.
+#pragma once
+
+#include <deque>
+
+#include "disk/context.h"
+#include "disk/overlay.h"
+
+namespace millpond::disk {
+
+struct TailRecord {
+  Piece range;
+  bool zero = false;
+  Bytes data;
+
+  bool only_in_log() const { return !zero && data.empty(); }
+  // The data of a piece of this record.
+  Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
+};
+
+class Tail {
+ public:
+  Tail(TailMemory& memory, Seq destaged) : memory_(memory), destaged_(destaged) {}
+  Tail(const Tail&) = delete;
+  Tail& operator=(const Tail&) = delete;
+  ~Tail() { drop_through(last()); }
+
+  Seq destaged() const { return destaged_; }
+  Seq last() const { return destaged_ + records_.size(); }
+  size_t size() const { return records_.size(); }
+  uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t zeroed_bytes() const { return zeroed_bytes_; }
+  // The host is short of memory, and this disk holds at least its share.
+  bool crowds_memory() const;
+
+  const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
+  Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
+
+  // The next record in the sequence. A write may come without its data.
+  void add(log::Record record);
+  void drop_through(Seq seq);
+
+ private:
+  void hold(uint64_t bytes);
+
+  TailMemory& memory_;
+  Seq destaged_;
+  std::deque<TailRecord> records_;
+  Overlay overlay_;
+  uint64_t written_bytes_ = 0;
+  uint64_t zeroed_bytes_ = 0;
+  uint64_t held_bytes_ = 0;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,168 @@
+#include "disk/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "appender/appender.h"
+#include "appender/fetch.h"
+#include "appender/survey.h"
+#include "base/probe.h"
+#include "disk/barring.h"
+#include "meta/catalog.h"
+
+namespace millpond::disk {
+namespace {
+
+constexpr Duration kRetryPause = 50ms;
+
+Task<std::deque<VersionedLayer>> read_layers(meta::Reader& reader, const pb::Disk& disk) {
+  std::vector<meta::Key<pb::Layer>> keys;
+  for (const pb::Cut& cut : disk.cuts()) keys.push_back(meta::layers() / cut.layer());
+  keys.push_back(meta::layers() / disk.layer());
+  std::deque<VersionedLayer> layers;
+  for (std::optional<VersionedLayer>& layer : co_await reader.get_all(std::move(keys))) {
+    if (!layer) throw Error(Code::kDamaged, "a layer of disk {} has no record", disk.name());
+    layers.push_back(std::move(*layer));
+  }
+  co_return layers;
+}
+
+// The disk's history, with data for the records past the mark.
+struct Recovered {
+  Seq mark = 0;
+  std::vector<log::Record> records;
+  std::string loss;
+};
+
+// Surveys until every record that is needed has been read. A source that stops answering drops out
+// of the next survey. With `verify`, every record is read.
+Task<Recovered> settle_history(Context& context, const pb::Disk& disk, bool verify,
+                               uint64_t& bytes_read) {
+  appender::Unreadable unreadable;
+  for (;;) {
+    const appender::History history =
+        co_await appender::survey(context.links, context.meta, disk, unreadable, bytes_read);
+    std::map<Seq, uint64_t> wanted;
+    for (const log::RecordHeader& header : history.records) {
+      if (header.data_bytes() > 0 && (verify || header.seq > history.mark)) {
+        wanted.emplace(header.seq, header.data_bytes());
+      }
+    }
+    appender::Fetched fetched = co_await appender::fetch(context.links, disk, wanted);
+    for (const auto& [seq, data] : fetched.data) {
+      bytes_read += data.size();
+      wanted.erase(seq);
+    }
+    if (fetched.complete) {
+      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
+                          .loss = history.loss};
+      for (const log::RecordHeader& header : history.records) {
+        recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
+      }
+      co_return recovered;
+    }
+    probe("takeover.source_lost");
+    for (const NodeId node : appender::members_of(disk)) {
+      if (fetched.unreachable.contains(node)) continue;
+      for (const auto& [seq, bytes] : wanted) unreadable.emplace(node, seq);
+    }
+    co_await context.env.sleep(kRetryPause);
+  }
+}
+
+// Whether the records past the mark became durable in `epoch` before the log set changed.
+Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch,
+                        const Recovered& recovered) {
+  Condition progress;
+  appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
+                              {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
+                               .fenced = [&] { tenure.end_by_takeover(); },
+                               .destage_wanted = [] {}});
+  for (log::Record record : recovered.records) {
+    if (record.header.seq <= recovered.mark) continue;
+    probe("takeover.appended_again");
+    record.header.recovery = 1;
+    appender.append(std::move(record));
+  }
+  for (;;) {
+    tenure.check();
+    if (appender.acknowledged() == appender.numbered()) co_return true;
+    if (context.links.outdated(epoch.members())) co_return false;
+    co_await progress.wait_until(context.env.now() + kRetryPause);
+  }
+}
+
+}  // namespace
+
+Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
+                                 meta::Versioned<pb::Disk> seen, bool by_operator) {
+  Claim claim{.disk = std::move(seen)};
+  pb::Disk& disk = claim.disk.record;
+  claim.layers = co_await read_layers(reader, disk);
+  claim.needs_recovery = !disk.epochs().empty();
+  co_await context.links.wait_for_log_set();
+
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  if (!disk.owner().empty()) displace(disk, disk.owner());
+  if (!disk.owner().empty() && disk.owner() != context.host) {
+    transaction.erase(meta::owned_by(disk.owner()) / disk.id());
+  }
+  if (by_operator) {
+    unbar(disk, context.host);
+    bar_displaced(disk, context.host);
+  }
+  disk.set_term(disk.term() + 1);
+  disk.set_owner(context.host);
+  disk.set_owner_session(context.session);
+  if (!claim.needs_recovery)
+    *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());
+  transaction.expect(meta::disks() / disk.id(), claim.disk.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+
+  pb::DiskRef owned;
+  owned.set_disk(disk.id());
+  owned.set_owner_session(context.session);
+  transaction.put(meta::owned_by(context.host) / disk.id(), owned);
+
+  VersionedLayer& filling = claim.layers.front();
+  meta::next_term(filling.record);
+  transaction.expect(meta::layers() / filling.record.id(), filling.revision);
+  transaction.put(meta::layers() / filling.record.id(), filling.record);
+
+  const std::optional<Revision> revision = co_await transaction.commit();
+  if (!revision) co_return std::nullopt;
+  claim.disk.revision = filling.revision = *revision;
+  co_return claim;
+}
+
+Task<std::vector<log::Record>> recover(Context& context, Tenure& tenure, bool accept_loss) {
+  const Time started = context.env.now();
+  const pb::Disk found = tenure.record();
+  uint64_t bytes_read = 0;
+  Recovered recovered =
+      co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);
+  if (!recovered.loss.empty() && !accept_loss) co_await tenure.declare_loss(recovered.loss);
+
+  pb::Epoch epoch;
+  do {
+    co_await context.links.wait_for_log_set();
+    epoch = tenure.draft_epoch();
+  } while (!co_await append_again(context, tenure, epoch, recovered));
+
+  // Only an accepted loss puts the mark before a recorded end or a cut.
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    for (pb::Epoch& old : *disk.mutable_epochs()) {
+      old.set_end(old.has_end() ? std::min(old.end(), recovered.mark) : recovered.mark);
+    }
+    for (pb::Cut& cut : *disk.mutable_cuts())
+      cut.set_through(std::min(cut.through(), recovered.mark));
+    *disk.add_epochs() = epoch;
+    disk.clear_loss();
+  };
+  co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
+  spdlog::info("took over disk {} in {} ms: {} records in its tail, {} bytes read from the logs{}",
+               found.name(), (context.env.now() - started) / 1ms, recovered.records.size(),
+               bytes_read, recovered.loss.empty() ? "" : "; accepted that " + recovered.loss);
+  co_return std::move(recovered.records);
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,1 @@
+millpond_library(host disk control nbd)

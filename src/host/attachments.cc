@@ -1,0 +1,172 @@
+#include "host/attachments.h"
+
+#include <spdlog/spdlog.h>
+
+#include "disk/barring.h"
+#include "host/handover.h"
+
+namespace millpond::host {
+namespace {
+
+constexpr size_t kReclaimsAtOnce = 64;
+// A client that has just hung up may not have been noticed yet.
+constexpr Duration kClientGrace = 500ms;
+constexpr Duration kRetryPause = 10ms;
+
+Task<> report(std::shared_ptr<Attachment> /*kept alive*/, Task<> call, Promise<> done) {
+  if (Result<> result = co_await attempt(std::move(call))) {
+    done.set();
+  } else {
+    done.fail(std::move(result.error()));
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Attachment> Attachments::find(DiskId disk) const {
+  const auto found = held_.find(disk);
+  return found != held_.end() && found->second->serving() ? found->second : nullptr;
+}
+
+std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
+  for (const auto& [id, attachment] : held_) {
+    if (attachment->serving() && attachment->disk->record().name() == name) return attachment;
+  }
+  return nullptr;
+}
+
+Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order) {
+  for (;;) {
+    const auto [entry, fresh] = held_.try_emplace(order.disk());
+    if (fresh) {
+      entry->second = std::make_shared<Attachment>();
+      tasks_.spawn(hold(entry->second, order));
+    }
+    const std::shared_ptr<Attachment> attachment = entry->second;
+    const auto opened = co_await attempt(attachment->opened.get());
+    if (opened && attachment->serving()) co_return attachment;
+    // Somebody else's failure may not be ours: their order may have been weaker.
+    if (!opened && fresh) throw Error(opened.error());
+    co_await attachment->removed.get();
+  }
+}
+
+Task<std::shared_ptr<Attachment>> Attachments::owned(DiskId disk) {
+  if (std::shared_ptr<Attachment> attachment = find(disk)) co_return attachment;
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const auto found = co_await reader.get(meta::disks() / disk);
+  if (!found || found->record.owner() != context_.host) {
+    throw Error(Code::kStale, "the disk is not attached to {}", context_.host);
+  }
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(found->record.owner_session());
+  co_return co_await attach(order);
+}
+
+Task<> Attachments::detach(pb::DetachOrder order) {
+  const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
+  disk::Disk& disk = *attachment->disk;
+  const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
+  const Time deadline = context_.env.now() + kClientGrace;
+  while (connected() && !order.force()) {
+    if (!co_await attachment->clients_changed.wait_until(deadline) && connected()) {
+      // The refusal must not come from an owner that has been replaced without knowing it.
+      co_await disk.refresh();
+      throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first",
+                  disk.record().name(), context_.host);
+    }
+  }
+  if (!attachment->serving()) {
+    co_await attachment->removed.get();
+    throw Error(Code::kStale, "the disk is no longer attached to {}", context_.host);
+  }
+  const bool evicts = connected();
+  attachment->revoked.set();
+  if (evicts)
+    co_await disk.amend([this](pb::Disk& record) { disk::displace(record, context_.host); });
+  while (attachment->clients > 0) co_await attachment->clients_changed.wait();
+  co_await disk.detach();
+}
+
+Task<> Attachments::reclaim() {
+  Result<std::vector<meta::Versioned<pb::DiskRef>>> refs;
+  do {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    refs = co_await attempt(reader.list(meta::owned_by(context_.host)));
+  } while (!refs && refs.error().code() == Code::kStale);
+  if (!refs) {
+    spdlog::error("cannot list the disks of this host's last run: {}", refs.error().what());
+    co_return;
+  }
+  std::vector<Task<>> takeovers;
+  for (const auto& ref : *refs)
+    takeovers.push_back(take_back(ref.record.disk(), ref.record.owner_session()));
+  co_await run_all(context_.env, std::move(takeovers), kReclaimsAtOnce);
+}
+
+Task<> Attachments::take_back(DiskId disk, SessionId from) {
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(from);
+  co_await attempt(attach(order));
+}
+
+Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> call) {
+  const Promise<> done;
+  tasks_.spawn(report(std::move(attachment), std::move(call), done));
+  co_await done.get();
+}
+
+// The whole life of an attachment.
+Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order) {
+  std::optional<Error> why;
+  try {
+    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order));
+    co_await attachment->disk->open(order.accept_loss());
+    attachment->opened.set();
+    why = co_await attachment->disk->ended();
+    if (why->code() != Code::kStale) spdlog::warn("{}", why->what());
+  } catch (const Error& error) {
+    why = error;
+    attachment->opened.fail(error);
+  }
+  held_.erase(order.disk());
+  attachment->revoked.set();
+  attachment->removed.set();
+  if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
+}
+
+Task<disk::Claim> Attachments::acquire(pb::AttachOrder order) {
+  for (;;) {
+    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order));
+    if (claim && *claim) co_return std::move(**claim);
+    if (!claim && claim.error().code() != Code::kUndecided) throw Error(claim.error());
+    co_await context_.env.sleep(kRetryPause);
+  }
+}
+
+// Gives nothing if the disk's record must be read again.
+Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order) {
+  co_await context_.links.wait_for_log_set();
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  auto seen = co_await reader.get(meta::disks() / order.disk());
+  if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
+  const pb::Disk& disk = seen->record;
+
+  const bool mine = disk.owner_session() == context_.session;
+  if (order.take_from() != 0 && order.take_from() != disk.owner_session() && !mine) {
+    throw Error(Code::kStale, "disk {} has changed hands", disk.name());
+  }
+  if (disk.owner() == context_.host) {
+    const auto registered = co_await reader.get(meta::hosts() / context_.host);
+    if (registered && registered->record.session() != context_.session) {
+      throw Error(Code::kBusy, "another process has started as {}", context_.host);
+    }
+  } else if (!disk.owner().empty() && order.take_from() == 0) {
+    if (co_await ask_for(network_, uplink_, disk) == Handover::kReleased) co_return std::nullopt;
+  }
+  co_return co_await disk::claim(context_, reader, std::move(*seen), order.unbar());
+}
+
+}  // namespace millpond::host

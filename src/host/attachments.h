@@ -1,0 +1,47 @@
+// The disks that this host owns, and how it gets and gives them up. Owned by the host's thread.
+#pragma once
+
+#include <map>
+
+#include "cluster/uplink.h"
+#include "control/host.pb.h"
+#include "host/attachment.h"
+
+namespace millpond::host {
+
+class Attachments {
+ public:
+  Attachments(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
+      : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
+
+  size_t size() const { return held_.size(); }
+  // Null unless the disk is serving here.
+  std::shared_ptr<Attachment> find(DiskId disk) const;
+  std::shared_ptr<Attachment> find(const std::string& name) const;
+
+  // Gives the disk, serving. The work goes on if the caller is cancelled.
+  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order);
+  // As attach, but throws kStale unless the metadata names this host as the owner.
+  Task<std::shared_ptr<Attachment>> owned(DiskId disk);
+  Task<> detach(pb::DetachOrder order);
+
+  // Takes back the disks of this host's last run.
+  Task<> reclaim();
+
+  // Runs a call on an attachment's disk to its end, even if the caller is cancelled.
+  Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
+
+ private:
+  Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
+  Task<disk::Claim> acquire(pb::AttachOrder order);
+  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order);
+  Task<> take_back(DiskId disk, SessionId from);
+
+  rpc::Network& network_;
+  cluster::Uplink& uplink_;
+  disk::Context& context_;
+  std::map<DiskId, std::shared_ptr<Attachment>> held_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::host

@@ -1,0 +1,47 @@
+// One NBD client's hold on an attached disk.
+#pragma once
+
+#include "host/attachment.h"
+#include "nbd/export.h"
+
+namespace millpond::host {
+
+// Counts as a client for as long as it exists, so the disk is not handed to another host.
+class DiskExport : public nbd::Export {
+ public:
+  explicit DiskExport(std::shared_ptr<Attachment> attachment)
+      : attachment_(std::move(attachment)),
+        disk_(*attachment_->disk),
+        size_(disk_.record().size()) {
+    ++attachment_->clients;
+  }
+  ~DiskExport() override {
+    --attachment_->clients;
+    if (broken_) --attachment_->broken_clients;
+    attachment_->clients_changed.notify_all();
+  }
+
+  nbd::ExportInfo info() const override { return {.size = size_}; }
+  Task<Rope> read(uint64_t offset, uint32_t length) override { return disk_.read(offset, length); }
+  Task<> write(uint64_t offset, Bytes data) override {
+    return disk_.write(offset, std::move(data));
+  }
+  Task<> zero(uint64_t offset, uint64_t length) override { return disk_.zero(offset, length); }
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
+    return disk_.allocation(offset, length);
+  }
+
+  Task<> revoked() override { co_await attachment_->revoked.get(); }
+  void disconnected() override {
+    if (!std::exchange(broken_, true)) ++attachment_->broken_clients;
+    attachment_->clients_changed.notify_all();
+  }
+
+ private:
+  const std::shared_ptr<Attachment> attachment_;
+  disk::Disk& disk_;
+  const uint64_t size_;
+  bool broken_ = false;
+};
+
+}  // namespace millpond::host

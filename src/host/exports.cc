@@ -1,0 +1,121 @@
+#include "host/exports.h"
+
+#include "base/probe.h"
+#include "disk/barring.h"
+#include "host/disk_export.h"
+#include "host/snapshot_export.h"
+
+namespace millpond::host {
+namespace {
+
+// After this, a disk that is attached here is opened from memory.
+constexpr Duration kShortPatience = 1s;
+constexpr Duration kLongPatience = 10s;
+
+template <class T>
+Task<T> from_metadata(Env& env, Duration patience, Task<T> lookup) {
+  Result<T> found = co_await attempt(with_timeout(env, patience, std::move(lookup)));
+  if (!found && found.error().code() == Code::kUnavailable) {
+    throw Error(Code::kUnavailable, "no manager or etcd answers: see `millpond status`");
+  }
+  co_return unwrap(std::move(found));
+}
+
+}  // namespace
+
+Task<std::vector<std::string>> Exports::list() {
+  meta::Reader reader(context_.meta);
+  std::map<DiskId, std::string> disks;
+  std::vector<std::string> names;
+  for (const auto& disk :
+       co_await from_metadata(context_.env, kLongPatience, reader.list(meta::disks()))) {
+    names.push_back(disks[disk.record.id()] = disk.record.name());
+  }
+  for (const auto& snapshot :
+       co_await from_metadata(context_.env, kLongPatience, reader.list(meta::all_snapshots()))) {
+    names.push_back(disks[snapshot.record.disk()] + "@" + snapshot.record.name());
+  }
+  std::ranges::sort(names);
+  co_return names;
+}
+
+Task<nbd::ExportInfo> Exports::describe(std::string name) {
+  const meta::Path path = meta::parse_path(name);
+  if (path.snapshot.empty()) co_return {.size = (co_await find_disk(path.disk)).record.size()};
+  co_return {.size = (co_await find_snapshot(path)).size(), .read_only = true};
+}
+
+Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name) {
+  const meta::Path path = meta::parse_path(name);
+  while (path.snapshot.empty()) {
+    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(path.disk));
+    const Code code = opened ? Code{} : opened.error().code();
+    const bool lost_meanwhile =
+        code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
+    if (!lost_meanwhile) co_return unwrap(std::move(opened));
+  }
+  auto snapshot =
+      std::make_unique<SnapshotExport>(context_, co_await find_snapshot(path), snapshots_changed_);
+  co_await snapshot->open();
+  co_return snapshot;
+}
+
+Task<meta::Versioned<pb::Disk>> Exports::find_disk(std::string name) {
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const Duration patience = attachments_.find(name) ? kShortPatience : kLongPatience;
+  auto found =
+      co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
+  if (!found && found.error().code() == Code::kUnavailable) {
+    if (const std::shared_ptr<Attachment> here = attachments_.find(name)) {
+      probe("host.opened_without_metadata");
+      co_return {here->disk->record(), here->disk->revision()};
+    }
+  }
+  co_return unwrap(std::move(found));
+}
+
+Task<pb::Snapshot> Exports::find_snapshot(meta::Path path) {
+  const meta::Versioned<pb::Disk> disk = co_await find_disk(path.disk);
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  co_return (co_await from_metadata(context_.env, kLongPatience,
+                                    meta::find_snapshot(reader, disk.record, path.snapshot)))
+      .record;
+}
+
+Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name) {
+  const meta::Versioned<pb::Disk> seen = co_await find_disk(std::move(name));
+  check_not_barred(seen.record);
+  pb::AttachOrder order;
+  order.set_disk(seen.record.id());
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
+  disk::Disk& disk = *attachment->disk;
+  if (seen.revision > disk.revision())
+    co_await attachments_.see_through(attachment, disk.refresh());
+  check_not_barred(disk.record());
+  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
+
+  auto client = std::make_unique<DiskExport>(attachment);
+  if (!disk.record().displaced().empty()) {
+    const auto bar = [host = context_.host](pb::Disk& record) {
+      disk::bar_displaced(record, host);
+    };
+    co_await attachments_.see_through(attachment, disk.amend(bar));
+  }
+  // A write of a broken connection must not land after its replacement's.
+  while (attachment->broken_clients > 0) {
+    probe("host.waited_for_broken_client");
+    co_await attachment->clients_changed.wait();
+  }
+  co_return client;
+}
+
+void Exports::check_not_barred(const pb::Disk& disk) const {
+  if (!disk::is_barred(disk, context_.host)) return;
+  probe("host.barred");
+  throw Error(Code::kDenied,
+              "disk {0} was taken from {1} and has been used elsewhere since. If no VM from before "
+              "is still running here, use `millpond disk attach {0} --host {1}`",
+              disk.name(), context_.host);
+}
+
+}  // namespace millpond::host

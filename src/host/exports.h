@@ -1,0 +1,33 @@
+// Turns the names that NBD clients ask for into disks and snapshots.
+#pragma once
+
+#include "host/attachments.h"
+#include "meta/catalog.h"
+#include "nbd/export.h"
+
+namespace millpond::host {
+
+class Exports : public nbd::Exports {
+ public:
+  Exports(disk::Context& context, Attachments& attachments)
+      : context_(context), attachments_(attachments) {}
+
+  Task<std::vector<std::string>> list() override;
+  Task<nbd::ExportInfo> describe(std::string name) override;
+  Task<std::unique_ptr<nbd::Export>> open(std::string name) override;
+
+  // Makes the open snapshots look whether they still exist.
+  void recheck_snapshots() { snapshots_changed_.notify_all(); }
+
+ private:
+  Task<meta::Versioned<pb::Disk>> find_disk(std::string name);
+  Task<pb::Snapshot> find_snapshot(meta::Path path);
+  Task<std::unique_ptr<nbd::Export>> open_disk(std::string name);
+  void check_not_barred(const pb::Disk& disk) const;
+
+  disk::Context& context_;
+  Attachments& attachments_;
+  Condition snapshots_changed_;
+};
+
+}  // namespace millpond::host

@@ -1,0 +1,64 @@
+#include "host/handover.h"
+
+#include "control/host_methods.h"
+#include "io/sync.h"
+#include "io/task_group.h"
+
+namespace millpond::host {
+namespace {
+
+// The owner destages its whole tail before it answers.
+constexpr Duration kDetachTimeout = 30s;
+// Longer than it takes for a dead host to count as silent.
+constexpr Duration kUnreachableFor = 5s;
+constexpr Duration kPoll = 100ms;
+
+Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk) {
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto owner = co_await reader.get(meta::hosts() / disk.owner());
+  if (!owner) throw Error(Code::kUnavailable, "it is not registered");
+  pb::DetachOrder order;
+  order.set_disk(disk.id());
+  co_await network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout);
+}
+
+Task<> keep_asking(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
+                   Promise<Handover> outcome) {
+  const Time deadline = network.env().now() + kUnreachableFor;
+  for (;;) {
+    const Result<> detached = co_await attempt(order_detach(network, meta, disk));
+    const Code code = detached ? Code::kStale : detached.error().code();
+    if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
+      co_return outcome.set(Handover::kReleased);
+    }
+    if (code != Code::kUnavailable) co_return outcome.fail(detached.error());
+    if (network.env().now() > deadline) {
+      co_return outcome.fail(
+          Error(Code::kBusy,
+                "disk {0} is attached to {1}, which does not answer ({2}). To take it "
+                "anyway, use `millpond disk attach {0} --force`",
+                disk.name(), disk.owner(), detached.error().what()));
+    }
+    co_await network.env().sleep(kPoll);
+  }
+}
+
+Task<> watch_for_silence(Env& env, cluster::Uplink& uplink, SessionId owner,
+                         Promise<Handover> outcome) {
+  do {
+    co_await env.sleep(kPoll);
+  } while (!(co_await attempt(uplink.is_silent(owner))).value_or(false));
+  outcome.set(Handover::kSilent);
+}
+
+}  // namespace
+
+Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk) {
+  const Promise<Handover> outcome;
+  TaskGroup askers(network.env());
+  askers.spawn(keep_asking(network, uplink.meta(), disk, outcome));
+  askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
+  co_return co_await outcome.get();
+}
+
+}  // namespace millpond::host

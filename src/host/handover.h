@@ -1,0 +1,17 @@
+// Asking another host for a disk that it owns.
+#pragma once
+
+#include "cluster/uplink.h"
+
+namespace millpond::host {
+
+enum class Handover : uint8_t {
+  kReleased,  // or moved: read the disk's record again
+  kSilent,    // the owner may be taken over
+};
+
+// Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
+// reach.
+Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk);
+
+}  // namespace millpond::host

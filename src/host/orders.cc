@@ -1,0 +1,66 @@
+#include "host/orders.h"
+
+#include "control/host_methods.h"
+#include "disk/barring.h"
+
+namespace millpond::host {
+namespace {
+
+// To whoever gives an order, an owner that has just lost the disk is merely the wrong host.
+Task<pb::Done> as_owner(Task<pb::Done> work) {
+  try {
+    co_return co_await work;
+  } catch (const Error& error) {
+    if (error.code() != Code::kFenced) throw;
+    throw Error(Code::kStale, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+Orders::Orders(disk::Context& context, Attachments& attachments, Exports& exports)
+    : context_(context), attachments_(attachments), exports_(exports) {
+  const auto handle = [this](auto method, auto handler) {
+    router_.on(method, [this, handler](auto order) {
+      return as_owner((this->*handler)(std::move(order)));
+    });
+  };
+  handle(control::kAttach, &Orders::attach);
+  handle(control::kDetach, &Orders::detach);
+  handle(control::kSnapshot, &Orders::snapshot);
+  handle(control::kRefresh, &Orders::refresh);
+}
+
+Task<pb::Done> Orders::attach(pb::AttachOrder order) {
+  // The disk may only seem to be here, if this host has been out of touch.
+  if (const std::shared_ptr<Attachment> held = attachments_.find(order.disk())) {
+    co_await attempt(held->disk->refresh());
+  }
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
+  if (order.unbar() && disk::is_barred(attachment->disk->record(), context_.host)) {
+    co_await attachment->disk->amend(
+        [this](pb::Disk& record) { disk::unbar(record, context_.host); });
+  }
+  co_return {};
+}
+
+Task<pb::Done> Orders::detach(pb::DetachOrder order) {
+  co_await attachments_.detach(std::move(order));
+  co_return {};
+}
+
+Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+  co_await attachment->disk->snapshot(order.name(), order.intent());
+  co_return {};
+}
+
+Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
+  exports_.recheck_snapshots();
+  if (const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk())) {
+    co_await attempt(attachment->disk->refresh());
+  }
+  co_return {};
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,26 @@
+// Carries out what managers and other hosts ask of this one.
+#pragma once
+
+#include "host/exports.h"
+
+namespace millpond::host {
+
+class Orders {
+ public:
+  Orders(disk::Context& context, Attachments& attachments, Exports& exports);
+
+  const rpc::Router& router() const { return router_; }
+
+ private:
+  Task<pb::Done> attach(pb::AttachOrder order);
+  Task<pb::Done> detach(pb::DetachOrder order);
+  Task<pb::Done> snapshot(pb::SnapshotOrder order);
+  Task<pb::Done> refresh(pb::RefreshOrder order);
+
+  disk::Context& context_;
+  Attachments& attachments_;
+  Exports& exports_;
+  rpc::Router router_;
+};
+
+}  // namespace millpond::host
