@@ -1,0 +1,50 @@
+// A manager's part in cleaning. It belongs to one thread, and keeps only what it can work out
+// again. Any number of managers may run one, over the same layers, and die at any step.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/directory.h"
+#include "meta/client.h"
+#include "rpc/network.h"
+
+namespace millpond::cleaner {
+
+struct Options {
+  // A hint: whether this manager should look after that layer now.
+  std::function<bool(LayerId)> is_mine;
+  uint64_t page_cache_bytes = 256 * kMiB;
+};
+
+struct MapReport {
+  uint64_t layers = 0;
+  std::vector<std::string> problems;
+};
+
+class Cleaner {
+ public:
+  Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta, Options options);
+  ~Cleaner();
+
+  // Reclaims garbage until cancelled.
+  Task<> run();
+
+  // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
+  uint64_t cleaned_bytes() const;
+
+  // For each of `layers`, the layer of one disk or snapshot: the bytes, of one copy, that it reads
+  // and nothing else does. Removing it alone frees them.
+  Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
+
+  // Reads the map of every layer in use, and looks for every segment that one names.
+  Task<MapReport> check_maps();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,194 @@
+#include "cleaner/rewrite.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "io/task_group.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// One read of a victim. Longer ones would hold up the guests' reads behind them.
+constexpr uint32_t kReadBlocks = 128;
+constexpr size_t kLookupsInFlight = 16;
+// Merging a child's entries into its parent in batches of this many bounds the memory.
+constexpr size_t kMergeExtents = 65536;
+
+class CountingSink : public pool::SegmentSink {
+ public:
+  CountingSink(pool::SegmentSink& sink, pb::Cleaned& cleaned) : sink_(sink), cleaned_(cleaned) {}
+
+  Task<pool::Address> write(std::vector<pool::Block> blocks) override {
+    cleaned_.set_written_blocks(cleaned_.written_blocks() + blocks.size());
+    return sink_.write(std::move(blocks));
+  }
+
+ private:
+  pool::SegmentSink& sink_;
+  pb::Cleaned& cleaned_;
+};
+
+// The child's entries go into the parent's map, since the older layer is usually the larger.
+Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
+              meta::Transaction& transaction) {
+  const meta::Key<pb::Layer> key = meta::layers() / layer.parent();
+  meta::Reader reader(tools.meta);
+  const auto parent = co_await reader.get(key);
+  if (!parent || parent->record.disk() != 0) {
+    throw Error(Code::kStale, "layer {:016x} cannot be merged", layer.parent());
+  }
+
+  const map::LayerMap own(tools.pages, layer);
+  map::LayerMap merged(tools.pages, parent->record);
+  for (uint64_t block = 0; block < map::kAllBlocks.end();) {
+    map::Extents batch;
+    while (block < map::kAllBlocks.end() && batch.size() < kMergeExtents) {
+      const map::BlockRange range = co_await own.next_range(block);
+      for (const map::Extent& extent : co_await own.lookup(range)) map::append(batch, extent);
+      block = range.end();
+    }
+    merged = co_await merged.apply(std::move(batch), sink);
+  }
+
+  merged.store_in(layer);
+  layer.set_parent(parent->record.parent());
+  *layer.mutable_ancestors() = parent->record.ancestors();
+  if (!parent->record.map().empty()) {
+    layer.add_absorbed(parent->record.id());
+    layer.mutable_absorbed()->MergeFrom(parent->record.absorbed());
+  }
+  transaction.expect(key, parent->revision);
+  transaction.erase(key);
+  probe("cleaner.absorbed");
+}
+
+// Finds what is live by looking up each block's tag, so its cost does not depend on the map's size.
+class Mover {
+ public:
+  Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pb::Cleaned& cleaned)
+      : tools_(tools), map_(std::move(map)), sink_(sink), cleaned_(cleaned) {}
+
+  Task<> empty(pool::StoredSegment victim) {
+    for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
+      const pool::Address first{victim.id, victim.group, slot};
+      Result<std::vector<pool::Block>> blocks = co_await attempt(
+          tools_.pool.read_blocks(first, std::min(kReadBlocks, victim.blocks - slot)));
+      if (!blocks && blocks.error().code() == Code::kDamaged) {
+        spdlog::warn("cannot clean a segment: {}", blocks.error().what());
+        co_return;
+      }
+      co_await keep_live(first, unwrap(std::move(blocks)));
+    }
+    *cleaned_.add_emptied() = to_message(victim);
+  }
+
+  Task<map::LayerMap> finish() {
+    co_await write_survivors();
+    std::ranges::sort(moves_, {}, [](const map::Extent& move) { return move.blocks.first; });
+    map::Extents changes;
+    for (const map::Extent& move : moves_) map::append(changes, move);
+    const map::LayerMap moved = co_await map_.apply(std::move(changes), sink_);
+    if (with_pages_.empty()) co_return moved;
+    co_return co_await moved.move_pages(with_pages_, sink_);
+  }
+
+ private:
+  Task<> keep_live(pool::Address first, std::vector<pool::Block> blocks) {
+    std::vector<uint8_t> live(blocks.size());
+    std::vector<Task<>> lookups;
+    for (size_t i = 0; i < blocks.size(); ++i) {
+      if (blocks[i].tag >= pool::kPageTag) {
+        with_pages_.insert(first.segment);
+      } else {
+        lookups.push_back(find_out(blocks[i].tag, first + i, live[i]));
+      }
+    }
+    co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
+    for (size_t i = 0; i < blocks.size(); ++i) {
+      if (live[i] == 0) continue;
+      survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data)});
+      if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_survivors();
+    }
+  }
+
+  Task<> find_out(uint64_t block, pool::Address address, uint8_t& live) {
+    const map::Extents found = co_await map_.lookup({block, 1});
+    live = !found.empty() && found.front().address == address ? 1 : 0;
+  }
+
+  Task<> write_survivors() {
+    if (survivors_.empty()) co_return;
+    std::vector<pool::Block> blocks = std::exchange(survivors_, {});
+    std::ranges::sort(blocks, {}, &pool::Block::tag);
+    const pool::Address first = co_await sink_.write(blocks);
+    for (size_t i = 0; i < blocks.size(); ++i) map::append(moves_, {{blocks[i].tag, 1}, first + i});
+    *cleaned_.add_survivors() =
+        to_message({first.segment, first.group, static_cast<uint32_t>(blocks.size())});
+  }
+
+  Tools tools_;
+  map::LayerMap map_;
+  pool::SegmentSink& sink_;
+  pb::Cleaned& cleaned_;
+  std::vector<pool::Block> survivors_;
+  std::vector<map::Extent> moves_;  // in the order of writing
+  std::set<pool::SegmentId> with_pages_;
+};
+
+void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
+  if (order.layer() != layer.id() || (order.absorb() != 0 && order.absorb() != layer.parent())) {
+    throw Error(Code::kStale, "layer {:016x} has changed since the order", order.layer());
+  }
+  std::set<pool::SegmentId> seen;
+  for (const pb::Segment& victim : order.victims()) {
+    const pool::SegmentId id = from_message(victim).id;
+    if (!seen.insert(id).second || victim.blocks() == 0) {
+      throw Error(Code::kInvalid, "an order names a victim twice, or an empty one");
+    }
+    if (!is_settled(layer, id)) {
+      throw Error(Code::kStale, "a victim is not a settled segment of layer {:016x}", layer.id());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
+                        meta::Transaction& transaction) {
+  check_order(layer, order);
+  pb::Cleaned cleaned;
+  CountingSink counting(sink, cleaned);
+  if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
+
+  Mover mover(tools, map::LayerMap(tools.pages, layer), counting, cleaned);
+  for (const pb::Segment& victim : order.victims()) co_await mover.empty(from_message(victim));
+  (co_await mover.finish()).store_in(layer);
+
+  const std::set<LayerId> forgotten(order.forget().begin(), order.forget().end());
+  auto& absorbed = *layer.mutable_absorbed();
+  absorbed.erase(std::remove_if(absorbed.begin(), absorbed.end(),
+                                [&](LayerId id) { return forgotten.contains(id); }),
+                 absorbed.end());
+  co_return {std::move(layer), std::move(cleaned)};
+}
+
+bool is_settled(const pb::Layer& layer, pool::SegmentId segment) {
+  if (segment.layer != layer.id()) return std::ranges::count(layer.absorbed(), segment.layer) > 0;
+  return std::pair(segment.term, segment.counter) < std::pair(layer.term(), layer.floor());
+}
+
+pb::Segment to_message(const pool::StoredSegment& segment) {
+  pb::Segment message;
+  message.set_layer(segment.id.layer);
+  message.set_term(segment.id.term);
+  message.set_counter(segment.id.counter);
+  message.set_group(segment.group);
+  message.set_blocks(segment.blocks);
+  return message;
+}
+
+pool::StoredSegment from_message(const pb::Segment& segment) {
+  return {{segment.layer(), segment.term(), segment.counter()}, segment.group(), segment.blocks()};
+}
+
+}  // namespace millpond::cleaner
