@@ -156,7 +156,10 @@ void Drive::make_durable(uint64_t through, uint64_t offset, uint64_t size) {
   while (it != unsynced_.end() && it->first * kBlockBytes < offset + size) {
     std::vector<Version>& versions = it->second;
     const auto later = std::ranges::upper_bound(versions, through, {}, &Version::write);
-    if (later != versions.begin()) durable_.blocks[it->first] = std::prev(later)->data;
+    if (later != versions.begin()) {
+      const Bytes& data = durable_.blocks[it->first] = std::prev(later)->data;
+      if (on_durable) on_durable(data);
+    }
     versions.erase(versions.begin(), later);
     it = versions.empty() ? unsynced_.erase(it) : std::next(it);
   }

@@ -60,6 +60,8 @@ class Drive {
   double write_error_rate = 0;
   // The file system is full: a write to a block that takes no space yet fails.
   bool full = false;
+  // Called with each block of data that has become durable.
+  std::function<void(ByteSpan)> on_durable;
 
  private:
   class Handle;

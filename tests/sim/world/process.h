@@ -54,6 +54,8 @@ class Process {
   // Runs `task` until it ends or the process dies, switching the machine on if need be. An Error
   // that escapes it fails the world's run.
   void spawn(Task<> task);
+  // The same treatment of an Error, for a task that another TaskGroup is to own.
+  Task<> watch(Task<> task);
 
   // Destroys the spawned tasks, and closes every socket and file. Unsynced writes survive. Neither
   // this nor cut_power() may be called by a task of this process.
@@ -82,7 +84,6 @@ class Process {
   Duration network_delay{};  // added to all that it sends or receives
 
  private:
-  Task<> watch(Task<> task);
   void set_clock(Time time);
 
   World& world_;

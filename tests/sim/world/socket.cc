@@ -94,7 +94,7 @@ std::unique_ptr<Stream> Socket::stream() { return std::make_unique<Handle>(share
 void Socket::close() {
   if (std::exchange(closed_, true)) return;
   hear_end();
-  if (process_.powered()) {
+  if (process_.powered() || local_) {
     send({});
   } else {
     // Only the first packet can have left the machine.
@@ -140,7 +140,7 @@ void Socket::flush() {
 }
 
 void Socket::send(Bytes bytes) {
-  const Duration delay = wires_.delay(process_, remote_);
+  const Duration delay = local_ ? 0ns : wires_.delay(process_, remote_);
   packets_.push_back({world_.now() + delay, std::move(bytes)});
   deliver_after(delay);
 }
@@ -159,10 +159,10 @@ void Socket::deliver() {
   for (; !packets_.empty(); packets_.pop_front()) {
     Packet& packet = packets_.front();
     if (packet.arrival > world_.now()) return deliver_after(packet.arrival - world_.now());
-    if (!wires_.reaches(process_, remote_)) return deliver_after(kRetransmit);
+    if (!local_ && !wires_.reaches(process_, remote_)) return deliver_after(kRetransmit);
     if (peer_closed) {
       // The other kernel answers with a reset, which is how a loss of power is found out.
-      if (!wires_.reaches(remote_, process_)) return deliver_after(kRetransmit);
+      if (!local_ && !wires_.reaches(remote_, process_)) return deliver_after(kRetransmit);
       packets_.clear();
       return hear_end();
     }

@@ -58,14 +58,14 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address)
   Port& port = ports_[address];
   for (int attempt = 0; attempt < kConnectAttempts; ++attempt) {
     co_await world_.sleep(delay(from, port.process != nullptr ? *port.process : from));
-    if (port.process != nullptr &&
+    const bool local = address.starts_with('/') || port.process == &from;
+    if (port.process != nullptr && !local &&
         !(reaches(from, *port.process) && reaches(*port.process, from))) {
       co_await world_.sleep(kConnectRetry);
       continue;
     }
     if (port.listener == nullptr) throw Error(Code::kUnavailable, "{} refused to connect", address);
 
-    const bool local = address.starts_with('/') || port.process == &from;
     const auto [near, far] = Socket::pair(from, *port.process, local);
     if (sockets_.size() + 2 > sockets_.capacity()) {
       std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });

@@ -2,7 +2,8 @@
 // buffers. A cut holds bytes back until it is healed.
 //
 // An address is any "HOST:PORT" or unix path, and all processes share one space of them. A listener
-// on port 0 is given a port, and one on 0.0.0.0 takes its process's name as its host.
+// on port 0 is given a port, and one on 0.0.0.0 takes its process's name as its host. A unix
+// socket's client counts as being on the server's machine, so no delay or cut comes between them.
 #pragma once
 
 #include <deque>

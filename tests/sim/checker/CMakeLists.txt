@@ -1,0 +1,2 @@
+millpond_library(sim_checker base)
+target_include_directories(sim_checker PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,175 @@
+#include "sim/checker/checker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sim/checker/contents.h"
+
+namespace millpond::sim {
+
+namespace {
+
+using Access = History::Access;
+using Outcome = History::Outcome;
+using Session = History::Session;
+
+class Checker {
+ public:
+  explicit Checker(const History& history) : history_(history), contents_(history) {}
+
+  std::vector<Violation> run() {
+    for (const Session& session : history_.sessions) {
+      overtaken_.push_back(overtaken_at(session));
+      check_not_barred(session);
+    }
+    std::vector<const Access*> reads;
+    for (const Access& access : history_.accesses) {
+      check_answer(access);
+      if (access.kind == History::Kind::kWrite) {
+        add_write(access);
+      } else if (access.outcome == Outcome::kDone) {
+        reads.push_back(&access);
+      }
+    }
+    std::ranges::sort(reads, {}, [](const Access* read) { return read->time.end; });
+    for (const Access* read : reads) check_read(*read);
+    for (std::string& what : contents_.torn_snapshots()) {
+      violations_.push_back({Guarantee::kSnapshots, kForever, std::move(what)});
+    }
+    std::ranges::sort(violations_, {}, &Violation::when);
+    return violations_;
+  }
+
+ private:
+  static bool writes_same_disk(const Session& a, const Session& b) {
+    return a.disk == b.disk && !a.snapshot && !b.snapshot;
+  }
+
+  // A disk has one host at a time, and there a new connection waits out the writes of a closed one.
+  static bool overtakes(const Session& later, const Session& earlier) {
+    return writes_same_disk(later, earlier) &&
+           later.dialled > (later.host == earlier.host ? earlier.closed : earlier.opened);
+  }
+
+  // The time after which nothing that `session` sent may take effect.
+  Tick overtaken_at(const Session& session) const {
+    Tick time = kForever;
+    for (const Session& later : history_.sessions) {
+      if (overtakes(later, session)) time = std::min(time, later.opened);
+    }
+    for (const History::Restore& restore : history_.restores) {
+      if (restore.disk != session.disk || restore.time.end == kForever) continue;
+      if (session.closed < restore.time.start) time = std::min(time, restore.time.start - 1);
+      if (session.opened < restore.time.start) time = std::min(time, restore.time.end);
+    }
+    return time;
+  }
+
+  // A host that still had a client cannot have given its disk up willingly.
+  void check_not_barred(const Session& zombie) {
+    for (const Session& taker : history_.sessions) {
+      if (!overtakes(taker, zombie) || taker.opened > zombie.closed) continue;
+      for (const Session& back : history_.sessions) {
+        if (back.host != zombie.host || !overtakes(back, taker)) continue;
+        if (std::ranges::none_of(history_.attaches, [&](const History::Attach& attach) {
+              return attach.disk == back.disk && attach.host.value_or(back.host) == back.host &&
+                     attach.time.end > zombie.dialled && attach.time.start < back.opened;
+            })) {
+          report(Guarantee::kOneWriter, back.opened, back,
+                 fmt::format("was opened with no attach, after host{} took the disk at {}",
+                             taker.host, seconds(taker.opened)));
+          return;
+        }
+      }
+    }
+  }
+
+  void check_answer(const Access& access) {
+    const Session& session = history_.sessions[access.session];
+    const bool write = access.kind == History::Kind::kWrite;
+    const bool withdrawn =
+        session.snapshot && history_.snapshots[*session.snapshot].removal_asked < access.time.end;
+    const bool may_lack_space = history_.pool_may_fill && write && access.stamp != kZeros;
+    if ((access.outcome == Outcome::kFailed && !withdrawn) ||
+        (access.outcome == Outcome::kNoSpace && !may_lack_space)) {
+      report(write ? Guarantee::kOverload : Guarantee::kFresh, access,
+             access.outcome == Outcome::kFailed ? "failed" : "was refused for want of space");
+    }
+    if (!write || access.outcome != Outcome::kDone) return;
+    if (access.time.start > overtaken_[access.session]) {
+      report(Guarantee::kOneWriter, access,
+             fmt::format("was acknowledged, though the disk was taken at {}",
+                         seconds(overtaken_[access.session])));
+    } else if (access.stamp != kZeros && access.copies < history_.copies) {
+      report(Guarantee::kDurable, access,
+             fmt::format("was acknowledged with {} durable copies", access.copies));
+    }
+  }
+
+  void add_write(const Access& access) {
+    const Tick overtaken = overtaken_[access.session];
+    contents_.add_write(
+        history_.sessions[access.session].disk, access.first, access.count,
+        {.time = {access.time.start, std::min(access.time.end, overtaken)},
+         .stamp = access.stamp,
+         .certain = access.outcome == Outcome::kDone && access.time.start < overtaken});
+  }
+
+  void check_read(const Access& read) {
+    const Session& session = history_.sessions[read.session];
+    for (uint32_t i = 0; i < read.count; ++i) {
+      const uint64_t sector = read.first + i;
+      const Stamp stamp = read.seen[i];
+      if (session.snapshot ? contents_.read_snapshot(*session.snapshot, sector, stamp)
+                           : contents_.read_disk(session.disk, sector, read.time, stamp)) {
+        continue;
+      }
+      const std::string story = session.snapshot
+                                    ? contents_.snapshot_story(*session.snapshot, sector)
+                                    : contents_.disk_story(session.disk, sector);
+      return report(blame(session, stamp), read,
+                    fmt::format("gave {} in sector {}. {}", describe(stamp), sector, story));
+    }
+  }
+
+  // Which promise a wrong value breaks, going by where it came from.
+  Guarantee blame(const Session& reader, Stamp stamp) const {
+    if (reader.snapshot) return Guarantee::kSnapshots;
+    Guarantee broken = Guarantee::kFresh;
+    for (const Access& write : history_.accesses) {
+      if (stamp == kZeros || write.stamp != stamp) continue;
+      if (history_.sessions[write.session].disk != reader.disk) return Guarantee::kSnapshots;
+      broken = write.outcome == Outcome::kUnanswered ? Guarantee::kOneWriter : Guarantee::kFresh;
+    }
+    return broken;
+  }
+
+  void report(Guarantee broken, const Access& access, const std::string& what) {
+    const std::string request = access.kind == History::Kind::kRead
+                                    ? "a read"
+                                    : fmt::format("a write of {}", describe(access.stamp));
+    report(broken, access.time.end, history_.sessions[access.session],
+           fmt::format("{} at sector {}+{}, sent at {}, {}", request, access.first, access.count,
+                       seconds(access.time.start), what));
+  }
+
+  void report(Guarantee broken, Tick when, const Session& session, const std::string& what) {
+    const std::string& name = session.snapshot ? history_.snapshots[*session.snapshot].name
+                                               : history_.disks[session.disk].name;
+    violations_.push_back(
+        {broken, when,
+         fmt::format("at {}, {} on host{}: {}", seconds(when), name, session.host, what)});
+  }
+
+  const History& history_;
+  Contents contents_;
+  std::vector<Tick> overtaken_;  // for each session
+  std::vector<Violation> violations_;
+};
+
+}  // namespace
+
+std::vector<Violation> check(const History& history) { return Checker(history).run(); }
+
+}  // namespace millpond::sim

@@ -1,0 +1,88 @@
+// All that the users of a cluster asked and were told, and when. It holds nothing of the cluster's
+// own state. Records refer to each other by index.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/checker/stamp.h"
+
+namespace millpond::sim {
+
+// Nanoseconds of true time, nudged so that no two events share one.
+using Tick = int64_t;
+inline constexpr Tick kForever = INT64_MAX;
+
+// From a request to its answer. It never ends if the outcome was never known.
+struct Interval {
+  Tick start = 0;
+  Tick end = kForever;
+};
+
+struct History {
+  struct Disk {
+    std::string name;
+    std::optional<size_t> origin;  // the snapshot that it is a clone of
+  };
+
+  struct Snapshot {
+    std::string name;
+    size_t disk = 0;
+    Interval taken;
+    Tick removal_asked = kForever;
+  };
+
+  // A rollback or reset that was not refused.
+  struct Restore {
+    size_t disk = 0;
+    size_t snapshot = 0;
+    Interval time;
+  };
+
+  // An operator's leave for a host to serve a disk.
+  struct Attach {
+    size_t disk = 0;
+    std::optional<size_t> host;
+    Interval time;
+  };
+
+  // An NBD connection whose handshake succeeded.
+  struct Session {
+    size_t disk = 0;
+    std::optional<size_t> snapshot;
+    size_t host = 0;
+    Tick dialled = 0;
+    Tick opened = 0;
+    Tick closed = kForever;
+  };
+
+  enum class Kind : uint8_t { kRead, kWrite };
+  enum class Outcome : uint8_t { kUnanswered, kDone, kNoSpace, kFailed };
+
+  // One sending of one request. Zeroing is a write of kZeros, and a reported hole a read of them.
+  struct Access {
+    Kind kind = Kind::kRead;
+    size_t session = 0;
+    uint64_t first = 0;  // sector
+    uint32_t count = 0;
+    Interval time;
+    Outcome outcome = Outcome::kUnanswered;
+    Stamp stamp = kZeros;     // written
+    int copies = 0;           // nodes that had made the stamp durable by its acknowledgement
+    std::vector<Stamp> seen;  // read, for each sector
+  };
+
+  int copies = 2;
+  bool pool_may_fill = false;
+  std::deque<Disk> disks;
+  std::deque<Snapshot> snapshots;
+  std::deque<Restore> restores;
+  std::deque<Attach> attaches;
+  std::deque<Session> sessions;
+  std::deque<Access> accesses;
+};
+
+}  // namespace millpond::sim

@@ -1,0 +1,140 @@
+#include "sim/cluster/audit.h"
+
+#include <fmt/format.h>
+
+#include "meta/keys.h"
+#include "sim/cluster/workload.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr Duration kPatience = 3min;
+constexpr Duration kGuestPatience = 30s;
+constexpr Duration kPollInterval = 300ms;
+
+// Repeats `check` until it stops throwing.
+Task<> eventually(Stage& stage, std::function<Task<>()> check) {
+  const Time deadline = stage.env.now() + kPatience;
+  for (;;) {
+    const Result<> result = co_await attempt(with_timeout(stage.env, kPatience, check()));
+    if (result) co_return;
+    if (stage.env.now() > deadline) throw Error(result.error());
+    co_await stage.env.sleep(kPollInterval);
+  }
+}
+
+Task<> require_health(Stage& stage) {
+  const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
+  const auto up = [](const auto& members) {
+    return static_cast<size_t>(std::ranges::count_if(members, [](auto& one) { return one.up(); }));
+  };
+  if (up(status.nodes()) != stage.cluster.members(Role::kNode).size() ||
+      up(status.hosts()) != stage.cluster.members(Role::kHost).size()) {
+    throw Error(Code::kUnavailable, "{} nodes and {} hosts are up", up(status.nodes()),
+                up(status.hosts()));
+  }
+  // A pool that is full has no room to rebuild lost copies in.
+  if (status.health() == "ok" || (stage.plan.pool_may_fill && !stage.emptied)) co_return;
+  std::string problems;
+  for (const pb::Problem& problem : status.problems()) {
+    problems += fmt::format("; {} ({})", problem.what(), problem.why());
+  }
+  throw Error(Code::kUnavailable, "health is {}{}", status.health(), problems);
+}
+
+Task<> read_export(Stage& stage, Target target) {
+  Guest guest(stage, target);
+  const auto deadline = [&] { return stage.env.now() + kGuestPatience; };
+  const std::optional<uint64_t> size = co_await guest.connected(deadline());
+  if (size) {
+    for (const Request& window : windows_of(stage.plan, *size)) guest.submit(window);
+    if (co_await guest.settle(0, deadline()) && !target.snapshot) {
+      guest.submit({nbd::kCmdWrite, 0, kBlockBytes});
+    }
+  }
+  if (!size || !co_await guest.settle(0, deadline())) {
+    throw Error(Code::kUnavailable, "{}", guest.trouble());
+  }
+}
+
+Task<> require_attached(Operator& people, size_t disk, size_t host) {
+  if (!co_await people.attach(disk, host, true)) {
+    throw Error(Code::kUnavailable, "d{} cannot be attached to host{}", disk, host);
+  }
+}
+
+Task<> read_disk(Stage& stage, Operator& people, size_t disk) {
+  const size_t host = stage.random.below(stage.plan.hosts);
+  co_await eventually(stage, [&] { return require_attached(people, disk, host); });
+  co_await read_export(stage, {.disk = disk, .host = host});
+}
+
+Task<> require_no_faults(Stage& stage) {
+  const pb::CheckReport report = co_await stage.admin.call(admin::kCheck, {});
+  if (report.faults().empty()) co_return;
+  throw Error(Code::kDamaged, "check found: {}", fmt::join(report.faults(), "; "));
+}
+
+Task<> remove_all(Stage& stage) {
+  const pb::DiskList list = co_await stage.admin.call(admin::kListDisks, {});
+  pb::RemoveRequest disks;
+  pb::RemoveRequest snapshots;
+  for (const pb::DiskInfo& disk : list.disks()) {
+    disks.add_names(disk.name());
+    pb::DiskInfoRequest query;
+    query.set_name(disk.name());
+    const pb::SnapshotList taken = co_await stage.admin.call(admin::kListSnapshots, query);
+    for (const pb::SnapshotInfo& snapshot : taken.snapshots()) {
+      snapshots.add_names(disk.name() + "@" + snapshot.name());
+    }
+  }
+  admin::require_success(co_await stage.admin.call(admin::kRemoveSnapshots, snapshots));
+  admin::require_success(co_await stage.admin.call(admin::kRemoveDisks, disks));
+}
+
+Task<> require_empty(Stage& stage) {
+  pb::ReadRequest request;
+  request.add_ranges()->set_end("\xff");
+  const pb::ReadReply reply = stage.cluster.store().read_now(request);
+  for (const pb::Entry& entry : reply.results(0).entries()) {
+    for (const std::string& prefix :
+         {meta::disks().text, meta::disk_names().text, meta::layers().text,
+          meta::all_snapshots().text, meta::all_owned().text}) {
+      if (entry.key().starts_with(prefix)) throw Error(Code::kBusy, "{} is left", entry.key());
+    }
+  }
+  const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
+  if (status.pool().used_bytes() != 0) {
+    throw Error(Code::kBusy, "{} bytes are left in the pool", status.pool().used_bytes());
+  }
+}
+
+}  // namespace
+
+Task<> await_health(Stage& stage) {
+  return eventually(stage, [&] { return require_health(stage); });
+}
+
+Task<> read_everything(Stage& stage, Operator& people) {
+  std::vector<Task<>> readers;
+  for (const size_t disk : people.disks()) readers.push_back(read_disk(stage, people, disk));
+  for (const size_t snapshot : people.snapshots()) {
+    readers.push_back(read_export(stage, {stage.history.snapshots[snapshot].disk, snapshot,
+                                          stage.random.below(stage.plan.hosts)}));
+  }
+  return run_all(stage.env, std::move(readers));
+}
+
+Task<> check_copies(Stage& stage) {
+  return eventually(stage, [&] { return require_no_faults(stage); });
+}
+
+Task<> delete_everything(Stage& stage) {
+  co_await eventually(stage, [&] { return remove_all(stage); });
+  co_await eventually(stage, [&] { return require_empty(stage); });
+  stage.emptied = true;
+  co_await await_health(stage);
+}
+
+}  // namespace millpond::sim

@@ -1,0 +1,17 @@
+// What must become true once the faults have stopped. Each step throws an Error that says what
+// did not, after a generous wait.
+#pragma once
+
+#include "sim/cluster/operator.h"
+
+namespace millpond::sim {
+
+Task<> await_health(Stage& stage);
+// Reads all that could have been written to every disk and snapshot, and writes to every disk.
+Task<> read_everything(Stage& stage, Operator& people);
+// `millpond check` finds nothing that it cannot mend.
+Task<> check_copies(Stage& stage);
+// Removes every snapshot and disk. The pool and the metadata store must return to empty.
+Task<> delete_everything(Stage& stage);
+
+}  // namespace millpond::sim

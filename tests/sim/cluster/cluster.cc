@@ -1,0 +1,172 @@
+#include "sim/cluster/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/probe.h"
+#include "host/host.h"
+#include "manager/manager.h"
+#include "node/node.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr Duration kRestartDelay = 500ms;
+
+std::string member_name(Role role, size_t index) {
+  constexpr std::array kRoles{"node", "host", "manager"};
+  return fmt::format("{}{}", kRoles[std::to_underlying(role)], index);
+}
+
+// The store as one manager sees it, across a network that may be cut.
+class RemoteStore final : public meta::Store {
+ public:
+  RemoteStore(MemoryStore& store, Process& near, Process& far)
+      : store_(store), near_(near), far_(far) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    return across(store_.read(std::move(request)));
+  }
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    return across(store_.commit(std::move(request)));
+  }
+
+ private:
+  template <class Reply>
+  Task<Reply> across(Task<Reply> call) {
+    const Wires& wires = near_.world().wires();
+    if (wires.reaches(near_, far_)) {
+      Reply reply = co_await call;
+      if (wires.reaches(far_, near_)) co_return reply;
+    }
+    co_await near_.env().sleep(store_.timeout);
+    throw Error(Code::kUnavailable, "the metadata store cannot be reached");
+  }
+
+  MemoryStore& store_;
+  Process& near_;
+  Process& far_;
+};
+
+}  // namespace
+
+Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
+  store_.on_commit = [this](const pb::CommitRequest&) { committed_.notify_all(); };
+  for (int i = 0; i < plan.managers; ++i) add(Role::kManager);
+  for (int i = 0; i < plan.nodes; ++i) add(Role::kNode);
+  for (int i = 0; i < plan.hosts; ++i) add(Role::kHost);
+}
+
+Member& Cluster::add(Role role) {
+  const size_t index = std::ranges::count(members_, role, &Member::role);
+  Member& member = members_.emplace_back(
+      Member{.role = role, .process = world_.process(member_name(role, index))});
+  if (role == Role::kNode) {
+    member.log().on_durable = member.pool().on_durable =
+        std::bind_front(&Cluster::note_durable, this, members_.size() - 1);
+  }
+  start(member);
+  return member;
+}
+
+void Cluster::start(Member& member) { member.process.spawn(supervise(member)); }
+
+std::vector<Member*> Cluster::members() {
+  std::vector<Member*> found;
+  for (Member& member : members_) {
+    if (!member.retired) found.push_back(&member);
+  }
+  return found;
+}
+
+std::vector<Member*> Cluster::members(Role role) {
+  std::vector<Member*> found = members();
+  std::erase_if(found, [&](const Member* member) { return member->role != role; });
+  return found;
+}
+
+std::string Cluster::host_name(size_t index) { return member_name(Role::kHost, index); }
+
+std::string Cluster::socket_of(const std::string& host) { return "/run/" + host; }
+
+std::vector<std::string> Cluster::manager_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(plan_.managers);
+  for (int i = 0; i < plan_.managers; ++i)
+    addresses.push_back(member_name(Role::kManager, i) + ":1");
+  return addresses;
+}
+
+Task<> Cluster::supervise(Member& member) {
+  for (;;) {
+    const Result<> result = co_await attempt(run_role(member));
+    if (!result) {
+      // Only its own drives may stop a role. An operator replaces those that it cannot start from.
+      if (!member.damaged && !member.retired) throw Error(result.error());
+      probe("sim.node_gave_up");
+      spdlog::warn("stopped: {}", result.error().what());
+      const bool failing = member.log().read_error_rate + member.pool().read_error_rate > 0;
+      if (result.error().code() == Code::kDamaged && !failing) {
+        member.log().wipe();
+        member.pool().wipe();
+      }
+    }
+    co_await member.process.env().sleep(kRestartDelay);
+  }
+}
+
+Task<> Cluster::run_role(Member& member) {
+  rpc::Network network(member.process.env(), handshake_);
+  const std::string address = member.name() + ":1";
+  if (member.role == Role::kNode) {
+    co_await run_node(member, network);
+  } else if (member.role == Role::kHost) {
+    member.stop = {};
+    co_await host::serve(network,
+                         {.name = member.name(),
+                          .managers = manager_addresses(),
+                          .address = address,
+                          .socket = socket_of(member.name()),
+                          .memory_bytes = plan_.host_bytes},
+                         member.stop);
+  } else {
+    RemoteStore store(store_, member.process, store_process());
+    co_await manager::serve(network, store,
+                            {.address = address,
+                             .managers = manager_addresses(),
+                             .copies = static_cast<uint32_t>(plan_.copies),
+                             .repair_delay = plan_.repair_delay});
+  }
+}
+
+Task<> Cluster::run_node(Member& member, rpc::Network& network) {
+  return node::serve(network, {.name = member.name(),
+                               .managers = manager_addresses(),
+                               .domain = member.name(),
+                               .log_address = member.name() + ":1",
+                               .pool_address = member.name() + ":2",
+                               .log_path = "log",
+                               .pool_path = "pool",
+                               .log_bytes = plan_.log_bytes,
+                               .pool_bytes = plan_.pool_bytes,
+                               .cache_bytes = plan_.cache_bytes,
+                               .destage_limit = plan_.destage_limit});
+}
+
+void Cluster::note_durable(size_t node, ByteSpan block) {
+  // Garbage from a torn write could pass for any stamp.
+  constexpr Stamp kMostStamps = 1 << 20;
+  for (const Stamp stamp : find_stamps(block)) {
+    if (stamp >= kMostStamps) continue;
+    if (stamp >= holders_.size()) holders_.resize(stamp + 1);
+    holders_[stamp] |= uint64_t{1} << node;
+  }
+}
+
+int Cluster::durable_copies(Stamp stamp) const {
+  return stamp < holders_.size() ? std::popcount(holders_[stamp]) : 0;
+}
+
+}  // namespace millpond::sim

@@ -1,0 +1,71 @@
+// The real host, node and manager roles, each on a simulated machine under a supervisor.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "io/sync.h"
+#include "sim/checker/stamp.h"
+#include "sim/cluster/plan.h"
+#include "sim/world/memory_store.h"
+#include "sim/world/open_handshake.h"
+
+namespace millpond::sim {
+
+enum class Role : uint8_t { kNode, kHost, kManager };
+
+struct Member {
+  const std::string& name() const { return process.name(); }
+  Drive& log() const { return process.drive("log"); }
+  Drive& pool() const { return process.drive("pool"); }
+
+  Role role;
+  Process& process;
+  bool struck = false;   // a fault is at work on its process
+  bool damaged = false;  // its drives may not hold all that it was trusted with
+  bool retired = false;  // it is leaving the cluster, or has left
+  Promise<> stop;        // ends a host's present run in good order
+};
+
+class Cluster {
+ public:
+  Cluster(World& world, const Plan& plan);
+  ~Cluster() { world_.shut_down(); }
+
+  Member& add(Role role);
+  // Runs the member's role, and runs it again if it ends.
+  void start(Member& member);
+
+  // Those that have not retired.
+  std::vector<Member*> members();
+  std::vector<Member*> members(Role role);
+  static std::string host_name(size_t index);
+  static std::string socket_of(const std::string& host);
+  std::vector<std::string> manager_addresses() const;
+  const rpc::Handshake& handshake() const { return handshake_; }
+
+  MemoryStore& store() { return store_; }
+  // Stands for etcd in cuts.
+  Process& store_process() { return world_.process("etcd"); }
+  Condition& committed() { return committed_; }
+
+  // How many nodes have ever had a sector of this write on durable storage.
+  int durable_copies(Stamp stamp) const;
+
+ private:
+  Task<> supervise(Member& member);
+  Task<> run_role(Member& member);
+  Task<> run_node(Member& member, rpc::Network& network);
+  void note_durable(size_t node, ByteSpan block);
+
+  World& world_;
+  const Plan& plan_;
+  OpenHandshake handshake_;
+  MemoryStore store_{world_};
+  Condition committed_;
+  std::deque<Member> members_;
+  std::vector<uint64_t> holders_;  // for each stamp, a bit for each member
+};
+
+}  // namespace millpond::sim

@@ -1,0 +1,150 @@
+#include "sim/cluster/guest.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace millpond::sim {
+
+namespace {
+
+bool changes_data(uint16_t command) {
+  return command == nbd::kCmdWrite || command == nbd::kCmdWriteZeroes || command == nbd::kCmdTrim;
+}
+
+}  // namespace
+
+Guest::Guest(Stage& stage, Target target)
+    : stage_(stage),
+      target_(target),
+      name_(target.snapshot ? stage.history.snapshots[*target.snapshot].name
+                            : stage.history.disks[target.disk].name) {
+  tasks_.spawn(stay_connected());
+}
+
+Guest::~Guest() {
+  tasks_.cancel();
+  hang_up();
+}
+
+Task<std::optional<uint64_t>> Guest::connected(Time deadline) {
+  while (!client_) {
+    if (!co_await changed_.wait_until(deadline)) co_return std::nullopt;
+  }
+  co_return client_->size();
+}
+
+Task<bool> Guest::settle(size_t limit, Time deadline) {
+  while (pending_.size() > limit) {
+    if (!co_await changed_.wait_until(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+std::string Guest::trouble() const {
+  return fmt::format("{} on host{} {}", name_, target_.host,
+                     client_ ? fmt::format("leaves {} requests unanswered", pending_.size())
+                             : fmt::format("does not open ({})", refusal_));
+}
+
+Task<> Guest::stay_connected() {
+  for (Duration pause = 20ms;; pause = std::min<Duration>(2 * pause, 1s)) {
+    refusal_ = (co_await attempt(converse())).error().what();
+    spdlog::info("{} on host{}: {}", name_, target_.host, refusal_);
+    if (client_) pause = 20ms;
+    hang_up();
+    co_await stage_.idle(pause);
+  }
+}
+
+Task<> Guest::converse() {
+  const Tick dialled = stage_.tick();
+  client_ =
+      co_await NbdClient::open(stage_.env, Cluster::socket_of(Cluster::host_name(target_.host)),
+                               name_, stage_.random.chance(0.7));
+  session_ = stage_.history.sessions.size();
+  stage_.history.sessions.push_back(
+      {target_.disk, target_.snapshot, target_.host, dialled, stage_.tick()});
+  spdlog::info("{} on host{}: opened, with {} to resend", name_, target_.host, pending_.size());
+  if (!pending_.empty()) probe("sim.guest_resent");
+  for (auto it = pending_.begin(); it != pending_.end();) {
+    it = send(it->first, it->second) ? std::next(it) : pending_.erase(it);
+  }
+  for (;;) {
+    changed_.notify_all();
+    const NbdClient::Reply reply = co_await client_->receive();
+    record(pending_.extract(reply.cookie).mapped(), reply);
+  }
+}
+
+void Guest::hang_up() {
+  if (!client_) return;
+  client_.reset();
+  stage_.history.sessions[session_].closed = stage_.tick();
+  spdlog::info("{} on host{}: closed, with {} unanswered", name_, target_.host, pending_.size());
+}
+
+void Guest::submit(Request request) {
+  Pending pending{.request = request};
+  if (request.command == nbd::kCmdWrite) pending.stamp = ++stage_.last_stamp;
+  const uint64_t cookie = ++last_cookie_;
+  if (!client_ || send(cookie, pending)) pending_.emplace(cookie, pending);
+}
+
+bool Guest::send(uint64_t cookie, Pending& pending) {
+  const auto [command, offset, length] = pending.request;
+  // A rollback may have shrunk the disk since the last connection.
+  if (offset + length > client_->size()) return false;
+  if (command == nbd::kCmdBlockStatus && !client_->structured()) return false;
+
+  const uint64_t first = offset / kSectorBytes;
+  const auto count = static_cast<uint32_t>(length / kSectorBytes);
+  const auto kind = changes_data(command) ? History::Kind::kWrite : History::Kind::kRead;
+  pending.access =
+      &stage_.history.accesses.emplace_back(History::Access{.kind = kind,
+                                                            .session = session_,
+                                                            .first = first,
+                                                            .count = count,
+                                                            .time = {.start = stage_.tick()},
+                                                            .stamp = pending.stamp});
+  client_->send({.command = command, .cookie = cookie, .offset = offset, .length = length},
+                command == nbd::kCmdWrite ? stamped_sectors(pending.stamp, first, count) : Bytes());
+  spdlog::trace("{} on host{}: request {} is command {} at sector {}+{}, {}", name_, target_.host,
+                cookie, command, first, count, pending.stamp);
+  if (changes_data(command)) stage_.writing.notify_all();
+  return true;
+}
+
+void Guest::record(const Pending& pending, const NbdClient::Reply& reply) {
+  History::Access& access = *pending.access;
+  access.time.end = stage_.tick();
+  spdlog::trace("{} on host{}: request {} answered", name_, target_.host, reply.cookie);
+  if (reply.error != 0) {
+    const bool full = reply.error == nbd::kENoSpc;
+    if (full) probe("sim.guest_saw_no_space");
+    spdlog::warn("{} on host{}: error {}: {}", name_, target_.host, reply.error, reply.message);
+    access.outcome = full ? History::Outcome::kNoSpace : History::Outcome::kFailed;
+    return;
+  }
+  access.outcome = History::Outcome::kDone;
+  access.copies = stage_.cluster.durable_copies(access.stamp);
+  if (pending.request.command == nbd::kCmdRead) access.seen = read_stamps(reply.data, access.first);
+  if (pending.request.command == nbd::kCmdBlockStatus) {
+    record_holes(access, reply);
+    access.count = 0;
+  }
+}
+
+void Guest::record_holes(const History::Access& query, const NbdClient::Reply& reply) {
+  History::Access hole = query;
+  for (const nbd::StatusDescriptor& run : reply.runs) {
+    hole.count = run.length / kSectorBytes;
+    CHECK(hole.count > 0 && hole.first + hole.count <= query.first + query.count);
+    if ((run.state & nbd::kStateZero) != 0) {
+      stage_.history.accesses.emplace_back(hole).seen.assign(hole.count, kZeros);
+    }
+    hole.first += hole.count;
+  }
+}
+
+}  // namespace millpond::sim

@@ -1,0 +1,67 @@
+// A virtual machine's disk driver, which behaves as QEMU's does: one connection to one host, and
+// after a break it reconnects and sends every unanswered request again. It records all that it does
+// in the history.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "sim/cluster/nbd_client.h"
+#include "sim/cluster/stage.h"
+
+namespace millpond::sim {
+
+struct Target {
+  size_t disk = 0;
+  std::optional<size_t> snapshot;  // to read, instead of the disk
+  size_t host = 0;
+};
+
+struct Request {
+  uint16_t command = nbd::kCmdRead;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+};
+
+class Guest {
+ public:
+  Guest(Stage& stage, Target target);
+  // Closes the connection at once, as if the virtual machine were killed.
+  ~Guest();
+
+  // Waits for the first connection, and gives the export's size; or gives nothing at `deadline`.
+  Task<std::optional<uint64_t>> connected(Time deadline);
+  void submit(Request request);
+  // Waits until at most `limit` requests are unanswered. False if `deadline` came first.
+  Task<bool> settle(size_t limit, Time deadline);
+  // Why it is not being served, if it is not.
+  std::string trouble() const;
+
+ private:
+  struct Pending {
+    Request request;
+    Stamp stamp = kZeros;
+    History::Access* access = nullptr;  // of its latest sending
+  };
+
+  Task<> stay_connected();
+  Task<> converse();
+  void hang_up();
+  // False if this connection cannot carry the request.
+  bool send(uint64_t cookie, Pending& pending);
+  void record(const Pending& pending, const NbdClient::Reply& reply);
+  void record_holes(const History::Access& query, const NbdClient::Reply& reply);
+
+  Stage& stage_;
+  Target target_;
+  std::string name_;
+  std::optional<NbdClient> client_;
+  size_t session_ = 0;
+  std::string refusal_;
+  std::map<uint64_t, Pending> pending_;
+  uint64_t last_cookie_ = 0;
+  Condition changed_;
+  TaskGroup tasks_{stage_.env};
+};
+
+}  // namespace millpond::sim

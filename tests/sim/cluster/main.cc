@@ -1,0 +1,52 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <thread>
+
+#include "sim/cluster/campaign.h"
+#include "sim/cluster/scenario.h"
+
+namespace {
+
+bool replay(uint64_t seed, const std::string& level) {
+  setenv("MILLPOND_SIM_LOG", level.c_str(), 1);
+  const millpond::sim::Verdict verdict = millpond::sim::run_scenario(seed);
+  fmt::print("seed {} {}\ntrace {:016x}, {} steps, {} requests\n", seed,
+             verdict.failure.empty() ? "passed" : "failed: " + verdict.failure, verdict.trace,
+             verdict.steps, verdict.requests);
+  return verdict.failure.empty();
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  CLI::App app("Runs a whole Millpond cluster under faults, in a simulated world.");
+  app.require_subcommand(1);
+
+  millpond::sim::Campaign campaign{.jobs = std::thread::hardware_concurrency()};
+  CLI::App* run = app.add_subcommand("run", "Run a range of seeds");
+  run->add_option("count", campaign.count, "How many seeds")->required();
+  run->add_option("--first", campaign.first, "The first seed")->capture_default_str();
+  run->add_option("-j,--jobs", campaign.jobs, "Seeds to run at once")->check(CLI::PositiveNumber);
+  run->add_option("--max-failures", campaign.max_failures, "Stop after this many")
+      ->capture_default_str();
+  run->add_option("--repeat-every", campaign.repeat_every, "Run every Nth seed twice, and compare")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  run->add_flag("--probes", campaign.show_probes, "List the rare paths that were reached");
+
+  uint64_t seed = 0;
+  std::string level = "info";
+  CLI::App* again = app.add_subcommand("replay", "Run one seed, with its log");
+  again->add_option("seed", seed)->required();
+  again->add_option("--log", level, "`trace` also shows every request of the guests")
+      ->check(CLI::IsMember({"off", "warn", "info", "debug", "trace"}))
+      ->capture_default_str();
+
+  CLI11_PARSE(app, argc, argv);
+  return (run->parsed() ? campaign.run() : replay(seed, level)) ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

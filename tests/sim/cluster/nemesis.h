@@ -1,0 +1,75 @@
+// Inflicts faults, and undoes each after a while. Any number of passing faults may overlap, but at
+// most `copies - 1` nodes have damaged drives at once, which is what the design promises to
+// survive.
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster/stage.h"
+
+namespace millpond::sim {
+
+class Nemesis {
+ public:
+  explicit Nemesis(Stage& stage)
+      : stage_(stage),
+        cluster_(stage.cluster),
+        wires_(stage.world.wires()),
+        random_(stage.random) {}
+
+  // Until the stage is calm, and every fault has been undone.
+  Task<> run();
+
+ private:
+  using Fault = Task<> (Nemesis::*)();
+
+  void set_weather();
+  Task<> strike_repeatedly(std::vector<Fault> enabled);
+  Task<> wait_for_cue();
+  Waiter hold();
+
+  Task<> kill();
+  Task<> cut_power();
+  Task<> pause();
+  Task<> stop_host();
+  Task<> kill_host_and_node();
+  Task<> blackout();
+  Task<> isolate();
+  Task<> cut_link();
+  Task<> reset_connections();
+  Task<> slow_network();
+  Task<> slow_drive();
+  Task<> store_outage();
+  Task<> flaky_store();
+  Task<> compact_store();
+
+  Task<> wipe();
+  Task<> restore_old_copy();
+  Task<> rot();
+  Task<> io_errors();
+  Task<> fill_file_system();
+  Task<> replace_node();
+  Task<> add_node();
+  Task<> drain_node();
+
+  // Takes them down together, calls `meanwhile`, and starts them again one by one.
+  Task<> outage(std::vector<Member*> members, bool power, std::function<void()> meanwhile = {});
+  // One whose process no fault is at work on, if there is one.
+  Member* idle_member(std::optional<Role> role = {});
+  // An idle node whose drives may be damaged, if there is one. It counts as damaged from now on.
+  Member* victim();
+  std::vector<Drive*> some_drives(Member& node);
+  // Lets other nodes be damaged once the cluster says that it has recovered from this one.
+  Task<> await_recovery(Member& node);
+  Task<> remove_node(Member& node);
+
+  Stage& stage_;
+  Cluster& cluster_;
+  Wires& wires_;
+  Random& random_;
+  int victims_ = 0;
+  int nodes_added_ = 0;
+  int store_outages_ = 0;
+};
+
+}  // namespace millpond::sim

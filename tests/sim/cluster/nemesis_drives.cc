@@ -1,0 +1,178 @@
+// Faults that cost a node its data, and changes to the set of nodes.
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "sim/cluster/nemesis.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr int kMaxNodesAdded = 2;
+constexpr Duration kPollInterval = 500ms;
+// Longer than it takes the managers to notice that a node has gone or restarted.
+constexpr Duration kNoticeTime = 4s;
+
+}  // namespace
+
+Member* Nemesis::victim() {
+  Member* node = idle_member(Role::kNode);
+  if (node == nullptr || node->damaged) return nullptr;
+  if (victims_ == stage_.plan.copies - 1) return nullptr;
+  ++victims_;
+  node->damaged = true;
+  return node;
+}
+
+std::vector<Drive*> Nemesis::some_drives(Member& node) {
+  const int choice = random_.one_of({1, 2, 3});
+  spdlog::warn("fault: ... on {}: {}", node.name(),
+               std::array{"its log", "its pool", "both drives"}[choice - 1]);
+  std::vector<Drive*> drives;
+  if ((choice & 1) != 0) drives.push_back(&node.log());
+  if ((choice & 2) != 0) drives.push_back(&node.pool());
+  return drives;
+}
+
+Task<> Nemesis::await_recovery(Member& node) {
+  co_await stage_.env.sleep(kNoticeTime);
+  while (!stage_.calm) {
+    const auto status = co_await attempt(stage_.admin.call(admin::kStatus, {}));
+    if (status && status->health() == "ok") {
+      spdlog::warn("fault over: the cluster has recovered from the damage to {}", node.name());
+      probe("sim.recovered_during_faults");
+      node.damaged = false;
+      --victims_;
+      co_return;
+    }
+    co_await stage_.env.sleep(kPollInterval);
+  }
+}
+
+Task<> Nemesis::wipe() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  Member* host = random_.chance(0.5) ? idle_member(Role::kHost) : nullptr;
+  co_await outage({node, host}, random_.chance(0.5), [&] {
+    spdlog::warn("fault: an empty drive ...");
+    for (Drive* drive : some_drives(*node)) drive->wipe();
+  });
+  co_await await_recovery(*node);
+}
+
+Task<> Nemesis::restore_old_copy() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  spdlog::warn("fault: a copy is taken, to be restored later ...");
+  std::vector<std::pair<Drive*, Drive::Image>> copies;
+  for (Drive* drive : some_drives(*node)) copies.emplace_back(drive, drive->save());
+  co_await hold();
+  co_await wait_for_cue();
+  while (node->struck) co_await stage_.env.sleep(kPollInterval);
+
+  Member* host = random_.chance(0.5) ? idle_member(Role::kHost) : nullptr;
+  co_await outage({node, host}, random_.chance(0.5), [&] {
+    spdlog::warn("fault: {} has its old copy", node->name());
+    for (auto& [drive, image] : copies) drive->restore(std::move(image));
+  });
+  co_await await_recovery(*node);
+}
+
+// Nothing shows that all rot has been found, so the node stays a victim to the end.
+Task<> Nemesis::rot() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  spdlog::warn("fault: bits flip ...");
+  const std::vector<Drive*> drives = some_drives(*node);
+  for (uint64_t rounds = random_.between(1, 4); rounds > 0 && !stage_.calm; --rounds) {
+    for (int flips = random_.one_of({1, 5, 50}); flips > 0; --flips) {
+      Drive* drive = random_.pick(drives);
+      if (const std::optional<uint64_t> offset = drive->rot()) {
+        spdlog::debug("a bit flips at {} of the {}", *offset,
+                      drive == &node->log() ? "log" : "pool");
+      }
+    }
+    if (random_.chance(0.4) && !node->struck) {
+      co_await outage({node, idle_member(Role::kHost)}, false);
+    }
+    co_await hold();
+  }
+}
+
+Task<> Nemesis::io_errors() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  spdlog::warn("fault: I/O errors ...");
+  const std::vector<Drive*> drives = some_drives(*node);
+  for (Drive* drive : drives) {
+    drive->read_error_rate = random_.one_of({0.0, 0.1, 1.0});
+    drive->write_error_rate = random_.one_of({0.0, 0.1, 1.0});
+  }
+  co_await hold();
+  spdlog::warn("fault over: the drives of {} work again", node->name());
+  for (Drive* drive : drives) drive->read_error_rate = drive->write_error_rate = 0;
+  // A device that has failed takes no more writes until its node is restarted.
+  while (node->struck) co_await stage_.env.sleep(kPollInterval);
+  co_await outage({node}, random_.chance(0.5));
+  co_await await_recovery(*node);
+}
+
+Task<> Nemesis::fill_file_system() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  spdlog::warn("fault: the file system of {} is full", node->name());
+  node->log().full = node->pool().full = true;
+  co_await hold();
+  spdlog::warn("fault over: the file system of {} has room", node->name());
+  node->log().full = node->pool().full = false;
+  co_await await_recovery(*node);
+}
+
+Task<> Nemesis::replace_node() {
+  Member* node = nodes_added_ < kMaxNodesAdded ? victim() : nullptr;
+  if (node == nullptr) co_return;
+  spdlog::warn("fault: {} is lost for good", node->name());
+  node->retired = true;
+  node->process.cut_power();
+  ++nodes_added_;
+  cluster_.add(Role::kNode);
+  co_await remove_node(*node);
+  co_await await_recovery(*node);
+}
+
+Task<> Nemesis::add_node() {
+  if (nodes_added_ == kMaxNodesAdded) co_return;
+  ++nodes_added_;
+  spdlog::warn("{} joins", cluster_.add(Role::kNode).name());
+}
+
+Task<> Nemesis::drain_node() {
+  const bool one_to_spare = std::ssize(cluster_.members(Role::kNode)) > stage_.plan.copies + 1;
+  Member* node = idle_member(Role::kNode);
+  if (!one_to_spare || stage_.plan.pool_may_fill || node == nullptr || node->damaged) co_return;
+  spdlog::warn("{} is drained", node->name());
+  node->retired = true;
+  pb::MemberRequest request;
+  request.set_name(node->name());
+  while (!co_await attempt(stage_.admin.call(admin::kDrainNode, request))) {
+    co_await stage_.env.sleep(kPollInterval);
+  }
+  co_await remove_node(*node);
+  node->process.cut_power();
+}
+
+// The cluster refuses until it can do without the node.
+Task<> Nemesis::remove_node(Member& node) {
+  pb::MemberRequest request;
+  request.set_name(node.name());
+  for (;;) {
+    co_await stage_.env.sleep(2 * kPollInterval);
+    const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));
+    if (removed || removed.error().code() == Code::kNotFound) break;
+    spdlog::info("{} cannot be removed yet: {}", node.name(), removed.error().what());
+  }
+  spdlog::warn("{} has been removed", node.name());
+  probe("sim.node_removed");
+}
+
+}  // namespace millpond::sim

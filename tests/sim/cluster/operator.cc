@@ -1,0 +1,237 @@
+#include "sim/cluster/operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "sim/cluster/workload.h"
+
+namespace millpond::sim {
+
+template <class Request, class Reply>
+Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Request request,
+                                       std::vector<Code> refusals) {
+  const auto text = [&] { return request.GetTypeName() + " " + request.ShortDebugString(); };
+  const bool logging = spdlog::should_log(spdlog::level::info);
+  if (logging) spdlog::info("command {:#x}: {}", method.id, text());
+  stage_.commanding.notify_all();
+  try {
+    [[maybe_unused]] const Reply reply = co_await stage_.admin.call(method, request);
+    if constexpr (std::same_as<Reply, pb::Outcomes>) admin::require_success(reply);
+    if (logging) spdlog::info("done: {}", text());
+    co_return Fate::kDone;
+  } catch (const Error& error) {
+    if (logging) spdlog::info("failed: {}: {}", text(), error.what());
+    if (error.code() == Code::kUnavailable || error.code() == Code::kUndecided) {
+      probe("sim.command_undecided");
+      co_return Fate::kUnknown;
+    }
+    if (std::ranges::count(refusals, error.code()) > 0) co_return Fate::kRefused;
+    throw Error(error.code(), "{} failed with code {}: {}", text(),
+                std::to_underlying(error.code()), error.what());
+  }
+}
+
+Task<> Operator::run() {
+  std::vector<Command> enabled{&Operator::create};
+  for (const Command choice :
+       {&Operator::clone, &Operator::clone, &Operator::snapshot, &Operator::snapshot,
+        &Operator::snapshot, &Operator::roll_back, &Operator::reset, &Operator::resize,
+        &Operator::set_limits, &Operator::detach, &Operator::move, &Operator::remove_disk,
+        &Operator::remove_snapshot, &Operator::remove_snapshot, &Operator::read_snapshot,
+        &Operator::check}) {
+    if (random_.chance(0.6)) enabled.push_back(choice);
+  }
+  co_await create();
+  std::vector<Task<>> operators;
+  operators.push_back(give_commands(enabled));
+  operators.push_back(give_commands(enabled));
+  co_await run_all(stage_.env, std::move(operators));
+  co_await tasks_.join();
+}
+
+Task<> Operator::give_commands(std::vector<Command> enabled) {
+  while (!stage_.calm) {
+    co_await (disks_.empty() ? create() : (this->*random_.pick(enabled))());
+    co_await stage_.idle(stage_.plan.command_gap);
+  }
+}
+
+void Operator::adopt(size_t disk, uint64_t size) {
+  disks_.insert(disk);
+  tenancies_[disk] = {.size = size, .machines = std::make_unique<TaskGroup>(stage_.env)};
+  tasks_.spawn(stage_.process.watch(keep_in_use(disk)));
+}
+
+Task<> Operator::keep_in_use(size_t disk) {
+  Tenancy& tenancy = tenancies_.at(disk);
+  size_t host = any_host();
+  while (!stage_.calm && disks_.contains(disk)) {
+    if (random_.chance(0.4)) host = any_host();
+    if (random_.chance(0.5)) co_await attach(disk, host, random_.chance(0.5));
+    co_await stage_.env.sleep_until(tenancy.vacant_until);
+    tenancy.machines->spawn(live(stage_, {.disk = disk, .host = host}));
+    // The machine may be taken for dead, and started again while it still runs.
+    const Duration patience = random_.chance(0.5) ? random_.between(100ms, 4s) : 1min;
+    (void)co_await attempt(with_timeout(stage_.env, patience, tenancy.machines->join()));
+    if (random_.chance(0.5)) co_await stage_.idle(200ms);
+  }
+  co_await tenancy.machines->join();
+}
+
+Task<> Operator::maybe_vacate(size_t disk) {
+  if (random_.chance(0.3)) co_return;
+  Tenancy& tenancy = tenancies_.at(disk);
+  tenancy.vacant_until = stage_.env.now() + random_.between(0ms, 500ms);
+  tenancy.machines->cancel();
+  co_await stage_.idle(1ms);
+}
+
+Task<bool> Operator::attach(size_t disk, std::optional<size_t> host, bool force) {
+  pb::AttachRequest request;
+  request.add_names(stage_.history.disks[disk].name);
+  if (host) request.set_host(Cluster::host_name(*host));
+  request.set_force(force);
+  History::Attach& record =
+      stage_.history.attaches.emplace_back(History::Attach{disk, host, {.start = stage_.tick()}});
+  const Fate fate = co_await command(admin::kAttach, request, {Code::kNotFound, Code::kBusy});
+  if (fate != Fate::kUnknown) record.time.end = stage_.tick();
+  co_return fate == Fate::kDone;
+}
+
+Task<> Operator::create() {
+  if (!room_for_disk()) co_return;
+  const size_t disk = stage_.history.disks.size();
+  pb::CreateDiskRequest request;
+  request.set_name(fmt::format("d{}", disk));
+  request.set_size(draw_disk_size(stage_));
+  stage_.history.disks.push_back({.name = request.name()});
+  if (co_await command(admin::kCreateDisk, request, {}) == Fate::kDone) adopt(disk, request.size());
+}
+
+Task<> Operator::clone() {
+  if (snapshots_.empty() || disks_.size() > stage_.plan.max_disks) co_return;
+  const size_t origin = random_.pick(snapshots_);
+  const size_t disk = stage_.history.disks.size();
+  pb::CloneRequest request;
+  request.set_snapshot(stage_.history.snapshots[origin].name);
+  request.set_name(fmt::format("d{}", disk));
+  stage_.history.disks.push_back({request.name(), origin});
+  if (co_await command(admin::kClone, request, {Code::kNotFound}) == Fate::kDone) {
+    adopt(disk, snapshot_sizes_.at(origin));
+  }
+}
+
+Task<> Operator::snapshot() {
+  if (snapshots_.size() >= stage_.plan.max_snapshots) co_return;
+  // Most worth testing is a snapshot in the middle of a burst.
+  if (random_.chance(0.6)) co_await stage_.writing.wait_until(stage_.env.now() + 1s);
+  if (disks_.empty()) co_return;
+  const size_t disk = random_.pick(disks_);
+  const size_t index = stage_.history.snapshots.size();
+  pb::SnapshotRequest request;
+  request.set_snapshot(fmt::format("{}@s{}", stage_.history.disks[disk].name, index));
+  stage_.history.snapshots.push_back({request.snapshot(), disk, {.start = stage_.tick()}});
+  if (co_await command(admin::kCreateSnapshot, request, {Code::kNotFound}) != Fate::kDone)
+    co_return;
+  stage_.history.snapshots[index].taken.end = stage_.tick();
+  snapshots_.insert(index);
+  snapshot_sizes_[index] = tenancies_.at(disk).size;
+}
+
+void Operator::record_restore(History::Restore restore, Fate fate) {
+  if (fate == Fate::kRefused) return;
+  if (fate == Fate::kDone) restore.time.end = stage_.tick();
+  stage_.history.restores.push_back(restore);
+}
+
+Task<> Operator::roll_back() {
+  if (snapshots_.empty()) co_return;
+  const size_t snapshot = random_.pick(snapshots_);
+  const size_t disk = stage_.history.snapshots[snapshot].disk;
+  co_await maybe_vacate(disk);
+  pb::SnapshotRequest request;
+  request.set_snapshot(stage_.history.snapshots[snapshot].name);
+  const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
+  record_restore(restore,
+                 co_await command(admin::kRollback, request, {Code::kNotFound, Code::kBusy}));
+}
+
+Task<> Operator::reset() {
+  if (snapshots_.empty()) co_return;
+  const size_t snapshot = random_.pick(snapshots_);
+  const size_t disk = random_.pick(disks_);
+  pb::ResetRequest request;
+  request.add_names(stage_.history.disks[disk].name);
+  request.set_snapshot(stage_.history.snapshots[snapshot].name);
+  request.set_force(random_.chance(0.7));
+  const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
+  record_restore(restore, co_await command(admin::kReset, request, {Code::kNotFound, Code::kBusy}));
+}
+
+Task<> Operator::resize() {
+  const size_t disk = random_.pick(disks_);
+  pb::ResizeRequest request;
+  request.set_name(stage_.history.disks[disk].name);
+  request.set_size(tenancies_.at(disk).size += random_.between(1, 64) * kSectorBytes);
+  // A reset may have made it larger than this.
+  co_await command(admin::kResize, request, {Code::kNotFound, Code::kInvalid});
+}
+
+Task<> Operator::set_limits() {
+  pb::LimitsRequest request;
+  request.set_name(stage_.history.disks[random_.pick(disks_)].name);
+  request.set_weight(random_.between(1, 8));
+  request.set_operations_per_second(random_.one_of({0, 20, 1000}));
+  request.set_bytes_per_second(random_.one_of({0, 1}) * kMiB);
+  co_await command(admin::kSetLimits, request, {Code::kNotFound});
+}
+
+Task<> Operator::detach() {
+  const size_t disk = random_.pick(disks_);
+  co_await maybe_vacate(disk);
+  pb::DetachRequest request;
+  request.add_names(stage_.history.disks[disk].name);
+  request.set_force(random_.chance(0.5));
+  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy});
+}
+
+Task<> Operator::move() {
+  const size_t disk = random_.pick(disks_);
+  const size_t host = any_host();
+  if (co_await attach(disk, host, true) && !stage_.calm) {
+    tasks_.spawn(live(stage_, {.disk = disk, .host = host}));
+  }
+}
+
+Task<> Operator::remove_disk() {
+  const size_t disk = random_.pick(disks_);
+  co_await maybe_vacate(disk);
+  pb::RemoveRequest request;
+  request.add_names(stage_.history.disks[disk].name);
+  if (co_await command(admin::kRemoveDisks, request, {Code::kNotFound, Code::kBusy}) !=
+      Fate::kRefused) {
+    disks_.erase(disk);
+  }
+}
+
+Task<> Operator::remove_snapshot() {
+  if (snapshots_.empty()) co_return;
+  const size_t snapshot = random_.pick(snapshots_);
+  pb::RemoveRequest request;
+  request.add_names(stage_.history.snapshots[snapshot].name);
+  // For a moment others may still pick it, and race with its removal.
+  Tick& asked = stage_.history.snapshots[snapshot].removal_asked;
+  asked = std::min(asked, stage_.tick());
+  co_await command(admin::kRemoveSnapshots, request, {Code::kNotFound});
+  snapshots_.erase(snapshot);
+}
+
+Task<> Operator::read_snapshot() {
+  if (snapshots_.empty()) co_return;
+  const size_t snapshot = random_.pick(snapshots_);
+  tasks_.spawn(live(stage_, {stage_.history.snapshots[snapshot].disk, snapshot, any_host()}));
+}
+
+Task<> Operator::check() { co_await command(admin::kCheck, {}, {}); }
+
+}  // namespace millpond::sim

@@ -1,0 +1,74 @@
+// The people around a cluster. They give it commands at random, two at a time, and keep starting
+// virtual machines on its disks: mostly one after another, but also on other hosts and twice over.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "sim/cluster/guest.h"
+
+namespace millpond::sim {
+
+class Operator {
+ public:
+  explicit Operator(Stage& stage) : stage_(stage), random_(stage.random) {}
+
+  // Until the stage is calm, and all that was started has finished.
+  Task<> run();
+
+  // Those that surely exist, by their index in the history.
+  const std::set<size_t>& disks() const { return disks_; }
+  const std::set<size_t>& snapshots() const { return snapshots_; }
+
+  // Whether the command took effect.
+  Task<bool> attach(size_t disk, std::optional<size_t> host, bool force);
+
+ private:
+  enum class Fate : uint8_t { kDone, kRefused, kUnknown };
+  using Command = Task<> (Operator::*)();
+
+  // Fails the run if the command ends with an error that is not among `refusals`, and does not
+  // leave its fate unknown.
+  template <class Request, class Reply>
+  Task<Fate> command(rpc::Method<Request, Reply> method, Request request,
+                     std::vector<Code> refusals);
+
+  Task<> give_commands(std::vector<Command> enabled);
+  Task<> create();
+  Task<> clone();
+  Task<> snapshot();
+  Task<> roll_back();
+  Task<> reset();
+  Task<> resize();
+  Task<> set_limits();
+  Task<> detach();
+  Task<> move();
+  Task<> remove_disk();
+  Task<> remove_snapshot();
+  Task<> read_snapshot();
+  Task<> check();
+
+  bool room_for_disk() const { return disks_.size() < stage_.plan.max_disks; }
+  void adopt(size_t disk, uint64_t size);
+  void record_restore(History::Restore restore, Fate fate);
+  Task<> keep_in_use(size_t disk);
+  // Has the disk's virtual machine shut down and stay away for a moment, or else does not.
+  Task<> maybe_vacate(size_t disk);
+  size_t any_host() { return random_.below(stage_.plan.hosts); }
+
+  struct Tenancy {
+    uint64_t size = 0;  // that the disk has at most
+    Time vacant_until;
+    std::unique_ptr<TaskGroup> machines;
+  };
+
+  Stage& stage_;
+  Random& random_;
+  std::set<size_t> disks_;
+  std::set<size_t> snapshots_;
+  std::map<size_t, uint64_t> snapshot_sizes_;
+  std::map<size_t, Tenancy> tenancies_;
+  TaskGroup tasks_{stage_.env};
+};
+
+}  // namespace millpond::sim

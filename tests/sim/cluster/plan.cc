@@ -1,0 +1,51 @@
+#include "sim/cluster/plan.h"
+
+#include <fmt/core.h>
+
+namespace millpond::sim {
+
+Plan Plan::draw(Random& random) {
+  Plan plan{};
+  plan.copies = random.chance(0.25) ? 3 : 2;
+  plan.nodes = static_cast<int>(random.between(plan.copies + 1, 5));
+  plan.hosts = static_cast<int>(random.between(2, 3));
+  plan.managers = static_cast<int>(random.between(1, 2));
+  plan.log_bytes = random.one_of({4, 4, 8}) * kMiB;
+  plan.pool_may_fill = random.chance(0.15);
+  plan.pool_bytes = (plan.pool_may_fill ? 16 : 256) * kMiB;
+  plan.cache_bytes = random.one_of({1, 16}) * kMiB;
+  plan.host_bytes = random.one_of({1, 2, 16}) * kMiB;
+  plan.destage_limit = random.chance(0.1) ? kMiB : 0;
+  plan.repair_delay = random.one_of<Duration>({2s, 5s, 20s});
+
+  plan.chaos = random.between(5s, 25s);
+  plan.fault_streams = random.one_of({0, 1, 1, 1, 2, 2, 2, 3, 3, 4});
+  plan.fault_gap = random.one_of<Duration>({300ms, 2s, 5s});
+  plan.longest_fault = random.one_of<Duration>({1s, 4s, 8s});
+  plan.fault_share = random.one_of({0.15, 0.4, 0.8});
+
+  plan.max_disks = random.between(1, 5);
+  plan.max_snapshots = random.between(1, 6);
+  plan.window_bytes = random.one_of({16, 64, 256}) * kKiB;
+  plan.command_gap = random.one_of<Duration>({200ms, 1s, 3s});
+  plan.burst_gap = random.one_of<Duration>({150ms, 400ms, 1s});
+  plan.longest_life = random.one_of<Duration>({1s, 5s, 20s});
+  plan.write_budget = random.one_of({1, 4, 12}) * kMiB;
+  plan.large_share = random.one_of({0.0, 0.03, 0.2});
+  if (plan.pool_may_fill) {
+    plan.window_bytes = 512 * kKiB;
+    plan.write_budget = 24 * kMiB;
+    plan.large_share = 0.3;
+  }
+  return plan;
+}
+
+std::string Plan::describe() const {
+  return fmt::format(
+      "{} copies on {} nodes, {} hosts, {} managers; logs of {} MiB, pools of {} MiB, hosts of {} "
+      "MiB; destage limit {}; repair after {} s; {} streams of faults for {} ms",
+      copies, nodes, hosts, managers, log_bytes / kMiB, pool_bytes / kMiB, host_bytes / kMiB,
+      destage_limit, repair_delay / 1s, fault_streams, chaos / 1ms);
+}
+
+}  // namespace millpond::sim

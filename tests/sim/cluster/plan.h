@@ -1,0 +1,43 @@
+// What one seed will do. Each seed enables a random few of the faults and commands, since a run
+// with all of them at once rarely lets any one go deep (swarm testing).
+#pragma once
+
+#include <string>
+
+#include "sim/world/random.h"
+
+namespace millpond::sim {
+
+struct Plan {
+  static Plan draw(Random& random);
+  std::string describe() const;
+
+  int copies;
+  int nodes;
+  int hosts;
+  int managers;
+  uint64_t log_bytes;
+  uint64_t pool_bytes;
+  uint64_t cache_bytes;
+  uint64_t host_bytes;
+  uint64_t destage_limit;
+  Duration repair_delay;
+  bool pool_may_fill;
+
+  Duration chaos;  // how long faults and clients run
+  int fault_streams;
+  Duration fault_gap;
+  Duration longest_fault;
+  double fault_share;  // of the kinds of fault, that are enabled
+
+  size_t max_disks;
+  size_t max_snapshots;
+  uint64_t window_bytes;  // guests use a few ranges of this size on each disk
+  Duration command_gap;
+  Duration burst_gap;
+  Duration longest_life;  // of a virtual machine
+  uint64_t write_budget;  // bytes, after which guests write only small requests
+  double large_share;     // of requests
+};
+
+}  // namespace millpond::sim

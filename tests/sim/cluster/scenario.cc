@@ -1,0 +1,91 @@
+#include "sim/cluster/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/checker/checker.h"
+#include "sim/cluster/audit.h"
+#include "sim/cluster/nemesis.h"
+
+namespace millpond::sim {
+
+namespace {
+
+constexpr Duration kWindDown = 3min;
+constexpr Duration kWholeRun = 1h;
+
+Task<> calm_down(Stage& stage) {
+  co_await stage.env.sleep(stage.plan.chaos);
+  spdlog::warn("no more faults or commands are started");
+  stage.calm = true;
+}
+
+Task<> chaos(Stage& stage, Operator& people, Nemesis& nemesis) {
+  std::vector<Task<>> actors;
+  actors.push_back(calm_down(stage));
+  actors.push_back(nemesis.run());
+  actors.push_back(people.run());
+  return with_timeout(stage.env, stage.plan.chaos + kWindDown,
+                      run_all(stage.env, std::move(actors)));
+}
+
+Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase) {
+  const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
+  begin("start");
+  co_await await_health(stage);
+  begin("chaos");
+  co_await chaos(stage, people, nemesis);
+  // Reading first also tests the cluster while it is still mending.
+  if (stage.random.chance(0.5)) {
+    begin("recovery");
+    co_await await_health(stage);
+  }
+  begin("reading");
+  co_await read_everything(stage, people);
+  begin("recovery");
+  co_await await_health(stage);
+  begin("check");
+  co_await check_copies(stage);
+  if (stage.random.chance(0.1)) {
+    // Time for the cleaner to merge and move whatever it will.
+    begin("rest");
+    co_await stage.env.sleep(70s);
+    co_await read_everything(stage, people);
+  }
+  if (stage.random.chance(0.2)) {
+    begin("deletion");
+    co_await delete_everything(stage);
+  }
+}
+
+}  // namespace
+
+Verdict run_scenario(uint64_t seed) {
+  World world(seed);
+  const Plan plan = Plan::draw(world.random());
+  spdlog::warn("seed {}: {}", seed, plan.describe());
+  Stage stage(world, plan);
+  Operator people(stage);
+  Nemesis nemesis(stage);
+
+  Verdict verdict;
+  std::string phase;
+  try {
+    world.run(stage.process, play(stage, people, nemesis, phase), kWholeRun);
+  } catch (const std::runtime_error& error) {
+    verdict.failure =
+        fmt::format("in phase {}, at {} ms: {}", phase, world.now() / 1ms, error.what());
+  }
+  // A wrong answer matters more than whatever else went wrong after it.
+  if (const std::vector<Violation> violations = check(stage.history); !violations.empty()) {
+    verdict.failure = fmt::format("promise {} is broken {}",
+                                  std::to_underlying(violations[0].broken), violations[0].what);
+  }
+  verdict.trace = world.trace();
+  verdict.steps = world.steps();
+  verdict.virtual_time = world.now();
+  verdict.requests = std::ranges::count(stage.history.accesses, History::Outcome::kDone,
+                                        &History::Access::outcome);
+  return verdict;
+}
+
+}  // namespace millpond::sim

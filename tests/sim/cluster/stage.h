@@ -1,0 +1,40 @@
+// What the actors of one run share: guests, the operator, the faults and the final audit.
+#pragma once
+
+#include "admin/client.h"
+#include "sim/checker/history.h"
+#include "sim/cluster/cluster.h"
+
+namespace millpond::sim {
+
+struct Stage {
+  Stage(World& simulated, const Plan& drawn) : world(simulated), plan(drawn) {}
+
+  Tick tick() { return last_tick = std::max(last_tick + 1, world.now().count()); }
+  // Between nothing and twice `mean`.
+  Waiter idle(Duration mean) { return env.sleep(random.between(0ns, 2 * mean)); }
+
+  World& world;
+  const Plan& plan;
+  Random& random = world.random();
+  Cluster cluster{world, plan};
+  History history{.copies = plan.copies, .pool_may_fill = plan.pool_may_fill};
+
+  // Every actor runs on this process, which no fault touches.
+  Process& process = world.process("users");
+  Env& env = process.env();
+  rpc::Network network{env, cluster.handshake()};
+  admin::Client admin{network, cluster.manager_addresses(), 24h};
+
+  bool calm = false;  // no more faults or work are to be started
+  bool emptied = false;
+  Tick last_tick = 0;
+  Stamp last_stamp = kZeros;
+  uint64_t bytes_written = 0;
+
+  // Faults wait for these, since a fault at a random time would mostly strike an idle cluster.
+  Condition writing;
+  Condition commanding;
+};
+
+}  // namespace millpond::sim

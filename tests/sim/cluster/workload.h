@@ -1,0 +1,18 @@
+// What virtual machines do with their disks.
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster/guest.h"
+
+namespace millpond::sim {
+
+// A disk of a few windows, or else a huge one whose windows lie far apart.
+uint64_t draw_disk_size(Stage& stage);
+// The only ranges of a disk of this size that guests touch, as reads.
+std::vector<Request> windows_of(const Plan& plan, uint64_t size);
+
+// One virtual machine's life: bursts of random requests, then a shutdown or a crash.
+Task<> live(Stage& stage, Target target);
+
+}  // namespace millpond::sim

@@ -1,0 +1,1 @@
+millpond_test(io io sim_world)

@@ -1,0 +1,169 @@
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+
+#include "io/sync.h"
+#include "io/task_group.h"
+#include "sim/world/world.h"
+
+namespace millpond {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class IoTest : public testing::Test {
+ protected:
+  template <class T>
+  Result<T> run(Task<T> task) {
+    return world.run(process, attempt(std::move(task)));
+  }
+
+  // Notes `id` once it has finished, and its negative if it is cancelled after it has started.
+  Task<int> job(int id, Duration duration) {
+    absl::Cleanup cancelled = [&] { events.push_back(-id); };
+    co_await env.sleep(duration);
+    std::move(cancelled).Cancel();
+    events.push_back(id);
+    co_return id;
+  }
+  Task<> chore(int id, Duration duration) { co_await job(id, duration); }
+  Task<> fail_after(Duration duration) {
+    co_await env.sleep(duration);
+    throw Error(Code::kIo, "broken");
+  }
+  Task<> hold(Semaphore& semaphore, uint64_t amount, int id, Duration duration) {
+    const Semaphore::Permit permit = co_await semaphore.acquire(amount);
+    co_await job(id, duration);
+  }
+  Task<> note_wake(Condition& condition, Time deadline, int id) {
+    const bool woken = co_await condition.wait_until(deadline);
+    events.push_back(woken ? id : -id);
+  }
+  Task<> note_value(Promise<int> promise) { events.push_back(co_await promise.get()); }
+
+  sim::World world;
+  sim::Process& process = world.process("test");
+  Env& env = process.env();
+  std::vector<int> events;
+  TaskGroup group{env};
+};
+
+Task<int> one() { co_return 1; }
+
+Task<int> count_to(int limit) {
+  int sum = 0;
+  while (sum < limit) sum += co_await one();
+  co_return sum;
+}
+
+TEST_F(IoTest, AMillionAwaitsThatNeverSuspendTakeNoStack) {
+  EXPECT_EQ(run(count_to(1'000'000)).value(), 1'000'000);
+}
+
+TEST_F(IoTest, TimersFireByDeadlineAndThenByArrival) {
+  for (const int id : {3, 1, 2}) group.spawn(chore(id, id * 10ms));
+  group.spawn(chore(4, 30ms));
+  ASSERT_TRUE(run(group.join()));
+  EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(IoTest, AConditionWakesOrTimesOutButNotBoth) {
+  Condition condition;
+  group.spawn(note_wake(condition, env.now() + 1ms, 1));
+  group.spawn(note_wake(condition, env.now() + 20ms, 2));
+  world.run_for(10ms);
+  condition.notify_all();
+  EXPECT_THAT(events, ElementsAre(-1));
+  EXPECT_FALSE(condition.has_waiters());
+  world.run_for(1s);
+  EXPECT_THAT(events, ElementsAre(-1, 2));
+}
+
+TEST_F(IoTest, ATaskThatIsCancelledAfterItsWakeUpDoesNotRun) {
+  Condition condition;
+  group.spawn(note_wake(condition, env.now() + 1s, 1));
+  world.run_for(1ms);
+  condition.notify_all();
+  group.cancel();
+  EXPECT_FALSE(env.has_ready());
+  EXPECT_EQ(env.next_deadline(), kNever);
+}
+
+TEST_F(IoTest, CancellingAGroupUnwindsItsTasks) {
+  group.spawn(chore(1, 1s));
+  world.run_for(1ms);
+  group.spawn(chore(2, 1s));
+  group.cancel();
+  EXPECT_TRUE(group.empty());
+  world.run_for(2s);
+  EXPECT_THAT(events, ElementsAre(-1));
+}
+
+TEST_F(IoTest, WithTimeoutGivesAResultAnErrorOrCancels) {
+  EXPECT_EQ(run(with_timeout(env, 1s, job(1, 1ms))).value(), 1);
+  EXPECT_EQ(run(with_timeout(env, 1s, fail_after(1ms))).error().code(), Code::kIo);
+  EXPECT_EQ(run(with_timeout(env, 1ms, job(2, 1s))).error().code(), Code::kUnavailable);
+  EXPECT_THAT(events, ElementsAre(1, -2));
+}
+
+TEST_F(IoTest, GatherKeepsTheOrderAndTheWidth) {
+  std::vector<Task<int>> jobs;
+  for (const int id : {5, 1, 2, 3}) jobs.push_back(job(id, id * 10ms));
+  EXPECT_THAT(run(gather(env, std::move(jobs), 2)).value(), ElementsAre(5, 1, 2, 3));
+  EXPECT_THAT(events, ElementsAre(1, 2, 5, 3));
+}
+
+TEST_F(IoTest, RunAllStopsAtTheFirstError) {
+  std::vector<Task<>> tasks;
+  tasks.push_back(chore(1, 1s));
+  tasks.push_back(fail_after(1ms));
+  tasks.push_back(chore(2, 0s));
+  EXPECT_EQ(run(run_all(env, std::move(tasks), 2)).error().code(), Code::kIo);
+  EXPECT_THAT(events, ElementsAre(-1));
+}
+
+TEST_F(IoTest, APromiseGivesItsFirstResultToEveryWaiter) {
+  const Promise<int> promise;
+  EXPECT_EQ(run(promise.get(env.now() + 1ms)).error().code(), Code::kUnavailable);
+  group.spawn(note_value(promise));
+  group.spawn(note_value(promise));
+  world.run_for(1ms);
+  promise.set(7);
+  promise.fail(Error(Code::kIo, "too late"));
+  group.spawn(note_value(promise));
+  ASSERT_TRUE(run(group.join()));
+  EXPECT_THAT(events, ElementsAre(7, 7, 7));
+}
+
+TEST_F(IoTest, ASemaphoreServesInOrderEvenAboveItsCapacity) {
+  Semaphore semaphore(10);
+  group.spawn(hold(semaphore, 6, 1, 30ms));
+  group.spawn(hold(semaphore, 99, 2, 20ms));
+  group.spawn(hold(semaphore, 1, 3, 10ms));
+  group.spawn(hold(semaphore, 1, 4, 1ms));
+  ASSERT_TRUE(run(group.join()));
+  EXPECT_THAT(events, ElementsAre(1, 2, 4, 3));
+  EXPECT_EQ(semaphore.held(), 0);
+}
+
+TEST_F(IoTest, ACancelledWaiterLetsThoseBehindItThrough) {
+  Semaphore semaphore(10);
+  const Semaphore::Permit held = run(semaphore.acquire(6)).value();
+  TaskGroup large(env);
+  large.spawn(hold(semaphore, 6, 1, 0s));
+  group.spawn(hold(semaphore, 4, 2, 0s));
+  world.run_for(1s);
+  EXPECT_THAT(events, IsEmpty());
+  large.cancel();
+  world.run_for(1s);
+  EXPECT_THAT(events, ElementsAre(2));
+}
+
+TEST_F(IoTest, ComputeGivesAResultOrAnError) {
+  EXPECT_EQ(run(compute(env, [] { return 7; })).value(), 7);
+  EXPECT_EQ(run(compute(env, []() -> int { throw Error(Code::kIo, "broken"); })).error().code(),
+            Code::kIo);
+}
+
+}  // namespace
+}  // namespace millpond

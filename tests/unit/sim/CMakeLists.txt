@@ -1,0 +1,1 @@
+millpond_test(sim sim_world sim_checker)

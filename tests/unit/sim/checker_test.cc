@@ -1,0 +1,237 @@
+// Each test plants a violation in a small history, beside the nearest history that is allowed.
+#include "sim/checker/checker.h"
+
+#include <gmock/gmock.h>
+
+#include "base/units.h"
+
+namespace millpond::sim {
+namespace {
+
+using enum Guarantee;
+using Outcome = History::Outcome;
+using Verdict = std::optional<Guarantee>;
+constexpr Verdict kAllowed;
+
+// Things happen in the order of these calls.
+class Story {
+ public:
+  Story() { history.disks.push_back({.name = "d0"}); }
+
+  size_t open(size_t host, size_t disk = 0, std::optional<size_t> snapshot = {}) {
+    history.sessions.push_back({disk, snapshot, host, ++now_, ++now_});
+    return history.sessions.size() - 1;
+  }
+  void close(size_t session) { history.sessions[session].closed = ++now_; }
+  void attach(size_t host) { history.attaches.push_back({0, host, {++now_, ++now_}}); }
+
+  History::Access& send(size_t session, Stamp stamp, uint64_t sector = 0) {
+    return history.accesses.emplace_back(History::Access{History::Kind::kWrite,
+                                                         session,
+                                                         sector,
+                                                         1,
+                                                         {.start = ++now_},
+                                                         {},
+                                                         stamp,
+                                                         history.copies,
+                                                         {}});
+  }
+  void answer(History::Access& access, Outcome outcome = Outcome::kDone) {
+    access.time.end = ++now_;
+    access.outcome = outcome;
+  }
+  void write(size_t session, Stamp stamp, uint64_t sector = 0) {
+    answer(send(session, stamp, sector));
+  }
+  void read(size_t session, Stamp seen, uint64_t sector = 0) {
+    History::Access& access = send(session, kZeros, sector);
+    access.kind = History::Kind::kRead;
+    access.seen = {seen};
+    answer(access);
+  }
+
+  size_t begin_snapshot() {
+    history.snapshots.push_back({"d0@s", 0, {.start = ++now_}});
+    return history.snapshots.size() - 1;
+  }
+  size_t end_snapshot(size_t snapshot) {
+    history.snapshots[snapshot].taken.end = ++now_;
+    return snapshot;
+  }
+  size_t snapshot() { return end_snapshot(begin_snapshot()); }
+  size_t open_clone(size_t snapshot) {
+    history.disks.push_back({"clone", snapshot});
+    return open(0, history.disks.size() - 1);
+  }
+  void roll_back(size_t snapshot) { history.restores.push_back({0, snapshot, {++now_, ++now_}}); }
+
+  Verdict verdict() const {
+    const std::vector<Violation> violations = check(history);
+    return violations.empty() ? kAllowed : violations.front().broken;
+  }
+  // The verdict if the story went on with these reads of sector 0.
+  Verdict reading(size_t session, std::initializer_list<Stamp> stamps) const {
+    Story sequel = *this;
+    for (const Stamp stamp : stamps) sequel.read(session, stamp);
+    return sequel.verdict();
+  }
+
+  History history;
+
+ private:
+  Tick now_ = 0;
+};
+
+class CheckerTest : public testing::Test, public Story {
+ protected:
+  size_t vm = open(0);
+};
+
+TEST(Stamps, TellARightSectorFromAMovedOrDamagedOne) {
+  Bytes data = stamped_sectors(7, 100, 2);
+  EXPECT_THAT(find_stamps(flatten({Bytes::zeros(64), data})), testing::ElementsAre(7, 7));
+  EXPECT_THAT(read_stamps(data, 101), testing::Each(kGarbage));
+  data.mutable_data()[2 * kSectorBytes - 1] ^= 1;
+  EXPECT_THAT(read_stamps(data, 100), testing::ElementsAre(7, kGarbage));
+  EXPECT_THAT(read_stamps(Bytes::zeros(kSectorBytes), 5), testing::ElementsAre(kZeros));
+}
+
+TEST_F(CheckerTest, AnAcknowledgementNeedsEveryCopy) {
+  write(vm, 1);
+  EXPECT_EQ(verdict(), kAllowed);
+  history.accesses.back().copies = 1;
+  EXPECT_EQ(verdict(), kDurable);
+}
+
+TEST_F(CheckerTest, AReadGivesTheLatestAcknowledgedWrite) {
+  EXPECT_EQ(reading(vm, {kZeros}), kAllowed);
+  write(vm, 1);
+  write(vm, 2);
+  EXPECT_EQ(reading(vm, {2}), kAllowed);
+  for (const Stamp wrong : {kZeros, 1U, 3U, kGarbage}) EXPECT_EQ(reading(vm, {wrong}), kFresh);
+  write(vm, kZeros);
+  EXPECT_EQ(reading(vm, {kZeros}), kAllowed);
+  EXPECT_EQ(reading(vm, {2}), kFresh);
+}
+
+TEST_F(CheckerTest, AWriteInFlightMayShowButNotVanishAgain) {
+  write(vm, 1);
+  send(vm, 2);
+  EXPECT_EQ(reading(vm, {1, 2, 2}), kAllowed);
+  EXPECT_EQ(reading(vm, {2, 1}), kFresh);
+}
+
+TEST_F(CheckerTest, OverlappingWritesLandInEitherOrderButOnlyOne) {
+  History::Access& first = send(vm, 1);
+  write(vm, 2);
+  answer(first);
+  EXPECT_EQ(reading(vm, {1, 1}), kAllowed);
+  EXPECT_EQ(reading(vm, {2, 2}), kAllowed);
+  EXPECT_EQ(reading(vm, {2, 1}), kFresh);
+}
+
+TEST_F(CheckerTest, AnUnansweredWriteIsDecidedByTheTakeover) {
+  send(vm, 1);
+  const size_t taker = open(1);
+  EXPECT_EQ(reading(taker, {1}), kAllowed);
+  EXPECT_EQ(reading(taker, {kZeros}), kAllowed);
+  EXPECT_EQ(reading(taker, {kZeros, 1}), kOneWriter);
+}
+
+TEST_F(CheckerTest, AZombieNeitherWritesNorReadsStale) {
+  write(vm, 1);
+  const size_t taker = open(1);
+  write(taker, 2);
+  EXPECT_EQ(reading(vm, {1}), kFresh);
+  History::Access& late = send(vm, 3);
+  EXPECT_EQ(verdict(), kAllowed);
+  EXPECT_EQ(reading(taker, {3}), kOneWriter);
+  answer(late);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(CheckerTest, AWriteOfABrokenConnectionDoesNotOvertakeTheNextOne) {
+  send(vm, 1);
+  close(vm);
+  const size_t again = open(0);
+  write(again, 2);
+  EXPECT_EQ(reading(again, {1}), kOneWriter);
+}
+
+TEST_F(CheckerTest, AZombieComesBackOnlyAfterAnAttach) {
+  close(open(1));
+  close(vm);
+  Story uninvited = *this;
+  uninvited.open(0);
+  EXPECT_EQ(uninvited.verdict(), kOneWriter);
+  attach(0);
+  open(0);
+  EXPECT_EQ(verdict(), kAllowed);
+}
+
+TEST_F(CheckerTest, ASnapshotLiesWithinItsCallAndNeverChanges) {
+  write(vm, 1);
+  write(vm, 2);
+  const size_t taken = begin_snapshot();
+  write(vm, 3);
+  end_snapshot(taken);
+  write(vm, 4);
+  const size_t reader = open(1, 0, taken);
+  EXPECT_EQ(reading(reader, {2, 2}), kAllowed);
+  EXPECT_EQ(reading(reader, {3}), kAllowed);
+  EXPECT_EQ(reading(reader, {1}), kSnapshots);
+  EXPECT_EQ(reading(reader, {4}), kSnapshots);
+  EXPECT_EQ(reading(reader, {2, 3}), kSnapshots);
+  read(open_clone(taken), 3);
+  EXPECT_EQ(reading(reader, {2}), kSnapshots);
+}
+
+TEST_F(CheckerTest, ASnapshotIsOnePointInTime) {
+  const size_t taken = begin_snapshot();
+  write(vm, 1, 1);
+  write(vm, 2, 0);
+  const size_t reader = open(0, 0, end_snapshot(taken));
+  read(reader, kZeros, 1);
+  EXPECT_EQ(reading(reader, {kZeros}), kAllowed);
+  EXPECT_EQ(reading(reader, {2}), kSnapshots);
+}
+
+TEST_F(CheckerTest, ClonesKeepApart) {
+  write(vm, 1);
+  const size_t taken = snapshot();
+  write(vm, 2);
+  write(open_clone(taken), 3);
+  const size_t sibling = open_clone(taken);
+  EXPECT_EQ(reading(sibling, {1}), kAllowed);
+  EXPECT_EQ(reading(sibling, {2}), kSnapshots);
+  EXPECT_EQ(reading(sibling, {3}), kSnapshots);
+  EXPECT_EQ(reading(vm, {3}), kSnapshots);
+}
+
+TEST_F(CheckerTest, ARollbackUndoesEvenUnansweredWrites) {
+  write(vm, 1);
+  const size_t taken = snapshot();
+  write(vm, 2);
+  send(vm, 3);
+  close(vm);
+  roll_back(taken);
+  const size_t again = open(0);
+  EXPECT_EQ(reading(again, {1}), kAllowed);
+  EXPECT_NE(reading(again, {2}), kAllowed);
+  EXPECT_NE(reading(again, {3}), kAllowed);
+}
+
+TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
+  answer(send(vm, 1), Outcome::kNoSpace);
+  EXPECT_EQ(verdict(), kOverload);
+  history.pool_may_fill = true;
+  EXPECT_EQ(verdict(), kAllowed);
+  Story refused_trim = *this;
+  refused_trim.answer(refused_trim.send(vm, kZeros), Outcome::kNoSpace);
+  EXPECT_EQ(refused_trim.verdict(), kOverload);
+  answer(send(vm, 2), Outcome::kFailed);
+  EXPECT_EQ(verdict(), kOverload);
+}
+
+}  // namespace
+}  // namespace millpond::sim
