@@ -66,6 +66,10 @@ class Socket::Handle final : public Stream {
     while (backlog() > limit) co_await socket_->drained_.wait();
   }
 
+  Task<> hung_up() override {
+    while (!socket_->ended_) co_await socket_->drained_.wait();
+  }
+
   void close() override { socket_->close(); }
   bool is_local() const override { return socket_->local_; }
 

@@ -71,7 +71,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Queue received_;
   size_t wanted_ = 0;  // by the waiting reader, who may ask for more than a window
   Condition readable_;
-  Condition drained_;
+  Condition drained_;  // or ended
 };
 
 }  // namespace millpond::sim
