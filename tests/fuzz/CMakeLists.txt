@@ -1,0 +1,13 @@
+# millpond_fuzzer(NAME RUNS DEPENDENCY...): NAME.cc as the libFuzzer program NAME_fuzz, and a test
+# that gives it a fixed number of inputs. docs/testing.md says how to fuzz at length.
+function(millpond_fuzzer name runs)
+  add_executable(${name}_fuzz ${name}.cc no_checksums.cc)
+  set_target_properties(${name}_fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_compile_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
+  target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
+  add_test(NAME fuzz_${name} COMMAND ${name}_fuzz -seed=1 -runs=${runs} -len_control=0 -verbosity=0)
+endfunction()
+
+millpond_fuzzer(nbd 10000 nbd sim_world)
+millpond_fuzzer(formats 100000 log map meta pool)

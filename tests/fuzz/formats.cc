@@ -1,0 +1,89 @@
+// The parsers that take plain bytes, each given arbitrary ones or a valid encoding with a few
+// changes. A parser may throw an Error, and must do nothing worse.
+#include "input.h"
+#include "log/protocol.h"
+#include "map/page.h"
+#include "meta/records.pb.h"
+#include "meta/value.h"
+#include "pool/protocol.h"
+#include "rpc/frame.h"
+
+namespace millpond::fuzz {
+namespace {
+
+Bytes near(Input& input, const Bytes& valid) {
+  return input.rarely() ? input.bytes(2 * kBlockBytes) : input.mangle(valid);
+}
+
+void frame(Input& input) {
+  const Bytes bytes = near(input, rpc::encode_header({.kind = rpc::Kind::kCall}));
+  CHECK(rpc::decode_header(bytes).size <= rpc::kMaxMessageBytes);
+}
+
+void record(Input& input) {
+  log::RecordHeader header{.disk = 1, .epoch = 1, .seq = 1, .length = kSectorBytes};
+  log::seal(header);
+  Bytes bytes = near(input, flatten({Bytes::copy(bytes_of(header)), Bytes::zeros(kSectorBytes)}));
+  const log::Record taken = log::take_record(bytes);
+  CHECK(taken.data.size() == taken.header.data_bytes() &&
+        taken.data.size() <= log::kMaxRecordBytes);
+}
+
+void acks(Input& input) {
+  log::decode_acks(near(input, log::encode_acks(std::vector<log::Ack>(2))));
+}
+
+void transfer(Input& input) {
+  const Bytes bytes = near(input, pool::encode_transfer({.count = 1}));
+  CHECK(pool::decode_transfer(bytes).count <= pool::kMaxSegmentBlocks);
+}
+
+void blocks(Input& input) {
+  const auto count = static_cast<uint32_t>(input.up_to(2));
+  const Bytes bytes = near(input, Bytes::zeros(sizeof(pool::Seal) + kBlockBytes));
+  CHECK(pool::decode_blocks(bytes, count).size() == count);
+}
+
+void inventory(Input& input) { pool::decode_segments(std::string(input.bytes(256).text())); }
+
+void value(Input& input) {
+  pb::Disk disk;
+  disk.set_name("disk");
+  disk.add_epochs()->add_members()->set_boot("boot");
+  pb::Entry entry;
+  entry.set_value(std::string(near(input, Bytes::copy(meta::encode_value(1, disk))).text()));
+  meta::decode_value(entry, disk);
+}
+
+void page(Input& input) {
+  map::Rows rows;
+  uint64_t block = 0;
+  for (uint64_t count = 1 + input.up_to(20); count > 0; --count) {
+    map::Extent extent{.blocks = {block + input.up_to(1000), 1 + input.up_to(8)}};
+    if (input.ConsumeBool()) extent.address = {{1 + input.up_to(2), 1, 1}, 1, 0};
+    block = extent.blocks.first + extent.blocks.count;
+    rows.push_back(map::Row::of(extent));
+  }
+  const map::Page parsed(near(input, Bytes::copy(map::Page::encode(0, rows))),
+                         pool::Address{{1, 1, 1}, 1, 0});
+  // Whatever it accepts must be in order, or searches would go astray.
+  block = 0;
+  for (size_t i = 0; i < parsed.size(); ++i) {
+    const map::BlockRange range = parsed.row(i).extent.blocks;
+    CHECK(range.first >= block && range.count > 0);
+    CHECK(parsed.overlapping(range) == std::pair(i, i + 1));
+    block = range.first + range.count;
+  }
+}
+
+}  // namespace
+}  // namespace millpond::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) try {
+  using namespace millpond::fuzz;
+  Input input(data, size);
+  input.PickValueInArray({frame, record, acks, transfer, blocks, inventory, value, page})(input);
+  return 0;
+} catch (const millpond::Error&) {
+  return 0;
+}
