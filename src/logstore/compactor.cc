@@ -8,8 +8,10 @@
 namespace millpond::logstore {
 namespace {
 
-// Below the first fill, waiting for a destage is free. From the second, dearer copies are worth it.
+// Copying starts at one fill and goes on to a lower one, so that the copies land together and are
+// not soon copied again. When the log is nearly full, dearer copies are worth making.
 constexpr double kCheapCopiesFrom = 0.65;
+constexpr double kCheapCopiesDownTo = 0.45;
 constexpr double kDearCopiesFrom = 0.9;
 
 constexpr uint64_t kStepBytes = 2 * kMiB;
@@ -21,7 +23,6 @@ constexpr Duration kRetryAfter = 5s;
 // The live bytes above which a chunk is left alone.
 uint64_t Compactor::most_worth_copying() const {
   const uint64_t chunk_bytes = device_.layout().chunk_bytes;
-  if (space_.fill() < kCheapCopiesFrom || !writer_.failure().empty()) return 0;
   if (space_.fill() < kDearCopiesFrom) return chunk_bytes / 8;
   // The copies must take less room than they free, though a long record may end a chunk early.
   return std::max(chunk_bytes * 2 / 5 + log::kMaxRecordBytes, chunk_bytes * 3 / 4) -
@@ -53,15 +54,17 @@ Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {
 Task<> Compactor::run() {
   absl::btree_set<Generation> failed;
   Time retry_at;
+  bool copying = false;
   while (true) {
     if (env_.now() >= retry_at) failed.clear();
-    const uint64_t limit = most_worth_copying();
-    if (limit == 0) {
+    copying = space_.fill() >= (copying ? kCheapCopiesDownTo : kCheapCopiesFrom);
+    if (!copying || !writer_.failure().empty()) {
       co_await space_.changed().wait();
       continue;
     }
     const std::optional<ChunkId> victim = space_.emptiest(failed);
-    if (!victim || space_.chunk(*victim).live_bytes > limit) {
+    if (!victim || space_.chunk(*victim).live_bytes > most_worth_copying()) {
+      copying = false;
       // A release can make a chunk worth copying without freeing any.
       co_await space_.changed().wait_until(env_.now() + kRound);
       continue;

@@ -1,0 +1,1 @@
+millpond_test(logstore logstore sim_world)

@@ -1,0 +1,139 @@
+#include "base/probe.h"
+#include "rig.h"
+
+namespace millpond::logstore {
+namespace {
+
+using log::epoch_id;
+using log::Verdict;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ReclaimTest : public testing::Test, protected Rig {
+ protected:
+  ReclaimTest() : Rig(16 * kMiB) { start(); }
+
+  // Appends to `disk` until it is refused, and returns the last number that was stored.
+  Seq fill(DiskId disk) {
+    Seq seq = 0;
+    while (append({disk, seq + 1}, 100 * kKiB) == Verdict::kDurable) ++seq;
+    EXPECT_EQ(verdicts.at({disk, seq + 1}), Verdict::kFull);
+    return seq;
+  }
+};
+
+TEST_F(ReclaimTest, AReleaseKeepsExactlyWhatMayStillCount) {
+  const log::EpochId abandoned_term = epoch_id(1, 1);
+  const log::EpochId ended = epoch_id(2, 1);
+  const log::EpochId abandoned = epoch_id(3, 1);
+  const log::EpochId open = epoch_id(3, 2);
+  const log::EpochId uncommitted = epoch_id(3, 3);
+  const log::EpochId later_term = epoch_id(4, 1);
+  for (const auto epoch : {abandoned_term, ended, abandoned, open, uncommitted, later_term}) {
+    for (Seq seq = 1; seq <= 3; ++seq) append({1, seq, epoch});
+  }
+  pb::Release notice;
+  notice.set_disk(1);
+  notice.set_term(3);
+  notice.set_destaged(1);
+  notice.add_epochs()->set_id(ended);
+  notice.mutable_epochs(0)->set_end(2);
+  notice.add_epochs()->set_id(open);
+  release(notice);
+  EXPECT_EQ(names_in(survey(1)), (std::set<Name>{{1, 2, ended},
+                                                 {1, 2, open},
+                                                 {1, 3, open},
+                                                 {1, 2, uncommitted},
+                                                 {1, 3, uncommitted},
+                                                 {1, 1, later_term},
+                                                 {1, 2, later_term},
+                                                 {1, 3, later_term}}));
+}
+
+TEST_F(ReclaimTest, AFullLogKeepsRoomForTakeoversAndGaps) {
+  append({.disk = 2, .seq = 2});
+  const Seq last = fill(1);
+  EXPECT_GT(report().used_bytes(), report().capacity_bytes() * 4 / 5);
+  EXPECT_EQ(append_record(make_record({.disk = 3}, log::kMaxRecordBytes, true)), Verdict::kDurable);
+  EXPECT_EQ(append({.disk = 2, .seq = 1}, log::kMaxRecordBytes), Verdict::kDurable);
+  EXPECT_EQ(append({.disk = 4}), Verdict::kFull);
+  release(1, last);
+  EXPECT_EQ(append({.disk = 4}), Verdict::kDurable);
+}
+
+TEST_F(ReclaimTest, AStuckDiskCannotPinTheLog) {
+  probe_counts().clear();
+  std::set<Name> stuck;
+  for (Seq seq = 1; seq <= 400; ++seq) {
+    ASSERT_EQ(append({.disk = 1, .seq = seq}), Verdict::kDurable);
+    stuck.insert({.disk = 1, .seq = seq});
+    ASSERT_EQ(append({.disk = 2, .seq = seq}, 200 * kKiB), Verdict::kDurable);
+    release(2, seq);
+  }
+  EXPECT_GT(probe_counts()["log.copied_forward"], 0);
+  EXPECT_LT(probe_counts()["log.copied_forward"], 2 * stuck.size());
+  restart();
+  EXPECT_EQ(fetch(1, stuck), stuck);
+}
+
+TEST_F(ReclaimTest, OwnersAreAskedEvenlyAndForLargeBatches) {
+  constexpr DiskId kDisks = 100;
+  constexpr Seq kRounds = 160;  // four times round the log
+  std::vector<size_t> asked(kRounds / 10);
+  for (Seq seq = 1; seq <= kRounds; ++seq) {
+    for (DiskId disk = 1; disk <= kDisks; ++disk) send(make_record({disk, seq}, kBlockBytes));
+    world.run_for(50ms);
+    asked[(seq - 1) / 10] += wanted.size();
+    for (const DiskId disk : std::exchange(wanted, {})) release(disk, seq);
+  }
+  EXPECT_THAT(verdicts, testing::Each(testing::Pair(testing::_, Verdict::kDurable)));
+  // A disk destages about every 42% of the log, which is every 15 rounds.
+  EXPECT_THAT(std::span(asked).subspan(1),
+              testing::Each(testing::AllOf(testing::Ge(45), testing::Le(85))));
+}
+
+TEST_F(ReclaimTest, AnOwnerIsAskedAgain) {
+  fill(1);
+  wanted.clear();
+  world.run_for(5s);
+  EXPECT_THAT(wanted.size(), testing::AllOf(testing::Ge(3), testing::Le(6)));
+}
+
+TEST_F(ReclaimTest, RecordsThatNobodyReleasesAreFoundInTheMetadata) {
+  put(meta::cluster_key().text, pb::Cluster());
+  pb::Disk destaged = put_disk(1);
+  destaged.set_destaged(1);
+  put(destaged);
+  pb::Disk taken_over = put_disk(2);
+  taken_over.set_term(3);
+  put(taken_over);
+  for (const Name name : {Name{1, 1}, Name{1, 2}, Name{2, 1}, Name{2, 1, epoch_id(2, 1)},
+                          Name{2, 1, epoch_id(3, 1)}, Name{.disk = 3}}) {
+    append(name);
+  }
+  world.run_for(10s);
+  EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{1, 2}));
+  EXPECT_THAT(names_in(survey(2)), ElementsAre(Name{2, 1}, Name{2, 1, epoch_id(3, 1)}));
+  EXPECT_THAT(names_in(survey(3)), IsEmpty());
+}
+
+TEST_F(ReclaimTest, AStoreThatWentBackInTimeDeletesNoDisk) {
+  pb::Cluster cluster;
+  cluster.set_deletion_stopped(true);
+  put(meta::cluster_key().text, cluster);
+  append({});
+  world.run_for(1min);
+  EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{}));
+}
+
+TEST_F(ReclaimTest, ARestartedLogIsEmptyBeforeItServes) {
+  pb::Disk disk = put_disk(1);
+  disk.set_destaged(fill(1));
+  node.kill();
+  put(disk);
+  start();
+  EXPECT_EQ(report().used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::logstore
