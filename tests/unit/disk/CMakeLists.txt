@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+millpond_test(disk disk rapidcheck)
