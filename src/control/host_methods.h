@@ -15,7 +15,5 @@ inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
 inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
 // The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
-// Cleans the layer that the disk is filling.
-inline constexpr rpc::Method<pb::CleanOrder, pb::Done> kClean{0x0505};
 
 }  // namespace millpond::control

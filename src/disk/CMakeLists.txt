@@ -1,1 +1,1 @@
-millpond_library(disk appender map)
+millpond_library(disk appender cleaner)

@@ -185,8 +185,7 @@ Task<bool> Destager::commit(Seq end, const map::LayerMap& map, const pool::Write
       layer.clear_disk();
       meta::next_term(layer);
     }
-    transaction.expect(meta::layers() / layer.id(), stack_.filling().revision);
-    transaction.put(meta::layers() / layer.id(), layer);
+    stack_.put_filling(transaction, layer);
   };
   const std::optional<Revision> revision =
       co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);

@@ -1,6 +1,7 @@
 #include "disk/disk.h"
 
 #include "base/probe.h"
+#include "cleaner/rewrite.h"
 #include "meta/catalog.h"
 
 namespace millpond::disk {
@@ -107,6 +108,28 @@ Task<> Disk::snapshot(std::string name, uint64_t intent) {
   destager_.on_cut();
 }
 
+Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
+  const Semaphore::Permit writing = co_await destager_.exclude();
+  tenure_.check();
+  if (order.layer() != stack_.filling().record.id()) {
+    throw Error(Code::kStale, "disk {} is filling another layer", record().name());
+  }
+  pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kUpkeep);
+  meta::Transaction prepared(context_.meta);
+  cleaner::Rewritten next = co_await cleaner::rewrite(
+      {context_.pool, context_.pages, context_.meta}, stack_.filling().record, order, writer, prepared);
+  writer.prepare_commit(prepared, next.layer);
+  stack_.put_filling(prepared, next.layer);
+
+  const Tenure::Lock lock = co_await tenure_.lock();
+  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) { transaction = prepared; };
+  const std::optional<Revision> revision = co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+  if (!revision) throw Error(Code::kStale, "the metadata changed during cleaning");
+  co_await stack_.replace(lock, {std::move(next.layer), *revision});
+  context_.totals.cleaned_bytes += next.cleaned.written_blocks() * kBlockBytes;
+  co_return std::move(next.cleaned);
+}
+
 Task<> Disk::refresh() { co_await tenure_.refresh(co_await tenure_.lock()); }
 
 Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
@@ -126,8 +149,7 @@ Task<> Disk::detach() {
     transaction.erase(meta::owned_by(context_.host) / disk.id());
     pb::Layer layer = stack_.filling().record;
     meta::next_term(layer);
-    transaction.expect(meta::layers() / layer.id(), stack_.filling().revision);
-    transaction.put(meta::layers() / layer.id(), layer);
+    stack_.put_filling(transaction, layer);
   };
   for (;;) {
     while (!settled()) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "appender/appender.h"
+#include "cleaner/cleaner.pb.h"
 #include "disk/destager.h"
 #include "disk/reading.h"
 #include "disk/takeover.h"
@@ -29,6 +30,8 @@ class Disk {
   Task<> zero(uint64_t offset, uint64_t length);
 
   Task<> snapshot(std::string name, uint64_t intent);
+  // Throws kStale unless the order is for the layer that is filling.
+  Task<pb::Cleaned> clean(pb::Cleaning order);
   // Picks up an operator's changes to the record, or learns of a takeover.
   Task<> refresh();
   // Commits a change to the record alone.

@@ -28,6 +28,10 @@ void Stack::update(VersionedLayer layer, map::LayerMap map) {
 }
 
 Task<> Stack::replace(const Tenure::Lock& lock, VersionedLayer layer) {
+  if (layer.record.parent() == filling().record.parent()) {
+    map::LayerMap map(context_.pages, layer.record);
+    co_return update(std::move(layer), std::move(map));
+  }
   layers_.front() = std::move(layer);
   if (const Result<> loaded = co_await attempt(load(lock)); !loaded) {
     // The old view still reads right, but nothing may be built on it.

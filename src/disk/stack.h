@@ -29,6 +29,12 @@ class Stack {
   // Loads the chain again, unless the view is no longer `stale`.
   Task<> reload(std::shared_ptr<const LayerView> stale);
 
+  // Makes `layer` the filling layer's record, if `transaction` commits.
+  void put_filling(meta::Transaction& transaction, const pb::Layer& layer) const {
+    transaction.expect(meta::layers() / layer.id(), filling().revision);
+    transaction.put(meta::layers() / layer.id(), layer);
+  }
+
   void push(VersionedLayer layer) { layers_.push_back(std::move(layer)); }
   // A new version of the filling layer, on the same parent.
   void update(VersionedLayer layer, map::LayerMap map);

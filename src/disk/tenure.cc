@@ -23,9 +23,9 @@ Task<std::optional<Revision>> Tenure::commit(const Lock& lock, meta::Urgency urg
     check();
     pb::Disk next = record();
     meta::Transaction transaction(context_.meta, urgency);
-    transaction.expect(key, disk_.revision);
     edit(next, transaction);
     drop_destaged_epochs(next);
+    transaction.expect(key, disk_.revision);
     transaction.put(key, next);
 
     const Result<std::optional<Revision>> outcome = co_await attempt(transaction.commit());

@@ -1,5 +1,6 @@
 #include "host/orders.h"
 
+#include "cleaner/rewrite.h"
 #include "control/host_methods.h"
 #include "disk/barring.h"
 
@@ -7,7 +8,8 @@ namespace millpond::host {
 namespace {
 
 // To whoever gives an order, an owner that has just lost the disk is merely the wrong host.
-Task<pb::Done> as_owner(Task<pb::Done> work) {
+template <class Reply>
+Task<Reply> as_owner(Task<Reply> work) {
   try {
     co_return co_await work;
   } catch (const Error& error) {
@@ -28,6 +30,7 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   handle(control::kAttach, &Orders::attach);
   handle(control::kDetach, &Orders::detach);
   handle(control::kSnapshot, &Orders::snapshot);
+  handle(cleaner::kClean, &Orders::clean);
   handle(control::kRefresh, &Orders::refresh);
 }
 
@@ -53,6 +56,12 @@ Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
   co_await attachment->disk->snapshot(order.name(), order.intent());
   co_return {};
+}
+
+Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
+  const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
+  if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  co_return co_await attachment->disk->clean(std::move(order));
 }
 
 Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {

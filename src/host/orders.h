@@ -15,6 +15,7 @@ class Orders {
   Task<pb::Done> attach(pb::AttachOrder order);
   Task<pb::Done> detach(pb::DetachOrder order);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
+  Task<pb::Cleaned> clean(pb::Cleaning order);
   Task<pb::Done> refresh(pb::RefreshOrder order);
 
   disk::Context& context_;
