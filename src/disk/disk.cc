@@ -116,14 +116,18 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   }
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kUpkeep);
   meta::Transaction prepared(context_.meta);
-  cleaner::Rewritten next = co_await cleaner::rewrite(
-      {context_.pool, context_.pages, context_.meta}, stack_.filling().record, order, writer, prepared);
+  cleaner::Rewritten next =
+      co_await cleaner::rewrite({context_.pool, context_.pages, context_.meta},
+                                stack_.filling().record, order, writer, prepared);
   writer.prepare_commit(prepared, next.layer);
   stack_.put_filling(prepared, next.layer);
 
   const Tenure::Lock lock = co_await tenure_.lock();
-  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) { transaction = prepared; };
-  const std::optional<Revision> revision = co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) {
+    transaction.include(prepared);
+  };
+  const std::optional<Revision> revision =
+      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
   if (!revision) throw Error(Code::kStale, "the metadata changed during cleaning");
   co_await stack_.replace(lock, {std::move(next.layer), *revision});
   context_.totals.cleaned_bytes += next.cleaned.written_blocks() * kBlockBytes;

@@ -23,9 +23,10 @@ Task<std::optional<Revision>> Tenure::commit(const Lock& lock, meta::Urgency urg
     check();
     pb::Disk next = record();
     meta::Transaction transaction(context_.meta, urgency);
+    // First, so that a commit in doubt rewrites this record, and not a layer's.
+    transaction.expect(key, disk_.revision);
     edit(next, transaction);
     drop_destaged_epochs(next);
-    transaction.expect(key, disk_.revision);
     transaction.put(key, next);
 
     const Result<std::optional<Revision>> outcome = co_await attempt(transaction.commit());

@@ -109,6 +109,8 @@ class Transaction {
   void erase(const Key<Record>& key) {
     add_erase(key.text);
   }
+  // Adds all that `other` expects and changes.
+  void include(const Transaction& other);
 
   // The commit's revision, or nothing if an expectation failed and it was not applied. A commit
   // that gets no answer is sent again unchanged, and then looked for in its keys' history. Throws

@@ -81,6 +81,18 @@ void Transaction::add_erase(const std::string& key) {
   request_.add_erases(key);
 }
 
+void Transaction::include(const Transaction& other) {
+  for (const pb::Compare& compare : other.request_.compares()) {
+    add_compare(compare.key(), compare.revision());
+  }
+  for (const pb::Entry& put : other.request_.puts()) {
+    forget_change(put.key());
+    pb::Entry& entry = *request_.add_puts() = put;
+    entry.set_value(restamped(put, id_));
+  }
+  for (const std::string& key : other.request_.erases()) add_erase(key);
+}
+
 void Transaction::forget_change(const std::string& key) {
   auto& puts = *request_.mutable_puts();
   if (auto put = std::ranges::find(puts, key, &pb::Entry::key); put != puts.end()) puts.erase(put);
@@ -137,7 +149,7 @@ Task<> Transaction::spoil(pb::Compare witness) {
     probe("meta.witness_spoiled");
     pb::Entry& put = *request.add_puts();
     put.set_key(witness.key());
-    put.set_value(unstamped(*entry));
+    put.set_value(restamped(*entry, 0));
   }
   co_await send(client_, urgency_, std::move(request));
 }

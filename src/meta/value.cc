@@ -51,6 +51,8 @@ void decode_value(const pb::Entry& entry, google::protobuf::MessageLite& record)
 
 uint64_t commit_of(const pb::Entry& entry) { return header_of(entry).commit; }
 
-std::string unstamped(const pb::Entry& entry) { return header_for(0).append(body_of(entry)); }
+std::string restamped(const pb::Entry& entry, uint64_t commit) {
+  return header_for(commit).append(body_of(entry));
+}
 
 }  // namespace millpond::meta

@@ -15,7 +15,7 @@ std::string encode_value(uint64_t commit, const google::protobuf::MessageLite& r
 // These throw kDamaged, also for a later format.
 void decode_value(const pb::Entry& entry, google::protobuf::MessageLite& record);
 uint64_t commit_of(const pb::Entry& entry);
-// The entry's value, as no commit's work.
-std::string unstamped(const pb::Entry& entry);
+// The entry's value, as the work of `commit`, or of none for zero.
+std::string restamped(const pb::Entry& entry, uint64_t commit);
 
 }  // namespace millpond::meta
