@@ -74,7 +74,10 @@ Endpoint Endpoint::far_end(int socket) {
 std::string Endpoint::host() const {
   std::array<char, NI_MAXHOST> text{};
   getnameinfo(get(), size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-  return text.data();
+  // An IPv6 listener sees its IPv4 clients behind this prefix.
+  constexpr std::string_view kMapped = "::ffff:";
+  const std::string host = text.data();
+  return host.starts_with(kMapped) && host.contains('.') ? host.substr(kMapped.size()) : host;
 }
 
 std::string Endpoint::port() const {
@@ -85,7 +88,7 @@ std::string Endpoint::port() const {
 
 bool Endpoint::is_loopback() const {
   const std::string text = host();
-  return text.starts_with("127.") || text.starts_with("::ffff:127.") || text == "::1";
+  return text.starts_with("127.") || text == "::1";
 }
 
 }  // namespace millpond::os

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "os/endpoint.h"
 #include "os/loop.h"
 
 namespace millpond::os {
@@ -75,6 +76,13 @@ Task<int> stop_signal(Env& env) {
 
 Task<int> wait_ready(Env& env, int fd, int events) {
   return Loop::of(env).driver().wait_ready(fd, events);
+}
+
+std::optional<Ends> ends_of(const Stream& stream) {
+  const Endpoint near = Endpoint::near_end(Socket::fd_of(stream));
+  const Endpoint far = Endpoint::far_end(Socket::fd_of(stream));
+  if (far.family() != AF_INET && far.family() != AF_INET6) return std::nullopt;
+  return Ends{near.host() + ":" + near.port(), far.host() + ":" + far.port()};
 }
 
 }  // namespace millpond::os

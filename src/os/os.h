@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
 
 #include "io/env.h"
 
@@ -29,5 +31,14 @@ Task<int> stop_signal(Env& env);
 // those that it has, with POLLERR and POLLHUP. One waiter for a descriptor; cancel it before the
 // descriptor is closed.
 Task<int> wait_ready(Env& env, int fd, int events);
+
+// The addresses of a TCP connection.
+struct Ends {
+  std::string near;
+  std::string far;
+};
+
+// Nothing if `stream` is not a TCP connection of such an Env.
+std::optional<Ends> ends_of(const Stream& stream);
 
 }  // namespace millpond::os

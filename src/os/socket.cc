@@ -47,6 +47,7 @@ class Socket::Handle final : public Stream {
   }
 
   bool is_local() const override { return is_local_; }
+  int fd() const { return socket_->fd(); }
 
  private:
   // These hold the socket, so that the stream may be destroyed while they wait.
@@ -80,6 +81,11 @@ class Socket::Handle final : public Stream {
 std::unique_ptr<Stream> Socket::stream(Driver& driver, std::shared_ptr<Socket> socket,
                                        bool is_local) {
   return std::make_unique<Handle>(driver, std::move(socket), is_local);
+}
+
+int Socket::fd_of(const Stream& stream) {
+  const auto* handle = dynamic_cast<const Handle*>(&stream);
+  return handle == nullptr ? -1 : handle->fd();
 }
 
 void Socket::on_received(ssize_t result) {

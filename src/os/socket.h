@@ -32,6 +32,8 @@ class Socket : private Link {
 
   static std::unique_ptr<Stream> stream(Driver& driver, std::shared_ptr<Socket> socket,
                                         bool is_local);
+  // Negative for a stream of another kind.
+  static int fd_of(const Stream& stream);
 
  protected:
   Socket(Descriptor fd, Agenda& agenda) : fd_(std::move(fd)), agenda_(agenda) { schedule(); }

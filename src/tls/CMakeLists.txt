@@ -1,1 +1,2 @@
-millpond_library(tls os rpc)
+find_package(OpenSSL 3 REQUIRED GLOBAL)
+millpond_library(tls os rpc absl::strings OpenSSL::SSL)

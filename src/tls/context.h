@@ -7,12 +7,9 @@
 
 #include "io/env.h"
 #include "tls/key.h"
-
-struct ssl_ctx_st;
+#include "tls/session.h"
 
 namespace millpond::tls {
-
-class Session;
 
 class Context {
  public:
@@ -20,7 +17,6 @@ class Context {
   Context(Key key, std::string identity);
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
-  ~Context();
 
   // These return the encrypted stream. They throw kDenied if the peer does not prove the key, and
   // kUnavailable if the stream ends. The caller sets the time limit.
@@ -32,7 +28,7 @@ class Context {
 
   Key key_;
   std::string identity_;
-  ssl_ctx_st* context_;
+  Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 
 }  // namespace millpond::tls

@@ -19,7 +19,7 @@ class Handshake final : public rpc::Handshake {
   Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override;
 
  private:
-  Task<std::unique_ptr<Stream>> agree(std::unique_ptr<Session> session) const;
+  Task<std::unique_ptr<Stream>> agree(std::unique_ptr<Session> session, bool is_client) const;
 
   Context context_;
   Encryption encryption_;
