@@ -62,6 +62,12 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
       if (intent.revision() == 0) intent.set_revision(contact.revision);
       co_return co_await call_while_alive(contact.manager, method, encode(intent));
     } catch (const Error& error) {
+      // The revision was compacted before the command began. A retry could not know that it had
+      // not.
+      if (error.code() == Code::kStale && !give_up) {
+        intent.set_revision(0);
+        continue;
+      }
       if (!give_up) give_up = env.now() + patience_;
       if (error.code() != Code::kUnavailable || env.now() >= *give_up) throw;
     }

@@ -12,8 +12,18 @@ const pb::GroupView* Directory::group(GroupId id) const {
   return found == groups_.end() ? nullptr : found->second;
 }
 
-void Directory::update(pb::ClusterView view) {
+void Directory::update(pb::ClusterView view, bool informed) {
   if (view.revision() < view_.revision()) return;
+  for (pb::NodeView& next : *view.mutable_nodes()) {
+    const pb::NodeView* known = node(next.node().id());
+    if (known == nullptr || next.up()) continue;
+    if (!informed && known->node().boot() == next.node().boot()) next.set_up(known->up());
+    if (next.pool_capacity_bytes() == 0) {
+      next.set_pool_capacity_bytes(known->pool_capacity_bytes());
+      next.set_pool_used_bytes(known->pool_used_bytes());
+      next.set_log_used_bytes(known->log_used_bytes());
+    }
+  }
   view_ = std::move(view);
   nodes_.clear();
   groups_.clear();

@@ -18,8 +18,9 @@ class Directory {
   const pb::NodeView* node(NodeId id) const;
   const pb::GroupView* group(GroupId id) const;
 
-  // Ignores a view whose records are older than the present one's.
-  void update(pb::ClusterView view);
+  // Ignores a view whose records are older than the present one's. A manager that is not
+  // `informed` may itself be cut off, so its view takes no node down.
+  void update(pb::ClusterView view, bool informed = true);
   Condition& changed() { return changed_; }
 
  private:

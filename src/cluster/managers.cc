@@ -105,7 +105,7 @@ void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
   }
   nodes_tag_ = reply.nodes_tag();
   groups_tag_ = reply.groups_tag();
-  directory_.update(std::move(*view));
+  directory_.update(std::move(*view), reply.informed());
 }
 
 // Ties go to the first in our own order, so load spreads again when a manager comes back.

@@ -48,11 +48,19 @@ Path parse_path(std::string_view text) {
   return path;
 }
 
+Error no_such_disk(std::string_view name) {
+  return {Code::kNotFound, "there is no disk named {}; `millpond disk ls` lists them", name};
+}
+
+Error disk_exists(std::string_view name) {
+  return {Code::kExists, "a disk named {} exists; remove it, or choose another name", name};
+}
+
 Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name) {
   if (const auto ref = co_await reader.get(disk_names() / name)) {
     if (auto disk = co_await reader.get(disks() / ref->record.disk())) co_return std::move(*disk);
   }
-  throw Error(Code::kNotFound, "there is no disk named {}; `millpond disk ls` lists them", name);
+  throw no_such_disk(name);
 }
 
 Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name) {

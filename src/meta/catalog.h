@@ -23,6 +23,10 @@ void check_size(uint64_t bytes);
 void check_name(std::string_view name);
 Path parse_path(std::string_view text);
 
+// For the user.
+Error no_such_disk(std::string_view name);
+Error disk_exists(std::string_view name);
+
 // Both throw kNotFound, with a message for the user.
 Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name);
 Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name);

@@ -2,6 +2,7 @@
 // is unavailable: where somebody is waiting, set the Client's patience or use with_timeout.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -61,10 +62,17 @@ class Reader {
   template <class Record>
   Task<std::vector<Versioned<Record>>> list(Prefix<Record> prefix) {
     std::vector<Versioned<Record>> records;
-    for (const pb::Entry& entry : co_await list_entries(std::move(prefix.text))) {
-      records.push_back(decode<Record>(entry));
-    }
+    co_await scan_entries(std::move(prefix.text),
+                          [&](pb::Entry& entry) { records.push_back(decode<Record>(entry)); });
     co_return records;
+  }
+
+  // As list, holding only a page of them at a time.
+  template <class Record>
+  Task<> scan(Prefix<Record> prefix, std::function<void(const Record&)> visit) {
+    return scan_entries(std::move(prefix.text), [visit = std::move(visit)](pb::Entry& entry) {
+      visit(decode<Record>(entry).record);
+    });
   }
 
   Task<std::vector<std::optional<pb::Entry>>> get_entries(std::vector<std::string> keys);
@@ -79,6 +87,7 @@ class Reader {
   }
 
   Task<pb::ReadReply> read(pb::ReadRequest request);
+  Task<> scan_entries(std::string prefix, std::function<void(pb::Entry&)> visit);
 
   Client client_;
   Urgency urgency_;

@@ -56,16 +56,22 @@ Task<std::vector<std::optional<pb::Entry>>> Reader::get_entries(std::vector<std:
 }
 
 Task<std::vector<pb::Entry>> Reader::list_entries(std::string prefix) {
+  std::vector<pb::Entry> entries;
+  co_await scan_entries(std::move(prefix),
+                        [&](pb::Entry& entry) { entries.push_back(std::move(entry)); });
+  co_return entries;
+}
+
+Task<> Reader::scan_entries(std::string prefix, std::function<void(pb::Entry&)> visit) {
   pb::ReadRequest request;
   pb::KeyRange& range = *request.add_ranges() = prefix_range(std::move(prefix));
   range.set_limit(kPageEntries);
-  std::vector<pb::Entry> entries;
-  for (;;) {
+  for (bool more = true; more;) {
     pb::ReadReply reply = co_await read(request);
     pb::RangeResult& page = *reply.mutable_results(0);
-    for (pb::Entry& entry : *page.mutable_entries()) entries.push_back(std::move(entry));
-    if (!page.more() || page.entries().empty()) co_return entries;
-    range.set_begin(entries.back().key() + '\0');
+    more = page.more() && !page.entries().empty();
+    if (more) range.set_begin(page.entries().rbegin()->key() + '\0');
+    for (pb::Entry& entry : *page.mutable_entries()) visit(entry);
   }
 }
 

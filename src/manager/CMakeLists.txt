@@ -1,0 +1,1 @@
+millpond_library(manager admin cluster control pool repair)

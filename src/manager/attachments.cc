@@ -1,0 +1,142 @@
+// Where disks are served.
+#include <absl/strings/ascii.h>
+
+#include "manager/commands.h"
+
+namespace millpond::manager {
+namespace {
+
+std::string uri_of(const std::string& name, const std::string& socket) {
+  std::string uri = fmt::format("nbd+unix:///{}?socket=", name);
+  for (const char c : socket) {
+    const auto byte = static_cast<unsigned char>(c);
+    const bool plain = absl::ascii_isalnum(byte) || std::string_view("/-._~").contains(c);
+    uri += plain ? std::string(1, c) : fmt::format("%{:02X}", byte);
+  }
+  return uri;
+}
+
+bool is_served(const Context& context, const pb::Disk& disk) {
+  const pb::Host* owner = context.roster.host(disk.owner());
+  return owner != nullptr && context.liveness.host_up(owner->session()) &&
+         !context.hosts.is_silent(owner->session());
+}
+
+// One name of an attach command.
+struct Attachment {
+  std::string snapshot;
+  Result<pb::Disk> seen;
+  std::string planned;  // the host for it, if it needs one and the operator named none
+};
+
+Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attachment& attachment,
+                      pb::Outcome& outcome) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  const pb::Disk disk = (co_await reread(reader, unwrap(attachment.seen))).record;
+  if (!attachment.snapshot.empty()) co_await meta::find_snapshot(reader, disk, attachment.snapshot);
+
+  std::string host = request.host();
+  if (host.empty() && is_served(context, disk)) host = disk.owner();
+  if (host.empty()) host = std::exchange(attachment.planned, {});
+  if (host.empty()) host = context.hosts.place({&disk, 1}).front();
+  // Any host serves a snapshot when it is opened.
+  if (attachment.snapshot.empty()) {
+    pb::AttachOrder order;
+    order.set_disk(disk.id());
+    order.set_unbar(true);
+    // Force is meant for the owner that the operator saw.
+    if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
+      order.set_take_from(disk.owner_session());
+    }
+    co_await context.hosts.order(host, control::kAttach, order);
+  }
+  const pb::Host* record = context.roster.host(host);
+  if (record == nullptr) co_return false;
+  outcome.set_host(host);
+  outcome.set_socket(record->socket());
+  outcome.set_uri(uri_of(outcome.name(), record->socket()));
+  co_return true;
+}
+
+// Placing all the disks at once spreads them evenly, and keeps each image's clones together.
+Task<bool> plan(Context& context, std::vector<Attachment>& attachments) {
+  std::vector<Attachment*> homeless;
+  std::vector<pb::Disk> disks;
+  for (Attachment& attachment : attachments) {
+    if (!attachment.seen || is_served(context, *attachment.seen)) continue;
+    homeless.push_back(&attachment);
+    disks.push_back(*attachment.seen);
+  }
+  const std::vector<std::string> hosts = context.hosts.place(disks);
+  for (size_t i = 0; i < hosts.size(); ++i) homeless[i]->planned = hosts[i];
+  co_return true;
+}
+
+Task<bool> try_detach(Context& context, pb::Disk seen, bool force) {
+  meta::Reader reader(context.meta);
+  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  if (disk.owner().empty()) co_return true;
+  co_await release(context, disk, force && disk.term() == seen.term());
+  co_return false;
+}
+
+Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
+  meta::Reader reader(context.meta);
+  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  if (disk.loss().empty()) co_return true;
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  order.set_accept_loss(true);
+  const std::string host =
+      is_served(context, disk) ? disk.owner() : context.hosts.place({&disk, 1}).front();
+  co_await context.hosts.order(host, control::kAttach, order);
+  co_return true;
+}
+
+}  // namespace
+
+Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
+  if (!request.host().empty() && context.roster.host(request.host()) == nullptr) {
+    co_await context.roster.refresh(kOperatorPatience);
+    if (context.roster.host(request.host()) == nullptr)
+      throw no_such_member("host", request.host());
+  }
+  std::vector<Attachment> attachments;
+  std::vector<std::string> disk_names;
+  for (const std::string& name : request.names()) {
+    meta::Path path = meta::parse_path(name);
+    disk_names.push_back(std::move(path.disk));
+    attachments.push_back({.snapshot = std::move(path.snapshot)});
+  }
+  auto disks = co_await resolve_all(context, request.intent(), std::move(disk_names));
+  for (size_t i = 0; i < disks.size(); ++i) attachments[i].seen = std::move(disks[i]);
+  if (request.host().empty())
+    co_await converge(context, [&] { return plan(context, attachments); });
+
+  const auto work = [&](size_t i, pb::Outcome& outcome) {
+    return converge(context,
+                    [&, i] { return try_attach(context, request, attachments[i], outcome); });
+  };
+  co_return co_await for_each_name(context, to_vector(request.names()), work);
+}
+
+Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
+  const std::vector names = to_vector(request.names());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+    return converge(context,
+                    [&, i] { return try_detach(context, unwrap(disks[i]), request.force()); });
+  });
+}
+
+Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request) {
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  if (seen.loss().empty()) {
+    throw Error(Code::kInvalid, "disk {} has lost nothing, so there is nothing to accept",
+                seen.name());
+  }
+  co_await converge(context, [&] { return try_accept_loss(context, seen); });
+  co_return {};
+}
+
+}  // namespace millpond::manager

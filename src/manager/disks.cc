@@ -1,0 +1,132 @@
+// Changes to a disk's own record, and its removal.
+#include "manager/commands.h"
+
+namespace millpond::manager {
+namespace {
+
+// Changes the record, and returns whether anything is left to commit.
+using Edit = std::function<bool(pb::Disk&, meta::Transaction&)>;
+
+Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
+  meta::Reader reader(context.meta);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
+  disk = present.record;
+  meta::Transaction transaction(context.meta);
+  if (!edit(disk, transaction)) co_return true;
+  transaction.expect(meta::disks() / disk.id(), present.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+// For the fields that others may change under an owner.
+Task<pb::Disk> edit_disk(Context& context, pb::Disk disk, Edit edit) {
+  co_await converge(context, [&] { return try_edit(context, disk, edit); });
+  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
+  co_return disk;
+}
+
+[[noreturn]] void refuse_overtaken(const pb::Disk& disk) {
+  throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
+              disk.name());
+}
+
+Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest& request) {
+  meta::Reader reader(context.meta);
+  const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
+  if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
+  const Edit edit = [&](pb::Disk& present, meta::Transaction& transaction) {
+    if (present.name() == request.new_name()) return false;
+    if (present.name() != request.name()) refuse_overtaken(present);
+    pb::DiskRef ref;
+    ref.set_disk(present.id());
+    transaction.erase(meta::disk_names() / request.name());
+    transaction.expect(meta::disk_names() / request.new_name(), 0);
+    transaction.put(meta::disk_names() / request.new_name(), ref);
+    present.set_name(request.new_name());
+    return true;
+  };
+  co_return co_await try_edit(context, disk, edit);
+}
+
+Task<bool> try_remove(Context& context, DiskId id) {
+  meta::Reader reader(context.meta);
+  const auto present = co_await reader.get(meta::disks() / id);
+  if (!present) co_return true;
+  const pb::Disk& disk = present->record;
+  if (const auto snapshots = co_await reader.list(meta::snapshots(id)); !snapshots.empty()) {
+    throw Error(Code::kBusy,
+                "disk {0} has {1} snapshot{2}; remove {3} first, as with `millpond snapshot rm "
+                "{0}@{4}`",
+                disk.name(), snapshots.size(), snapshots.size() == 1 ? "" : "s",
+                snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
+  }
+  if (!disk.owner().empty()) {
+    co_await release(context, disk, false);
+    co_return false;
+  }
+  // Taking a snapshot changes the disk's record, so this also expects that it has none.
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::disks() / id, present->revision);
+  transaction.erase(meta::disks() / id);
+  transaction.erase(meta::disk_names() / disk.name());
+  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  co_return (co_await transaction.commit()).has_value();
+}
+
+}  // namespace
+
+Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
+  const std::vector names = to_vector(request.names());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+    return converge(context, [&, id = unwrap(disks[i]).id()] { return try_remove(context, id); });
+  });
+}
+
+Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
+  meta::check_size(request.size());
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  if (request.size() < seen.size()) {
+    throw Error(Code::kInvalid, "disk {} has {} bytes, and disks only grow", seen.name(),
+                seen.size());
+  }
+  co_await edit_disk(context, seen, [&](pb::Disk& disk, meta::Transaction&) {
+    if (disk.size() >= request.size()) return false;
+    if (disk.intent() != seen.intent()) refuse_overtaken(disk);
+    disk.set_size(request.size());
+    return true;
+  });
+  co_return {};
+}
+
+Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request) {
+  meta::check_name(request.new_name());
+  pb::Disk disk = co_await resolve(context, request.intent(), request.name());
+  co_await converge(context, [&] { return try_rename(context, disk, request); });
+  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
+  co_return {};
+}
+
+Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
+  constexpr uint32_t kMaxWeight = 1000;
+  if (request.weight() > kMaxWeight) {
+    throw Error(Code::kInvalid, "a weight is at most {}", kMaxWeight);
+  }
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  pb::Limits wanted = seen.limits();
+  if (request.has_weight()) wanted.set_weight(request.weight());
+  if (request.has_operations_per_second()) {
+    wanted.set_operations_per_second(request.operations_per_second());
+  }
+  if (request.has_bytes_per_second()) wanted.set_bytes_per_second(request.bytes_per_second());
+  co_await edit_disk(context, seen, [&](pb::Disk& disk, meta::Transaction&) {
+    const std::string present = disk.limits().SerializeAsString();
+    if (present == wanted.SerializeAsString()) return false;
+    if (present != seen.limits().SerializeAsString()) refuse_overtaken(disk);
+    *disk.mutable_limits() = wanted;
+    return true;
+  });
+  co_return wanted;
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,120 @@
+// Commands about nodes and hosts.
+#include "manager/commands.h"
+#include "repair/assessment.h"
+#include "repair/check.h"
+
+namespace millpond::manager {
+namespace {
+
+template <class Record>
+Task<Record> resolve_member(Context& context, const pb::MemberRequest& request,
+                            std::string_view role, meta::Prefix<Record> prefix) {
+  meta::check_name(request.name());
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, request.intent().revision());
+  const auto member = co_await reader.get(prefix / request.name());
+  if (!member) throw no_such_member(role, request.name());
+  co_return member->record;
+}
+
+Task<bool> try_drain(Context& context, const pb::Node& seen, bool draining) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader(context.meta);
+  auto node = co_await reader.get(key);
+  if (!node || node->record.id() != seen.id()) throw no_such_member("node", seen.name());
+  if (node->record.draining() == draining) co_return true;
+  node->record.set_draining(draining);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, node->revision);
+  transaction.put(key, node->record);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+void check_removable(const Context& context, const pb::Node& node, bool force) {
+  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
+  const repair::Holdings holdings = repair::holdings_of(node.id(), context.overview.plain_view(),
+                                                        context.liveness.last_pool_reports());
+  if (context.liveness.node_up(node.boot())) {
+    if (!node.draining()) {
+      throw Error(Code::kBusy, "node {0} is up; empty it first with `millpond node drain {0}`",
+                  node.name());
+    }
+    if (holdings.groups != 0) {
+      throw Error(Code::kBusy, "node {} still holds {} placement groups; {}", node.name(),
+                  holdings.groups,
+                  holdings.obstacle.empty() ? "wait for it to drain" : holdings.obstacle);
+    }
+  } else if (holdings.sole_groups != 0 && !force) {
+    throw Error(Code::kBusy,
+                "node {} has the only whole copy of {} placement groups; bring it back, or give "
+                "them up with --force",
+                node.name(), holdings.sole_groups);
+  }
+}
+
+Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader(context.meta);
+  const auto node = co_await reader.get(key);
+  if (!node || node->record.id() != seen.id()) co_return true;
+  co_await context.roster.refresh(kOperatorPatience);
+  check_removable(context, node->record, force);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, node->revision);
+  transaction.erase(key);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
+  const meta::Key<pb::Host> key = meta::hosts() / seen.name();
+  meta::Reader reader(context.meta);
+  const auto host = co_await reader.get(key);
+  if (!host) co_return true;
+  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
+  if (host->record.session() != seen.session() || context.liveness.host_up(seen.session())) {
+    throw Error(Code::kBusy, "host {} is up; stop it first", seen.name());
+  }
+  if (const auto owned = co_await reader.list(meta::owned_by(seen.name())); !owned.empty()) {
+    throw Error(Code::kBusy, "host {} still owns {} disks; they move once another host is up",
+                seen.name(), owned.size());
+  }
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, host->revision);
+  transaction.erase(key);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+}  // namespace
+
+Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
+  pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  co_await converge(context, [&] { return try_drain(context, seen, !request.cancel()); });
+  co_return {};
+}
+
+Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request) {
+  const pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  co_await converge(context, [&] { return try_remove_node(context, seen, request.force()); });
+  co_return {};
+}
+
+Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {
+  const pb::Host seen = co_await resolve_member(context, request, "host", meta::hosts());
+  co_await converge(context, [&] { return try_remove_host(context, seen); });
+  co_return {};
+}
+
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
+  co_await context.roster.refresh(kOperatorPatience);
+  if (context.overview.directory().view().copies() == 0) {
+    throw Error(Code::kUnavailable, "the manager has just started");
+  }
+  repair::CheckReport copies;
+  co_await repair::check_copies(context.network, context.overview.directory(), copies);
+  pb::CheckReport report;
+  report.set_bytes(copies.checked_bytes);
+  report.set_mended(copies.mended_segments);
+  for (const std::string& problem : copies.problems) report.add_faults(problem);
+  co_return report;
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,50 @@
+// The ClusterView that a manager gives out: the roster's records, with what it hears of the nodes.
+#pragma once
+
+#include "cluster/directory.h"
+#include "io/task_group.h"
+#include "manager/liveness.h"
+#include "manager/roster.h"
+
+namespace millpond::manager {
+
+// The view has two parts, each with a tag, so that a heartbeat costs a few bytes while nothing
+// changes, and the many groups are not sent again whenever a pool fills a little.
+class Overview {
+ public:
+  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store);
+
+  // For this manager's own background work.
+  cluster::Directory& directory() { return directory_; }
+  // Whether it hears enough nodes to be believed about those that it does not hear.
+  bool informed() const { return informed_; }
+  // As of this moment, with every node that does not report shown as down.
+  pb::ClusterView plain_view() const;
+
+  pb::PulseReply answer(const pb::Pulse& pulse);
+
+ private:
+  Task<> keep_current();
+  void update();
+  pb::ClusterView nodes_part() const;
+  void add_groups(pb::ClusterView& view) const;
+  bool worth_sending(const pb::ClusterView& next) const;
+
+  Env& env_;
+  Roster& roster_;
+  Liveness& liveness_;
+  const WatchedStore& store_;
+
+  bool informed_ = false;
+  uint32_t nodes_heard_ = 0;
+  Revision revision_ = 0;
+  pb::ClusterView nodes_;
+  pb::ClusterView groups_;
+  uint64_t nodes_tag_ = 0;
+  uint64_t groups_tag_ = 0;
+  Time published_;
+  cluster::Directory directory_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::manager

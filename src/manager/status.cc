@@ -1,0 +1,262 @@
+#include "manager/status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "pool/space.h"
+#include "repair/assessment.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr uint64_t kWarnAtPercent = 75;
+constexpr size_t kNamesShown = 5;
+
+using pb::Problem;
+
+void add(pb::ClusterStatus& status, Problem::Severity severity, std::string what, std::string why,
+         std::string action) {
+  Problem& problem = *status.add_problems();
+  problem.set_severity(severity);
+  problem.set_what(std::move(what));
+  problem.set_why(std::move(why));
+  problem.set_action(std::move(action));
+}
+
+template <class Report>
+void add_space(pb::Space& own, pb::Space& total, const Report& report) {
+  own.set_used_bytes(report.used_bytes());
+  own.set_capacity_bytes(report.capacity_bytes());
+  total.set_used_bytes(total.used_bytes() + report.used_bytes());
+  total.set_capacity_bytes(total.capacity_bytes() + report.capacity_bytes());
+}
+
+template <class Counts>
+void add_totals(pb::ClusterStatus& status, const Counts& counts) {
+  status.set_written_bytes(status.written_bytes() + counts.written_bytes());
+  status.set_destaged_bytes(status.destaged_bytes() + counts.destaged_bytes());
+  status.set_cleaned_bytes(status.cleaned_bytes() + counts.cleaned_bytes());
+}
+
+std::string disks_text(const Census::Tally& tally) {
+  return tally.disks == 1 ? "disk " + tally.example
+                          : fmt::format("{} disks, such as {}", tally.disks, tally.example);
+}
+
+// Writes need `copies` failure domains, now and after any one node stops.
+void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
+  size_t up = 0;
+  std::map<std::string, size_t> domains;
+  for (const pb::NodeView& node : view.nodes()) {
+    up += node.up() ? 1 : 0;
+    if (node.up() && !node.node().draining()) ++domains[node.node().domain()];
+  }
+  const bool any_alone = std::ranges::any_of(domains, [](auto& each) { return each.second == 1; });
+  if (up < view.copies()) {
+    add(status, Problem::UNAVAILABLE, "writes are waiting",
+        fmt::format("every write needs {} nodes, and {} up", view.copies(),
+                    up == 1 ? "1 is" : fmt::format("{} are", up)),
+        "start nodes with `millpond node`");
+  } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
+    add(status, Problem::DEGRADED, "no further node may stop",
+        fmt::format("{} copies need as many failure domains, and the nodes that are up and not "
+                    "draining span {}",
+                    view.copies(), domains.size()),
+        "start the nodes that are down, or add one in another failure domain");
+  }
+}
+
+void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
+                const repair::Reports& reports) {
+  const repair::Assessment assessment = repair::assess(view, reports);
+  status.set_degraded_bytes(assessment.degraded_bytes);
+  Problem::Severity severity = assessment.whole ? Problem::WARNING : Problem::DEGRADED;
+  if (!assessment.available) severity = Problem::UNAVAILABLE;
+  for (const std::string& problem : assessment.problems) add(status, severity, problem, "", "");
+  if (severity != Problem::WARNING && assessment.problems.empty()) {
+    add(status, severity, "some data lacks a copy", "", "repair is under way");
+  }
+
+  const pb::Space& pool = status.pool();
+  const std::optional<uint64_t> room = pool::destage_room(view);
+  const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
+  if (room && *room <= status.log().used_bytes() / view.copies()) {
+    add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+  } else if (pool.used_bytes() > pool.capacity_bytes() / 100 * kWarnAtPercent) {
+    add(status, Problem::WARNING,
+        fmt::format("the pool is {}% full", pool.used_bytes() * 100 / pool.capacity_bytes()),
+        "writes are refused before it reaches 100%", remedy);
+  }
+}
+
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
+  if (count.lost.disks != 0) {
+    add(status, Problem::UNAVAILABLE, "log records are lost for " + disks_text(count.lost),
+        count.loss,
+        "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
+  }
+  if (count.exposed.disks != 0) {
+    add(status, Problem::DEGRADED, "recent writes lack a copy on " + disks_text(count.exposed),
+        "a node that had them in its log has stopped or restarted",
+        "wait while their hosts destage them");
+  }
+  if (count.stranded.disks != 0) {
+    add(status, Problem::DEGRADED, "no host serves " + disks_text(count.stranded),
+        "the owner has stopped", "wait for another host to take over, or start one");
+  }
+}
+
+}  // namespace
+
+Task<pb::ClusterStatus> Status::report() {
+  const Time asked = context_.env().now();
+  std::optional<std::string> outage = context_.liveness.settled() ? store_.outage() : std::nullopt;
+  if (!outage) {
+    const Result<> refreshed = co_await attempt(context_.roster.refresh(kOperatorPatience));
+    if (!refreshed) outage = store_.outage().value_or(refreshed.error().what());
+  }
+  co_await await_heartbeats(asked);
+
+  pb::ClusterStatus status;
+  if (!outage) {
+    const Result<Census::Count> count = co_await attempt(census_.take());
+    count ? judge_disks(status, *count) : void(outage = count.error().what());
+  }
+  const pb::ClusterView view = context_.overview.plain_view();
+  if (outage) {
+    add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
+        "etcd does not answer: attached disks go on until the log fills, and all else waits",
+        *outage, "start a majority of etcd's members");
+  }
+  status.set_copies(view.copies());
+  add_nodes(status, view);
+  add_hosts(status);
+  add_managers(status);
+  if (view.copies() != 0) {
+    judge_quorum(status, view);
+    judge_pool(status, view, context_.liveness.last_pool_reports());
+  }
+  if (context_.roster.records().cluster.deletion_stopped()) {
+    add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
+        "the metadata went back in time, so it may not know of all the data",
+        "follow 'Restoring' in docs/metadata.md");
+  }
+
+  auto& problems = *status.mutable_problems();
+  std::sort(problems.pointer_begin(), problems.pointer_end(), [](auto* a, auto* b) {
+    return std::pair(b->severity(), a->what()) < std::pair(a->severity(), b->what());
+  });
+  const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
+  status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
+  co_return status;
+}
+
+Task<> Status::await_heartbeats(Time asked) {
+  Env& env = context_.env();
+  const Liveness& liveness = context_.liveness;
+  // Each has either reported since, or been silent for long enough to count as down.
+  const auto decided = [&](const auto* heard) {
+    if (heard == nullptr) return liveness.settled();
+    return heard->last >= asked || env.now() - heard->last >= kSilence;
+  };
+  const auto node_decided = [&](const pb::Node& node) {
+    return decided(liveness.log(node.boot())) && decided(liveness.pool(node.boot()));
+  };
+  const auto host_decided = [&](const auto& each) {
+    return decided(liveness.host(each.second.session()));
+  };
+  while (!std::ranges::all_of(context_.roster.records().nodes, node_decided) ||
+         !std::ranges::all_of(context_.roster.records().hosts, host_decided)) {
+    co_await env.sleep(kPollInterval);
+  }
+}
+
+void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) const {
+  const repair::Reports& reports = context_.liveness.last_pool_reports();
+  for (const pb::NodeView& each : view.nodes()) {
+    const pb::Node& record = each.node();
+    pb::NodeStatus& node = *status.add_nodes();
+    node.set_name(record.name());
+    node.set_up(each.up());
+    node.set_domain(record.domain());
+    node.set_draining(record.draining());
+    node.set_log_address(record.log_address());
+    node.set_pool_address(record.pool_address());
+    const repair::Holdings holdings = repair::holdings_of(record.id(), view, reports);
+    node.set_groups(holdings.groups);
+
+    std::string failure;
+    if (const auto* log = context_.liveness.log(record.boot())) {
+      add_space(*node.mutable_log(), *status.mutable_log(), log->report);
+      node.set_log_device_written_bytes(log->report.device_written_bytes());
+      failure = log->report.failure();
+    }
+    if (const auto pool = reports.find(record.id()); pool != reports.end()) {
+      add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
+      node.set_pool_device_written_bytes(pool->second.device_written_bytes());
+      if (failure.empty()) failure = pool->second.failure();
+    }
+    if (!each.up()) {
+      add(status, Problem::WARNING, fmt::format("node {} is down", record.name()),
+          failure.empty() ? "it sends no heartbeats" : failure,
+          fmt::format("{} it, or `millpond node remove {}`",
+                      failure.empty() ? "start" : "mend its device and restart", record.name()));
+    } else if (record.draining() && holdings.groups == 0) {
+      add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
+          fmt::format("`millpond node remove {}`, then stop it", record.name()));
+    }
+  }
+}
+
+void Status::add_hosts(pb::ClusterStatus& status) const {
+  std::vector<std::string> down;
+  for (const auto& [name, record] : context_.roster.records().hosts) {
+    pb::HostStatus& host = *status.add_hosts();
+    host.set_name(name);
+    host.set_socket(record.socket());
+    host.set_address(record.address());
+    host.set_up(context_.liveness.host_up(record.session()));
+    add_totals(status, record.earlier());
+    const auto* heard = context_.liveness.host(record.session());
+    if (heard != nullptr) add_totals(status, heard->report);
+    if (!host.up()) {
+      down.push_back(name);
+      continue;
+    }
+    host.set_disks(heard->report.disks());
+    host.set_map_bytes(heard->report.map_bytes());
+    if (context_.hosts.is_silent(record.session())) {
+      add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),
+          "too few nodes hear from it", "check the network between it and the nodes");
+    }
+  }
+  if (down.empty()) return;
+  const size_t more = down.size() - std::min(down.size(), kNamesShown);
+  down.resize(down.size() - more);
+  add(status, Problem::WARNING,
+      fmt::format("{} {}{} down", down.size() == 1 ? "host" : "hosts", fmt::join(down, ", "),
+                  more != 0          ? fmt::format(" and {} more are", more)
+                  : down.size() == 1 ? " is"
+                                     : " are"),
+      "no heartbeats arrive", "start what is down, or forget it with `millpond host remove`");
+}
+
+void Status::add_managers(pb::ClusterStatus& status) const {
+  for (const Peers::Peer& peer : peers_.all()) {
+    pb::ManagerStatus& manager = *status.add_managers();
+    manager.set_address(peer.address);
+    manager.set_up(peer.up);
+    if (!peer.up) {
+      add(status, Problem::WARNING, fmt::format("the manager at {} is down", peer.address),
+          "it does not answer", "start it with `millpond manager`");
+    }
+  }
+  if (const size_t suspects = failover_.suspects(); suspects != 0) {
+    add(status, Problem::DEGRADED, fmt::format("the takeover of {} disks is held back", suspects),
+        "hosts died soon after taking them", "read those hosts' logs; `disk attach` overrides");
+  }
+}
+
+}  // namespace millpond::manager

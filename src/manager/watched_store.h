@@ -1,0 +1,55 @@
+// The metadata store, as everything in a manager and behind it uses it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "io/env.h"
+#include "meta/records.pb.h"
+#include "meta/store.h"
+
+namespace millpond::manager {
+
+// Passes requests on, and learns from them whether the store is in reach, when the roster's records
+// change, and whether the store has gone back in time. From a store that has, no read gets through
+// until Cluster.deletion_stopped is set, so whoever reads that flag with the rest is safe.
+class WatchedStore : public meta::Store {
+ public:
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies)
+      : env_(env), store_(store), copies_(copies) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override;
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+
+  // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
+  // other request is served before the first that succeeds.
+  Task<> inspect();
+  // Another process has seen the store at this revision.
+  void hear_of(Revision revision);
+
+  // Why the store cannot be used, once inspections have been failing for a moment.
+  std::optional<std::string> outage() const;
+
+  // Called with its revision after a commit to a node, host or group; with zero if unanswered.
+  std::function<void(Revision)> on_roster_change;
+
+ private:
+  Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
+  Task<> settle_cluster();
+  void suspect(std::string_view evidence);
+
+  Env& env_;
+  meta::Store& store_;
+  uint32_t copies_;
+
+  pb::Cluster cluster_;                // as last inspected
+  Revision highest_ = 0;               // that the store is known to have reached
+  bool went_back_ = false;             // and the record does not say so yet
+  std::optional<Revision> trusted_;    // reads from here on see the flag if it is due
+  Time last_inspected_ = Time::min();  // with success
+  std::string last_failure_ = "it has not answered yet";
+};
+
+}  // namespace millpond::manager
