@@ -135,9 +135,27 @@ class Mover {
   std::set<pool::SegmentId> with_pages_;
 };
 
+// They become zeros, not gaps: views rely on a layer keeping an entry for every block that had one.
+map::Extents zeros_for_unread(const pb::Cleaning& order) {
+  map::Extents zeros;
+  uint64_t end = 0;
+  for (const pb::BlockRange& unread : order.unread()) {
+    const map::BlockRange blocks{unread.first(), unread.count()};
+    if (blocks.first < end || blocks.count == 0 || intersect(blocks, map::kAllBlocks) != blocks) {
+      throw Error(Code::kInvalid, "an order's ranges are empty or out of order");
+    }
+    zeros.push_back({blocks, std::nullopt});
+    end = blocks.end();
+  }
+  return zeros;
+}
+
 void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
   if (order.layer() != layer.id() || (order.absorb() != 0 && order.absorb() != layer.parent())) {
     throw Error(Code::kStale, "layer {:016x} has changed since the order", order.layer());
+  }
+  if (!order.unread().empty() && layer.disk() != 0) {
+    throw Error(Code::kInvalid, "a disk reads all of the layer that it fills");
   }
   std::set<pool::SegmentId> seen;
   for (const pb::Segment& victim : order.victims()) {
@@ -160,7 +178,8 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
   CountingSink counting(sink, cleaned);
   if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
 
-  Mover mover(tools, map::LayerMap(tools.pages, layer), counting, cleaned);
+  const map::LayerMap map(tools.pages, layer);
+  Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
   for (const pb::Segment& victim : order.victims()) co_await mover.empty(from_message(victim));
   (co_await mover.finish()).store_in(layer);
 

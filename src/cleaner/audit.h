@@ -1,0 +1,12 @@
+// The maps' half of `millpond check`.
+#pragma once
+
+#include "cleaner/cleaner.h"
+#include "cleaner/rewrite.h"
+
+namespace millpond::cleaner {
+
+// Runs beside writers and cleaners, and reports nothing that is only their doing.
+Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory);
+
+}  // namespace millpond::cleaner
