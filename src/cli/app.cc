@@ -30,6 +30,7 @@ void define(CLI::App& app, Context& context) {
   add_cluster_commands(app, context);
   add_role_commands(app, context);
   add_dev_commands(app, context);
+  add_bench_commands(app, context);
 }
 
 // Names the mistake, and shows how the command that was reached is used.

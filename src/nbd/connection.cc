@@ -215,7 +215,7 @@ Task<> Connection::close_if_hoarding(const Allowance& allowance) {
 
 // Needed only once the socket goes unread, since a read notices the end by itself.
 void Connection::watch_for_hang_up() {
-  watching_hang_up_ = true;  // TODO: close_after(stream_->hung_up()), once Stream has it.
+  if (!std::exchange(watching_hang_up_, true)) watchers_.spawn(close_after(stream_->hung_up()));
 }
 
 }  // namespace millpond::nbd

@@ -1,0 +1,48 @@
+// A disk as a VM sees it: when the connection breaks, it reconnects and sends the unanswered
+// requests again, as QEMU does. Unlike QEMU, it also follows the disk to another host. It belongs
+// to one thread.
+#pragma once
+
+#include "bench/site.h"
+#include "io/task_group.h"
+
+namespace millpond::bench {
+
+// Calls throw if the storage answers with an error, or says nothing for minutes.
+class Drive {
+ public:
+  Drive(Env& env, Site& site, std::string name, std::string address);
+
+  const std::string& name() const { return name_; }
+  uint64_t reconnections() const { return connections_ > 0 ? connections_ - 1 : 0; }
+
+  // Waits for a connection.
+  Task<uint64_t> size();
+  Task<Bytes> read(Range range);
+  Task<> write(uint64_t offset, Bytes data);
+  Task<> zero(Range range);
+
+ private:
+  template <class T>
+  Task<T> persist(auto request);
+  void drop(const std::shared_ptr<Link>& link);
+
+  Task<> maintain();
+  Task<> reconnect();
+  Task<bool> has_moved();
+
+  Env& env_;
+  Site& site_;
+  std::string name_;
+  std::string address_;
+  std::shared_ptr<Link> link_;
+  uint64_t connections_ = 0;
+  size_t waiting_ = 0;  // calls
+  Time quiet_since_;    // the last answer, or the call that ended an idle time
+  std::string trouble_ = "it does not answer";
+  bool given_up_ = false;
+  Condition changed_;
+  TaskGroup maintenance_;
+};
+
+}  // namespace millpond::bench
