@@ -59,6 +59,9 @@ std::vector<StoredSegment> decode_segments(const std::string& bytes) {
   std::vector<StoredSegment> segments;
   for (size_t at = 0; at < all.size(); at += sizeof(StoredSegment)) {
     segments.push_back(load<StoredSegment>(all, at));
+    if (segments.back().blocks > kMaxSegmentBlocks) {
+      throw Error(Code::kDamaged, "a list of segments is malformed");
+    }
   }
   return segments;
 }

@@ -10,6 +10,11 @@ uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose) {
   return capacity_bytes - std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 64 * kMiB));
 }
 
+uint64_t repair_limit(uint64_t capacity_bytes, uint64_t log_used_bytes) {
+  const uint64_t limit = fill_limit(capacity_bytes, Purpose::kDestage);
+  return limit - std::min(limit, log_used_bytes);
+}
+
 uint64_t room_on(const pb::NodeView& node, Purpose purpose) {
   const uint64_t limit = fill_limit(node.pool_capacity_bytes(), purpose);
   return limit - std::min(limit, node.pool_used_bytes());

@@ -9,8 +9,9 @@
 
 namespace millpond::pool {
 
-// How full a write for `purpose` may leave a pool.
+// How full a write for `purpose`, or a copy made by repair, may leave a pool.
 uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose);
+uint64_t repair_limit(uint64_t capacity_bytes, uint64_t log_used_bytes);
 uint64_t room_on(const pb::NodeView& node, Purpose purpose);
 
 // How many more bytes destage can place, with all their copies, on the nodes that are up. Guest

@@ -1,0 +1,114 @@
+#include "poolstore/device.h"
+
+#include "base/probe.h"
+#include "io/task_group.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+constexpr uint64_t kPieceBlocks = 64;
+constexpr uint64_t kPiecesInFlight = 2;
+constexpr Duration kStall = 2s;
+
+// Fills `out` with the segment's stored bytes from `position` on.
+void lay_out(const pool::SealedBlocks& blocks, uint64_t position, std::span<uint8_t> out) {
+  const uint64_t record = record_bytes(static_cast<uint32_t>(blocks.size()));
+  uint64_t skip = position % record;
+  const auto put = [&](ByteSpan bytes) {
+    const uint64_t skipped = std::min<uint64_t>(skip, bytes.size());
+    const size_t size = std::min(bytes.size() - skipped, out.size());
+    std::memcpy(out.data(), bytes.data() + skipped, size);
+    out = out.subspan(size);
+    skip -= skipped;
+  };
+  for (size_t i = position / record; i < blocks.size() && !out.empty(); ++i) {
+    put(bytes_of(blocks[i].seal).first(record - kBlockBytes));
+    put(blocks[i].data.empty() ? Bytes::zeros(kBlockBytes) : blocks[i].data);
+  }
+  std::ranges::fill(out, 0);
+}
+
+}  // namespace
+
+Device::Device(Env& env, File& file, uint64_t write_limit)
+    : env_(env),
+      file_(file),
+      write_limit_(write_limit),
+      window_(kPieceBlocks * kPiecesInFlight),
+      pacer_(env) {}
+
+Task<> Device::watch(Task<> operation) {
+  if (watched_++ == 0) last_progress_ = env_.now();
+  Result<> result = co_await attempt(std::move(operation));
+  --watched_;
+  last_progress_ = env_.now();
+  unwrap(std::move(result));
+}
+
+bool Device::is_stalled() const { return watched_ > 0 && env_.now() > last_progress_ + kStall; }
+
+Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks) {
+  const uint64_t size = run.count * kBlockBytes;
+  co_await pacer_.pass(size, write_limit_);
+  Bytes piece = Bytes::allocate_aligned(size);
+  lay_out(blocks, position, {piece.mutable_data(), size});
+  co_await watch(
+      file_.write(run.first * kBlockBytes, std::move(piece), File::Durability::kAtNextSync));
+  bytes_written_ += size;
+}
+
+Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
+  const Semaphore::Permit turn = co_await window_.acquire(blocks.size());
+  // A failure cancels nothing: a cancelled write could land after its space had been reused.
+  std::vector<Task<Result<>>> pieces;
+  uint64_t position = 0;
+  for (const Run& run : runs) {
+    const uint64_t step = ceil_div(run.count, std::max<uint64_t>(1, run.count / kPieceBlocks));
+    for (uint64_t first = run.first; first < run.end(); first += step) {
+      const Run piece{first, std::min(step, run.end() - first)};
+      pieces.push_back(attempt(write_piece(piece, position, blocks)));
+      position += piece.count * kBlockBytes;
+    }
+  }
+  for (Result<>& result : co_await gather(env_, std::move(pieces), kPiecesInFlight)) {
+    unwrap(std::move(result));
+  }
+}
+
+Task<Bytes> Device::read_range(const Runs& runs, uint64_t begin, uint64_t end) {
+  const uint64_t first = begin / kBlockBytes;
+  const uint64_t last = ceil_div(end, kBlockBytes);
+  Rope pieces;
+  uint64_t at = 0;
+  for (const Run& run : runs) {
+    const uint64_t from = std::max(first, at);
+    const uint64_t to = std::min(last, at + run.count);
+    if (from < to) {
+      pieces.push_back(
+          co_await file_.read((run.first + from - at) * kBlockBytes, (to - from) * kBlockBytes));
+    }
+    at += run.count;
+  }
+  co_return flatten(pieces).slice(begin % kBlockBytes, end - begin);
+}
+
+Task<pool::SealedBlocks> Device::read(Layout layout, pool::Address address, uint32_t count) {
+  const uint64_t record = record_bytes(layout.blocks);
+  const Result<Bytes> bytes = co_await attempt(
+      read_range(layout.runs, address.slot * record, (address.slot + count) * record));
+  pool::SealedBlocks blocks(count);
+  if (!bytes) {
+    probe("poolstore.read_error");
+    co_return blocks;
+  }
+  for (size_t i = 0; i < count; ++i) {
+    pool::SealedBlock block{
+        layout.blocks == 1 ? layout.only_seal : load<pool::Seal>(*bytes, i * record),
+        bytes->slice((i + 1) * record - kBlockBytes, kBlockBytes)};
+    if (is_intact(address + i, block)) blocks[i] = std::move(block);
+  }
+  co_return blocks;
+}
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,53 @@
+// A segment's bytes on the pool's device, for one thread.
+//
+// The log usually shares the device, and each of its syncs waits for whatever was written before.
+// So segments go out one after another, in modest pieces, with few in flight.
+#pragma once
+
+#include "io/env.h"
+#include "io/sync.h"
+#include "poolstore/format.h"
+#include "poolstore/pacer.h"
+
+namespace millpond::poolstore {
+
+// Where a segment lies.
+struct Layout {
+  uint32_t blocks = 0;
+  Runs runs;
+  pool::Seal only_seal;  // of a segment of one block
+};
+
+class Device {
+ public:
+  // `write_limit` is in bytes a second; zero for none.
+  Device(Env& env, File& file, uint64_t write_limit);
+
+  // Durable at the next sync.
+  Task<> write(const Runs& runs, const pool::SealedBlocks& blocks);
+
+  // One read of the device, unless the blocks lie in several runs. A block that fails its checksum,
+  // or cannot be read, comes back empty.
+  Task<pool::SealedBlocks> read(Layout layout, pool::Address address, uint32_t count);
+
+  // Awaits a write or a sync. The device is stalled if seconds pass in which none of them ends.
+  Task<> watch(Task<> operation);
+  bool is_stalled() const;
+
+  uint64_t bytes_written() const { return bytes_written_; }
+
+ private:
+  Task<> write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks);
+  Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
+
+  Env& env_;
+  File& file_;
+  uint64_t write_limit_;
+  Semaphore window_;
+  Pacer pacer_;
+  uint64_t bytes_written_ = 0;
+  uint32_t watched_ = 0;
+  Time last_progress_;
+};
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,101 @@
+#include "poolstore/superblock.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+// File systems, volume managers and partition tables all leave a mark this near one end.
+constexpr uint64_t kProbeBytes = 256 * kKiB;
+constexpr uint64_t kSmallPoolBlocks = 4 * kGiB / kBlockBytes;
+
+uint32_t checksum_of(Superblock superblock) {
+  superblock.checksum = 0;
+  return checksum(bytes_of(superblock));
+}
+
+Task<> write_copy(File& file, uint64_t home, Superblock superblock) {
+  superblock.checksum = checksum_of(superblock);
+  Bytes block = Bytes::allocate_aligned(kBlockBytes);
+  std::memset(block.mutable_data(), 0, kBlockBytes);
+  std::ranges::copy(bytes_of(superblock), block.mutable_data());
+  co_await file.write(home * kBlockBytes, std::move(block), File::Durability::kOnReturn);
+}
+
+Task<std::optional<Superblock>> read_copy(File& file, uint64_t home) {
+  const Result<Bytes> block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
+  if (!block) co_return std::nullopt;
+  const auto superblock = load<Superblock>(*block);
+  if (superblock.magic != Superblock().magic || superblock.checksum != checksum_of(superblock)) {
+    co_return std::nullopt;
+  }
+  co_return superblock;
+}
+
+Task<bool> is_blank(File& file) {
+  const Bytes head = co_await file.read(0, kProbeBytes);
+  const Bytes tail =
+      co_await file.read(round_down(file.size(), kBlockBytes) - kProbeBytes, kProbeBytes);
+  const auto is_zero = [](const Bytes& bytes) { return bytes == Bytes::zeros(bytes.size()); };
+  const uint64_t spare = kSuperblockHomes.front() * kBlockBytes;
+  co_return is_zero(head.slice(0, spare)) && is_zero(head.slice(spare + kBlockBytes)) &&
+      is_zero(tail);
+}
+
+// A small pool has a slot for every block. A large one has a slot for every kRunsPerEntry blocks,
+// which no fragmentation can exhaust.
+Superblock design(Env& env, uint64_t bytes) {
+  Superblock superblock{.blocks = std::min(bytes / kBlockBytes, kMaxPoolBlocks - kEntriesPerPage)};
+  while (superblock.node == 0) superblock.node = env.random();
+  const uint64_t slots =
+      std::max(std::min(superblock.blocks, kSmallPoolBlocks), superblock.blocks / kRunsPerEntry);
+  superblock.index_pages = slots / kEntriesPerPage;
+  return superblock;
+}
+
+}  // namespace
+
+Task<> write_superblock(File& file, Superblock superblock) {
+  for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
+}
+
+Task<Superblock> open_or_format(Env& env, File& file, std::string path) {
+  if (file.size() < kMinPoolBytes) {
+    throw Error(Code::kInvalid, "{} is too small for a pool: give it at least {} MiB", path,
+                kMinPoolBytes / kMiB);
+  }
+  const std::optional<Superblock> first = co_await read_copy(file, kSuperblockHomes[0]);
+  const std::optional<Superblock> second = co_await read_copy(file, kSuperblockHomes[1]);
+  if (!first && !second) {
+    if (!co_await is_blank(file)) {
+      throw Error(Code::kInvalid, "{} holds something other than a pool: name another, or erase it",
+                  path);
+    }
+    const Superblock superblock = design(env, file.size());
+    co_await write_superblock(file, superblock);
+    spdlog::info("formatted a pool of {} MiB in {}", file.size() / kMiB, path);
+    co_return superblock;
+  }
+  const Superblock superblock = first ? *first : *second;
+  if (superblock.version != kFormatVersion) {
+    throw Error(Code::kInvalid, "{} has pool format {}, and this program reads format {}", path,
+                superblock.version, kFormatVersion);
+  }
+  if (superblock.blocks > file.size() / kBlockBytes) {
+    throw Error(Code::kInvalid, "{} is shorter than the pool of {} MiB that it held", path,
+                superblock.blocks * kBlockBytes / kMiB);
+  }
+  if (!first || !second || first->checksum != second->checksum) {
+    probe("poolstore.superblock_mended");
+    co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock);
+  }
+  co_return superblock;
+}
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,15 @@
+// Telling a pool from a blank device and from somebody else's data.
+#pragma once
+
+#include "io/env.h"
+#include "poolstore/format.h"
+
+namespace millpond::poolstore {
+
+// Reads the superblock and mends a bad copy of it, or formats a blank device. Throws kInvalid if
+// the device holds something else, is too small, or has a later format.
+Task<Superblock> open_or_format(Env& env, File& file, std::string path);
+
+Task<> write_superblock(File& file, Superblock superblock);
+
+}  // namespace millpond::poolstore
