@@ -43,7 +43,7 @@ std::vector<Candidate> crowding_segments(const Holding& holding) {
   }
   if (live.size() <= kMaxAbsorbed) return {};
   std::vector<std::pair<LayerId, uint64_t>> largest(live.begin(), live.end());
-  std::ranges::stable_sort(largest, std::greater(), &std::pair<LayerId, uint64_t>::second);
+  std::ranges::sort(largest, std::greater(), &std::pair<LayerId, uint64_t>::second);
   for (size_t i = 0; i < kMaxAbsorbed / 2; ++i) live.erase(largest[i].first);
 
   std::vector<Candidate> crowding = holding.segments;
@@ -151,7 +151,7 @@ Task<> Collector::scan_layers(Round& round) {
       due.emplace_back(*drift, &layer);
     }
   }
-  std::ranges::stable_sort(due, std::greater(), [](const auto& entry) { return entry.first; });
+  std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
   round.deadline = env.now() + round.slice;
   std::vector<Task<>> scans;
   scans.reserve(due.size());

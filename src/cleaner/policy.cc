@@ -92,10 +92,10 @@ std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& g
     uint64_t gain = 0;
     for (const Candidate& victim : holding.segments) gain += victim.gain();
     if (gain < kLeastGain && !merge) continue;
-    std::ranges::stable_sort(holding.segments, std::greater(), &Candidate::age);
+    std::ranges::sort(holding.segments, std::greater(), &Candidate::age);
     chosen.emplace_back(best, std::move(holding));
   }
-  std::ranges::stable_sort(chosen, std::greater(), [](const auto& entry) { return entry.first; });
+  std::ranges::sort(chosen, std::greater(), [](const auto& entry) { return entry.first; });
 
   std::vector<Holding> victims;
   victims.reserve(chosen.size());
