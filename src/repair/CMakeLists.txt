@@ -1,0 +1,1 @@
+millpond_library(repair pool)

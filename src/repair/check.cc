@@ -1,0 +1,82 @@
+#include "repair/check.h"
+
+#include <set>
+
+#include "io/task_group.h"
+#include "repair/settle.h"
+
+namespace millpond::repair {
+
+namespace {
+
+constexpr size_t kMaxProblems = 100;
+
+struct Findings {
+  uint64_t& checked_bytes;
+  uint64_t& mended_segments;
+  std::set<std::string> problems;
+};
+
+Task<> check_copy(pool::Peers& peers, NodeId node, const pb::Group& group, Findings& findings) {
+  pb::CatchUpRequest request;
+  request.set_node(node);
+  request.set_group(group.id());
+  request.set_version(group.version());
+  request.set_scrub(true);
+  for (const NodeId partner : group.nodes()) {
+    if (partner != node && peers.is_up(partner)) request.add_sources(partner);
+  }
+  while (true) {
+    const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
+    findings.checked_bytes += reply.checked_bytes();
+    findings.mended_segments += reply.mended_segments();
+    for (const pb::SegmentName& name : reply.damaged()) {
+      if (findings.problems.size() >= kMaxProblems) break;
+      findings.problems.insert(
+          fmt::format("{} has blocks that are damaged in every copy within reach",
+                      describe(pool::id_of(name))));
+    }
+    if (!reply.has_next()) co_return;
+  }
+}
+
+Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
+  std::vector<GroupId> ids;
+  for (const pb::GroupView& view : peers.directory().view().groups()) {
+    ids.push_back(view.group().id());
+  }
+  for (const GroupId id : ids) {
+    const pb::GroupView* view = peers.directory().group(id);
+    if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
+    const pb::Group group = view->group();
+    const Result<> checked = peers.is_up(node.id())
+                                 ? co_await attempt(check_copy(peers, node.id(), group, findings))
+                                 : std::unexpected(Error(Code::kUnavailable, "it is down"));
+    if (!checked) {
+      findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
+                                           checked.error().what()));
+    }
+  }
+}
+
+}  // namespace
+
+Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
+  pool::Peers peers(network, directory);
+  Findings findings{.checked_bytes = report.checked_bytes,
+                    .mended_segments = report.mended_segments};
+  std::vector<Task<>> nodes;
+  for (const pb::NodeView& view : directory.view().nodes()) {
+    nodes.push_back(check_node(peers, view.node(), findings));
+  }
+  co_await run_all(network.env(), std::move(nodes));
+  for (const pb::GroupView& view : directory.view().groups()) {
+    for (const NodeId node : view.group().nodes()) {
+      if (directory.node(node) != nullptr) continue;
+      findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
+    }
+  }
+  report.problems.insert(report.problems.end(), findings.problems.begin(), findings.problems.end());
+}
+
+}  // namespace millpond::repair
