@@ -168,10 +168,14 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
   }
   // A loan lasts until the reply has left. Other replies are bounded by the check in receive().
   if (charge.borrowed() && stream_->backlog() > commons_.limits.own_bytes) {
-    TaskGroup guard(commons_.scheduler);
-    guard.spawn(close_if_hoarding(read_allowance_));
-    co_await stream_->drain(commons_.limits.own_bytes);
+    watchers_.spawn(hold_until_sent(std::move(charge)));
   }
+}
+
+Task<> Connection::hold_until_sent(Allowance::Charge /*charge*/) {
+  TaskGroup guard(commons_.scheduler);
+  guard.spawn(close_if_hoarding(read_allowance_));
+  co_await stream_->drain(commons_.limits.own_bytes);
 }
 
 void Connection::send(const Request& request, Rope data) {

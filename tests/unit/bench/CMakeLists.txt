@@ -1,0 +1,1 @@
+millpond_test(bench bench nbd sim_world)

@@ -1,0 +1,1 @@
+millpond_test(nbd nbd sim_world)

@@ -1,0 +1,121 @@
+// Exports that live in memory, with switches to hold up and fail their requests.
+#pragma once
+
+#include <map>
+
+#include "base/units.h"
+#include "io/sync.h"
+#include "nbd/export.h"
+
+namespace millpond::nbd {
+
+struct MemoryDisk {
+  void release_writes() {
+    writes_held = false;
+    changed.notify_all();
+  }
+
+  ExportInfo info{.size = kGiB};
+  std::map<uint64_t, Bytes> sectors;  // by offset
+  bool writes_held = false;
+  bool busy = false;
+  std::optional<Code> fault;  // of every request
+  Condition changed;
+  Promise<> revocation;
+
+  int holders = 0;
+  int disconnections = 0;
+  uint64_t waiting_write_bytes = 0;
+  uint64_t read_bytes = 0;
+};
+
+class MemoryExport final : public Export {
+ public:
+  explicit MemoryExport(MemoryDisk& disk) : disk_(disk) { ++disk_.holders; }
+  ~MemoryExport() override { --disk_.holders; }
+
+  ExportInfo info() const override { return disk_.info; }
+
+  Task<Rope> read(uint64_t offset, uint32_t length) override {
+    admit(offset, length);
+    disk_.read_bytes += length;
+    Rope pieces;
+    const uint64_t end = offset + length;
+    for (auto it = disk_.sectors.lower_bound(offset); offset < end;) {
+      const uint64_t stored = it == disk_.sectors.end() ? end : std::min(it->first, end);
+      pieces.push_back(stored == offset ? (it++)->second : Bytes::zeros(stored - offset));
+      offset += pieces.back().size();
+    }
+    co_return pieces;
+  }
+
+  Task<> write(uint64_t offset, Bytes data) override {
+    admit(offset, data.size());
+    disk_.waiting_write_bytes += data.size();
+    while (disk_.writes_held) co_await disk_.changed.wait();
+    disk_.waiting_write_bytes -= data.size();
+    for (size_t at = 0; at < data.size(); at += kSectorBytes) {
+      disk_.sectors[offset + at] = data.slice(at, kSectorBytes);
+    }
+  }
+
+  Task<> zero(uint64_t offset, uint64_t length) override {
+    admit(offset, length);
+    disk_.sectors.erase(disk_.sectors.lower_bound(offset),
+                        disk_.sectors.lower_bound(offset + length));
+    co_return;
+  }
+
+  // One run a sector, for the server to merge.
+  Task<std::vector<Run>> allocation(uint64_t offset, uint64_t length) override {
+    admit(offset, length);
+    std::vector<Run> runs;
+    for (uint64_t at = offset; at < offset + length; at += kSectorBytes) {
+      runs.push_back({.length = kSectorBytes, .hole = !disk_.sectors.contains(at)});
+    }
+    co_return runs;
+  }
+
+  Task<> revoked() override { co_await disk_.revocation.get(); }
+  void disconnected() override {
+    CHECK(!std::exchange(disconnected_, true));
+    ++disk_.disconnections;
+  }
+
+ private:
+  void admit(uint64_t offset, uint64_t length) const {
+    CHECK(!disconnected_ && length > 0 && (offset | length) % kSectorBytes == 0);
+    CHECK(offset < disk_.info.size && length <= disk_.info.size - offset);
+    if (disk_.fault) throw Error(*disk_.fault, "as ordered");
+  }
+
+  MemoryDisk& disk_;
+  bool disconnected_ = false;
+};
+
+class MemoryExports final : public Exports {
+ public:
+  Task<std::vector<std::string>> list() override {
+    std::vector<std::string> names;
+    names.reserve(disks.size());
+    for (const auto& [name, disk] : disks) names.push_back(name);
+    co_return names;
+  }
+
+  Task<ExportInfo> describe(std::string name) override { co_return find(name).info; }
+
+  Task<std::unique_ptr<Export>> open(std::string name) override {
+    if (find(name).busy) throw Error(Code::kBusy, "{} is in use on another host", name);
+    co_return std::make_unique<MemoryExport>(find(name));
+  }
+
+  std::map<std::string, MemoryDisk> disks;
+
+ private:
+  MemoryDisk& find(const std::string& name) {
+    if (!disks.contains(name)) throw Error(Code::kNotFound, "there is no disk {}", name);
+    return disks.at(name);
+  }
+};
+
+}  // namespace millpond::nbd
