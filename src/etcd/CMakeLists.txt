@@ -1,1 +1,3 @@
-millpond_library(etcd os meta)
+find_package(CURL REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED GLOBAL)
+millpond_library(etcd meta tls CURL::libcurl nlohmann_json::nlohmann_json)

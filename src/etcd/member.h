@@ -26,9 +26,13 @@ struct MemberOptions {
   std::vector<MemberAddress> members;  // all of them, with this one
   Credentials credentials;             // this member's
   std::string token;                   // unique to the cluster
+  // Whether this member has never run. Only then may it start with no data and no quorum to join:
+  // otherwise it could help to elect a member that lacks committed entries.
+  bool founding = true;
 };
 
 // Call before each start of a member. Returns the arguments to run etcd with, without argv[0].
+// Waits if the member has lost its data and the others have no quorum. Throws kBusy if it runs.
 Task<std::vector<std::string>> prepare_member(Env& env, MemberOptions options);
 
 // Call once the member has been started. Returns when it votes and the cluster has a quorum,

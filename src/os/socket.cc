@@ -5,8 +5,6 @@
 
 #include "os/driver.h"
 
-#pragma clang diagnostic ignored "-Winconsistent-missing-override"
-
 namespace millpond::os {
 
 namespace {
@@ -34,7 +32,7 @@ class Socket::Handle final : public Stream {
 
   size_t backlog() const override { return socket_->output_ended_ ? 0 : socket_->outbox_.size(); }
   Task<> drain(size_t limit) override { return drain(socket_, limit); }
-  Task<> hung_up() { return await_hang_up(driver_, socket_); }
+  Task<> hung_up() override { return await_hang_up(driver_, socket_); }
 
   void close() override {
     Socket& socket = *socket_;

@@ -25,6 +25,7 @@ class Session final : public Stream {
   void write(Bytes bytes) override;
   size_t backlog() const override;
   Task<> drain(size_t limit) override;
+  Task<> hung_up() override { return wire_->hung_up(); }
   void close() override;
   bool is_local() const override { return wire_->is_local(); }
 

@@ -112,12 +112,14 @@ LOOP_TEST(Streams, AnswerAPeerThatHasOnlyStoppedSending) {
   shutdown(client.get(), SHUT_WR);
   const auto server = co_await listener->accept();
   EXPECT_EQ(co_await error_of(server->read(1)), Code::kUnavailable);
+  EXPECT_EQ(co_await error_of(with_timeout(env, 20ms, server->hung_up())), Code::kUnavailable);
   server->write(Bytes::copy("!"));
   co_await server->drain(0);
   char answer = 0;
   EXPECT_EQ(::read(client.get(), &answer, 1), 1);
   EXPECT_EQ(answer, '!');
   shutdown(client.get(), SHUT_RD);
+  co_await server->hung_up();
 }
 
 Task<> expect_end(Stream& stream) {
@@ -131,6 +133,7 @@ LOOP_TEST(Streams, WakeTheirWaitersWhenClosedOrDestroyed) {
     TaskGroup waiters(env);
     waiters.spawn(expect_end(*client));
     waiters.spawn(client->drain(0));
+    waiters.spawn(client->hung_up());
     co_await env.sleep(10ms);
     destroy ? client.reset() : client->close();
     co_await waiters.join();

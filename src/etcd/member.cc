@@ -1,0 +1,196 @@
+#include "etcd/member.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+#include <filesystem>
+
+#include "etcd/membership.h"
+#include "os/endpoint.h"
+#include "os/files.h"
+
+namespace millpond::etcd {
+
+namespace {
+
+namespace fs = std::filesystem;
+using Members = std::vector<Membership::Member>;
+
+constexpr Duration kRetryPause = 100ms;
+
+// etcd binds only to numeric addresses.
+std::string listening_url(const std::string& address) {
+  const os::Endpoint endpoint =
+      os::Endpoint::resolve(address, os::Endpoint::Lookup::kNames).front();
+  const std::string host = endpoint.host();
+  return fmt::format("https://{}:{}", host.contains(':') ? "[" + host + "]" : host,
+                     endpoint.port());
+}
+
+class Starter {
+ public:
+  Starter(Env& env, MemberOptions options) : env_(env), options_(std::move(options)) {
+    for (const MemberAddress& member : options_.members) {
+      if (member.name == options_.name) {
+        self_ = member;
+      } else {
+        others_.emplace_back(env, member.client, options_.credentials);
+      }
+    }
+    if (self_.name.empty()) {
+      throw Error(Code::kInvalid, "{} is not among etcd's members", options_.name);
+    }
+  }
+
+  Task<std::vector<std::string>> prepare() {
+    // Fails if the member is running, in which case it would count toward the quorum.
+    env_.listen(self_.peer);
+    for (bool told = false;; told = true) {
+      const Result<std::vector<std::string>> arguments = co_await attempt(try_to_prepare());
+      if (arguments || arguments.error().code() != Code::kUnavailable) co_return unwrap(arguments);
+      if (!told) spdlog::warn("{} is waiting: {}", self_.name, arguments.error().what());
+      co_await env_.sleep(5 * kRetryPause);
+    }
+  }
+
+  Task<> await() {
+    Membership own(env_, self_.client, options_.credentials);
+    while (!co_await attempt(own.list())) {
+      if (const std::optional<View> view = co_await ask_others()) {
+        const Membership::Member* listed = find_self(view->members);
+        if (listed != nullptr && listed->is_learner) {
+          co_await attempt(view->source->promote(listed->id));
+        }
+      }
+      co_await env_.sleep(kRetryPause);
+    }
+    std::error_code ignored;
+    fs::remove_all(former_data(), ignored);
+  }
+
+ private:
+  struct View {
+    Membership* source;
+    Members members;
+  };
+
+  fs::path data() const { return fs::path(options_.directory) / "member"; }
+  fs::path former_data() const { return fs::path(options_.directory) / "former-member"; }
+
+  const Membership::Member* find_self(const Members& members) const {
+    const auto found = std::ranges::find(members, self_.peer, &Membership::Member::peer);
+    return found == members.end() ? nullptr : &*found;
+  }
+
+  // Asks them all, which also brings each up to date with the latest change of members.
+  Task<std::optional<View>> ask_others() {
+    std::vector<Task<Result<Members>>> questions;
+    questions.reserve(others_.size());
+    for (Membership& other : others_) questions.push_back(attempt(other.list()));
+    std::vector<Result<Members>> answers = co_await gather(env_, std::move(questions));
+    for (size_t i = 0; i < answers.size(); ++i) {
+      if (answers[i]) co_return View{&others_[i], std::move(*answers[i])};
+    }
+    co_return std::nullopt;
+  }
+
+  Task<std::vector<std::string>> try_to_prepare() {
+    const bool has_data = fs::exists(data() / "wal");
+    const std::optional<View> view = co_await ask_others();
+    if (!view) {
+      if (has_data || options_.founding) co_return arguments("new", options_.members);
+      if (others_.empty()) {
+        throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
+                    self_.name);
+      }
+      throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
+    }
+    const Membership::Member* listed = find_self(view->members);
+    if (listed != nullptr && !listed->has_started && !listed->is_learner && !has_data &&
+        options_.founding) {
+      co_return arguments("new", options_.members);
+    }
+    if (listed != nullptr) co_await view->source->remove(listed->id);
+    set_data_aside();
+    co_await view->source->add_learner(self_.peer);
+    co_await ask_others();
+    spdlog::info("{} rejoins etcd as a learner", self_.name);
+    co_return arguments("existing", addresses_of(co_await view->source->list()));
+  }
+
+  // It is kept until the member has caught up.
+  void set_data_aside() const {
+    if (!fs::exists(data())) return;
+    std::error_code error;
+    fs::remove_all(former_data(), error);
+    if (!error) fs::rename(data(), former_data(), error);
+    if (error) throw Error(Code::kIo, "cannot move {}: {}", data().native(), error.message());
+    os::sync_parent(data());
+  }
+
+  std::vector<MemberAddress> addresses_of(const Members& members) const {
+    std::vector<MemberAddress> addresses;
+    addresses.reserve(members.size());
+    for (const Membership::Member& member : members) {
+      addresses.push_back(
+          {.name = member.peer == self_.peer ? self_.name : member.id, .peer = member.peer});
+    }
+    return addresses;
+  }
+
+  // etcd ignores `state` and `members` if it finds data.
+  std::vector<std::string> arguments(const std::string& state,
+                                     const std::vector<MemberAddress>& members) const {
+    const auto describe = [](std::string* to, const MemberAddress& member) {
+      *to += member.name + "=https://" + member.peer;
+    };
+    const Credentials& files = options_.credentials;
+    return {
+        "--name=" + self_.name,
+        "--data-dir=" + options_.directory,
+        "--listen-client-urls=" + listening_url(self_.client),
+        "--advertise-client-urls=https://" + self_.client,
+        "--listen-peer-urls=" + listening_url(self_.peer),
+        "--initial-advertise-peer-urls=https://" + self_.peer,
+        "--initial-cluster=" + absl::StrJoin(members, ",", describe),
+        "--initial-cluster-state=" + state,
+        "--initial-cluster-token=" + options_.token,
+        "--client-cert-auth",
+        "--trusted-ca-file=" + files.authority,
+        "--cert-file=" + files.certificate,
+        "--key-file=" + files.key,
+        "--peer-client-cert-auth",
+        "--peer-trusted-ca-file=" + files.authority,
+        "--peer-cert-file=" + files.certificate,
+        "--peer-key-file=" + files.key,
+        // A member that comes back from a partition does not depose the leader.
+        "--pre-vote",
+        // The strict check admits no learner while any voter is away, though it changes no quorum.
+        "--strict-reconfig-check=false",
+        fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+        // etcd keeps this many entries in memory, and ours are whole batches.
+        "--snapshot-count=5000",
+        "--logger=zap",
+        "--log-level=warn",
+    };
+  }
+
+  Env& env_;
+  MemberOptions options_;
+  MemberAddress self_;
+  std::deque<Membership> others_;
+};
+
+}  // namespace
+
+Task<std::vector<std::string>> prepare_member(Env& env, MemberOptions options) {
+  co_return co_await Starter(env, std::move(options)).prepare();
+}
+
+Task<> await_member(Env& env, MemberOptions options) {
+  co_await Starter(env, std::move(options)).await();
+}
+
+}  // namespace millpond::etcd

@@ -1,0 +1,31 @@
+// etcd's list of members, as one member sees and changes it. Calls throw kUnavailable.
+#pragma once
+
+#include "etcd/gateway.h"
+
+namespace millpond::etcd {
+
+class Membership {
+ public:
+  struct Member {
+    std::string id;
+    std::string peer;  // "HOST:PORT"
+    bool is_learner = false;
+    bool has_started = false;
+  };
+
+  Membership(Env& env, const std::string& endpoint, Credentials credentials)
+      : gateway_(env, {endpoint}, std::move(credentials)) {}
+
+  // Current as of the call, so it succeeds only on a voting member that is part of a quorum.
+  Task<std::vector<Member>> list();
+  Task<> remove(std::string id);
+  Task<> add_learner(std::string peer);
+  // Fails until the learner has caught up.
+  Task<> promote(std::string id);
+
+ private:
+  Gateway gateway_;
+};
+
+}  // namespace millpond::etcd

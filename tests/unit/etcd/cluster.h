@@ -1,0 +1,127 @@
+// Real etcd processes on free loopback ports.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "etcd/certificates.h"
+#include "etcd/member.h"
+#include "etcd/store.h"
+#include "unit/os/fixture.h"
+
+namespace millpond::etcd {
+
+class TestCluster {
+ public:
+  TestCluster(Env& env, size_t size) : env_(env), pids_(size), has_run_(size) {
+    create_authority(directory_.path());
+    issue_certificate(directory_.path(), "member", {"127.0.0.1", "localhost"});
+    issue_certificate(directory_.path(), "client");
+    std::vector<std::unique_ptr<Listener>> taken;
+    const auto free_address = [&] {
+      return taken.emplace_back(env.listen("127.0.0.1:0"))->address();
+    };
+    for (size_t i = 0; i < size; ++i) {
+      members_.push_back({fmt::format("etcd{}", i), free_address(), free_address()});
+    }
+  }
+  TestCluster(const TestCluster&) = delete;
+  TestCluster& operator=(const TestCluster&) = delete;
+  ~TestCluster() {
+    for (size_t i = 0; i < pids_.size(); ++i) kill(i);
+  }
+
+  Options options() const {
+    Options options{.credentials = credentials_in(directory_.path(), "client")};
+    for (const MemberAddress& member : members_) options.endpoints.push_back(member.client);
+    return options;
+  }
+
+  MemberOptions member(size_t i) const {
+    return {.name = members_[i].name,
+            .directory = directory_ / members_[i].name,
+            .members = members_,
+            .credentials = credentials_in(directory_.path(), "member"),
+            .token = "test",
+            .founding = !has_run_[i]};
+  }
+
+  Task<> launch(size_t i) {
+    std::vector<std::string> arguments = co_await prepare_member(env_, member(i));
+    arguments.insert(arguments.begin(), "etcd");
+    std::vector<char*> pointers;
+    pointers.reserve(arguments.size() + 1);
+    for (std::string& argument : arguments) pointers.push_back(argument.data());
+    pointers.push_back(nullptr);
+    const std::string log = directory_ / (members_[i].name + ".log");
+    has_run_[i] = true;
+    pids_[i] = fork();
+    CHECK(pids_[i] >= 0);
+    if (pids_[i] > 0) co_return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    dup2(::open(log.c_str(), O_CREAT | O_WRONLY | O_APPEND, 0600), STDERR_FILENO);
+    execvp(pointers[0], pointers.data());
+    _exit(127);
+  }
+
+  Task<> await(size_t i) { return with_timeout(env_, 60s, await_member(env_, member(i))); }
+
+  Task<> start_all() {
+    for (size_t i = 0; i < pids_.size(); ++i) co_await launch(i);
+    for (size_t i = 0; i < pids_.size(); ++i) co_await await(i);
+  }
+
+  void signal(size_t i, int number) const { ::kill(pids_[i], number); }
+
+  void kill(size_t i) {
+    if (pids_[i] == 0) return;
+    signal(i, SIGKILL);
+    waitpid(std::exchange(pids_[i], 0), nullptr, 0);
+  }
+
+ private:
+  Env& env_;
+  os::ScratchDirectory directory_;
+  std::vector<MemberAddress> members_;
+  std::vector<pid_t> pids_;
+  std::vector<bool> has_run_;
+};
+
+inline pb::CommitRequest change(const std::string& key, int64_t revision,
+                                const std::string& value) {
+  pb::CommitRequest request;
+  request.add_compares()->set_key(key);
+  request.mutable_compares(0)->set_revision(revision);
+  request.add_puts()->set_key(key);
+  request.mutable_puts(0)->set_value(value);
+  return request;
+}
+
+inline pb::ReadRequest lookup(const std::string& key, int64_t revision = 0) {
+  pb::ReadRequest request;
+  request.add_ranges()->set_begin(key);
+  request.set_revision(revision);
+  return request;
+}
+
+inline std::string value_in(const pb::ReadReply& reply) {
+  return reply.results(0).entries().empty() ? "absent" : reply.results(0).entries(0).value();
+}
+
+// Keeps asking while members come and go.
+inline Task<pb::ReadReply> read_patiently(Env& env, meta::Store& store, std::string key) {
+  const Time deadline = env.now() + 60s;
+  pb::ReadRequest request = lookup(key);
+  request.set_urgent(true);
+  while (true) {
+    Result<pb::ReadReply> reply = co_await attempt(store.read(request));
+    if (reply || env.now() > deadline) co_return unwrap(std::move(reply));
+    co_await env.sleep(50ms);
+  }
+}
+
+}  // namespace millpond::etcd

@@ -1,0 +1,149 @@
+#include <set>
+
+#include "base/probe.h"
+#include "etcd/gateway.h"
+#include "unit/etcd/cluster.h"
+
+namespace millpond::etcd {
+namespace {
+
+using os::error_of;
+
+Task<> check_reads_and_commits(meta::Store& store) {
+  const std::string odd("\0\xff\"\n", 4);
+  const pb::CommitReply first = co_await store.commit(change("a/1", 0, odd));
+  EXPECT_TRUE(first.applied());
+  EXPECT_FALSE((co_await store.commit(change("a/1", 0, "late"))).applied());
+  EXPECT_TRUE((co_await store.commit(change("a/1", first.revision(), ""))).applied());
+  const pb::CommitReply last = co_await store.commit(change("a/2", 0, "two"));
+  EXPECT_EQ(value_in(co_await store.read(lookup("a/1"))), "");
+  EXPECT_EQ(value_in(co_await store.read(lookup("a/1", first.revision()))), odd);
+  EXPECT_EQ((co_await store.read({})).revision(), last.revision());
+
+  pb::ReadRequest range = lookup("a/");
+  range.mutable_ranges(0)->set_end("a0");
+  EXPECT_EQ((co_await store.read(range)).results(0).entries(1).revision(), last.revision());
+  range.mutable_ranges(0)->set_limit(1);
+  const pb::ReadReply page = co_await store.read(range);
+  EXPECT_TRUE(page.results(0).more());
+  EXPECT_EQ(page.results(0).entries(0).key(), "a/1");
+
+  pb::CommitRequest erase;
+  erase.add_erases("a/2");
+  co_await store.commit(erase);
+  EXPECT_EQ(value_in(co_await store.read(lookup("a/2"))), "absent");
+}
+
+Task<> check_limits(Env& env, meta::Store& store) {
+  std::vector<Task<pb::CommitReply>> commits;
+  for (int i = 0; i < 40; ++i) {
+    pb::CommitRequest wide;
+    for (int j = 0; j < (i % 2 == 0 ? meta::kMaxOperations : 1); ++j) {
+      wide.MergeFrom(
+          change(fmt::format("wide/{}/{}", i, j), 0, std::string(i == 0 ? 8000 : 9, 'x')));
+    }
+    commits.push_back(store.commit(wide));
+  }
+  for (const auto& reply : co_await gather(env, std::move(commits))) EXPECT_TRUE(reply.applied());
+
+  pb::CommitRequest twice = change("b", 0, "");
+  twice.add_erases("b");
+  EXPECT_EQ(co_await error_of(store.commit(twice)), Code::kInvalid);
+  EXPECT_EQ(co_await error_of(store.commit(change("b", 0, std::string(2 * kMiB, 'x')))),
+            Code::kInvalid);
+}
+
+Task<> check_a_stale_read_fails_alone(Env& env, meta::Store& store, const Options& options) {
+  const int64_t now = (co_await store.read({})).revision();
+  Gateway gateway(env, options.endpoints, options.credentials);
+  co_await gateway.call("kv/compaction", fmt::format(R"({{"revision":"{}"}})", now), 10s);
+  std::vector<Task<std::optional<Code>>> reads;
+  for (const int64_t revision : {now, now - 1, int64_t{0}, now + 1}) {
+    reads.push_back(error_of(store.read(lookup("a/1", revision))));
+  }
+  const std::vector<std::optional<Code>> expected{{}, Code::kStale, {}, Code::kStale};
+  EXPECT_EQ(co_await gather(env, std::move(reads)), expected);
+  EXPECT_GT(probe_counts()["etcd.batch_split"], 0);
+}
+
+Task<> check_strangers_are_refused(Env& env, Options options) {
+  const os::ScratchDirectory directory;
+  create_authority(directory.path());
+  const Credentials foreign = issue_certificate(directory.path(), "client");
+  for (const Credentials& credentials :
+       {Credentials{options.credentials.authority, foreign.certificate, foreign.key},
+        Credentials{foreign.authority, options.credentials.certificate, options.credentials.key}}) {
+    const auto store =
+        open_store(env, {.endpoints = options.endpoints, .credentials = credentials});
+    EXPECT_EQ(co_await error_of(store->read({})), Code::kUnavailable);
+  }
+}
+
+LOOP_TEST(Store, KeepsItsContract) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await check_reads_and_commits(*store);
+  co_await check_limits(env, *store);
+  co_await check_a_stale_read_fails_alone(env, *store, cluster.options());
+  co_await check_strangers_are_refused(env, cluster.options());
+}
+
+// Of two commits that each write one key provided that the other's is absent, one must fail.
+Task<> check_rivals(Env& env, meta::Store& store) {
+  std::vector<Task<pb::CommitReply>> commits;
+  for (int i = 0; i < 1000; ++i) {
+    pb::CommitRequest request = change(fmt::format("key/{}", i), 0, "mine");
+    request.add_compares()->set_key(fmt::format("key/{}", i ^ 1));
+    request.add_compares()->set_key("read by all");
+    commits.push_back(store.commit(request));
+  }
+  const std::vector<pb::CommitReply> replies = co_await gather(env, std::move(commits), 300);
+  std::set<int64_t> revisions;
+  std::vector<Task<pb::ReadReply>> reads;
+  for (size_t i = 0; i < replies.size(); ++i) {
+    EXPECT_NE(replies[i].applied(), replies[i ^ 1].applied());
+    if (replies[i].applied()) revisions.insert(replies[i].revision());
+    reads.push_back(store.read(lookup(fmt::format("key/{}", i))));
+  }
+  EXPECT_LT(revisions.size(), 100);
+  const std::vector<pb::ReadReply> found = co_await gather(env, std::move(reads));
+  for (size_t i = 0; i < replies.size(); ++i) {
+    EXPECT_EQ(value_in(found[i]), replies[i].applied() ? "mine" : "absent");
+    if (!replies[i].applied()) continue;
+    EXPECT_EQ(found[i].results(0).entries(0).revision(), replies[i].revision());
+  }
+}
+
+Task<> batch_rivals(Env& env) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await check_rivals(env, *store);
+}
+TEST(Store, BatchesOnlyCommitsThatDoNotConflict) { os::run(batch_rivals); }
+
+Task<> go_back_in_time(Env& env) {
+  TestCluster cluster(env, 1);
+  const std::string data = cluster.member(0).directory;
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  cluster.kill(0);
+  std::filesystem::copy(data, data + ".old", std::filesystem::copy_options::recursive);
+  EXPECT_EQ(co_await error_of(store->read({})), Code::kUnavailable);
+
+  co_await cluster.start_all();
+  co_await store->commit(change("a", 0, "lost"));
+  EXPECT_FALSE((co_await store->read({})).went_back());
+  cluster.kill(0);
+  std::filesystem::remove_all(data);
+  EXPECT_EQ(co_await error_of(cluster.launch(0)), Code::kNotFound);
+
+  std::filesystem::rename(data + ".old", data);
+  co_await cluster.start_all();
+  EXPECT_TRUE((co_await read_patiently(env, *store, "a")).went_back());
+}
+TEST(Store, NoticesEtcdGoingBackInTime) { os::run(go_back_in_time); }
+
+}  // namespace
+}  // namespace millpond::etcd
