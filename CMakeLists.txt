@@ -17,6 +17,8 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -fno-omit-frame-pointer")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-designated-field-initializers)
+# The stable algorithms of libstdc++ 12 call a function that it deprecates itself.
+add_compile_options(-Wno-deprecated-declarations)
 add_link_options(-fuse-ld=lld-19)
 if(MILLPOND_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
@@ -29,3 +31,4 @@ include(cmake/library.cmake)
 enable_testing()
 millpond_add_folders(src)
 millpond_add_folders(tests)
+millpond_add_folders(bench)
