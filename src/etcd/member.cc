@@ -66,6 +66,8 @@ class Starter {
       }
       co_await env_.sleep(kRetryPause);
     }
+    co_await attempt(own.make_durable());
+    for (Membership& other : others_) co_await attempt(other.make_durable());
     std::error_code ignored;
     fs::remove_all(former_data(), ignored);
   }
@@ -173,7 +175,8 @@ class Starter {
         // etcd keeps this many entries in memory, and ours are whole batches.
         "--snapshot-count=5000",
         "--logger=zap",
-        "--log-level=warn",
+        // At "warn", etcd logs a line for every request through its gateway.
+        "--log-level=error",
     };
   }
 

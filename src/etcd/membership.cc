@@ -10,12 +10,13 @@ using nlohmann::json;
 
 constexpr Duration kTimeout = 2s;
 constexpr std::string_view kScheme = "https://";
+constexpr const char* kUnusedKey = R"({"key":"AA=="})";
 
 }  // namespace
 
 Task<std::vector<Membership::Member>> Membership::list() {
   // etcd lists from its local state. A linearizable read of any key first brings that up to date.
-  co_await gateway_.call("kv/range", R"({"key":"AA=="})", kTimeout);
+  co_await gateway_.call("kv/range", kUnusedKey, kTimeout);
   const std::string text = co_await gateway_.call("cluster/member/list", "{}", kTimeout);
   std::vector<Member> members;
   try {
@@ -44,6 +45,10 @@ Task<> Membership::add_learner(std::string peer) {
 
 Task<> Membership::promote(std::string id) {
   co_await gateway_.call("cluster/member/promote", json{{"ID", id}}.dump(), kTimeout);
+}
+
+Task<> Membership::make_durable() {
+  co_await gateway_.call("kv/deleterange", kUnusedKey, kTimeout);
 }
 
 }  // namespace millpond::etcd

@@ -23,6 +23,9 @@ class Membership {
   Task<> add_learner(std::string peer);
   // Fails until the learner has caught up.
   Task<> promote(std::string id);
+  // A member syncs its knowledge of what is committed only along with the next entry, so after a
+  // crash it may be back on an earlier list, and wait for voters that are gone. This adds an entry.
+  Task<> make_durable();
 
  private:
   Gateway gateway_;

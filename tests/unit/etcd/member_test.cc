@@ -35,7 +35,7 @@ Task<> lose_members(Env& env) {
   co_await cluster.launch(0);
   EXPECT_EQ(co_await error_of(with_timeout(env, 1s, cluster.launch(1))), Code::kUnavailable);
   co_await cluster.launch(2);
-  co_await cluster.launch(1);
+  co_await with_timeout(env, 60s, cluster.launch(1));
   co_await cluster.await(1);
 
   Options through_it = cluster.options();
