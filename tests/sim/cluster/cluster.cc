@@ -107,8 +107,7 @@ Task<> Cluster::supervise(Member& member) {
       if (!member.damaged && !member.retired) throw Error(result.error());
       probe("sim.node_gave_up");
       spdlog::warn("stopped: {}", result.error().what());
-      const bool failing = member.log().read_error_rate + member.pool().read_error_rate > 0;
-      if (result.error().code() == Code::kDamaged && !failing) {
+      if (result.error().code() == Code::kDamaged || result.error().code() == Code::kInvalid) {
         member.log().wipe();
         member.pool().wipe();
       }
