@@ -1,0 +1,57 @@
+# Each target installs the Debian 12 packages that it lacks. CMake and Ninja do the building.
+
+JOBS ?= $(shell nproc)
+# Each cluster test runs about ten processes.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTHON := /usr/bin/python3
+CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
+
+.PHONY: all run test sanitize lint format package guest clean everything
+.NOTPARALLEL:
+
+all: build/build.ninja ## the program, at build/millpond
+	ninja -C build -j $(JOBS) millpond
+
+run: all ## a boot storm on a temporary cluster
+	@scripts/install-packages run
+	@scripts/storm build/millpond
+
+test: everything ## unit tests, the simulator, and tests of real clusters
+	@scripts/install-packages run test
+	$(CTEST) --test-dir build
+	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) --dist loadfile tests/cluster
+
+sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and UBSan
+	@scripts/install-packages run
+	ninja -C build-asan -j $(JOBS)
+	$(CTEST) --test-dir build-asan
+
+lint: everything ## clang-format, clang-tidy, flake8, mypy and shellcheck
+	@scripts/install-packages lint
+	@scripts/lint $(JOBS)
+
+format: ## rewrite the C++ sources in the project's style
+	@scripts/install-packages lint
+	find src tests bench -name '*.cc' -o -name '*.h' | xargs clang-format-19 -i
+
+package: all ## a Debian package, in build/
+	@scripts/install-packages package
+	ninja -C build -j $(JOBS) package
+
+guest: all ## boot real Debian guests from clones
+	@scripts/install-packages run guest
+	tests/guest/run
+
+clean:
+	rm -rf build build-asan
+
+everything: build/build.ninja
+	ninja -C build -j $(JOBS) all millpond
+
+build/build.ninja: scripts/install-packages
+	@scripts/install-packages build
+	cmake -G Ninja -B build
+
+build-asan/build.ninja: scripts/install-packages
+	@scripts/install-packages build
+	cmake -G Ninja -B build-asan -DMILLPOND_SANITIZE=ON

@@ -1,0 +1,52 @@
+# `cmake --install`, and the Debian package.
+include(GNUInstallDirs)
+
+set(made ${CMAKE_CURRENT_BINARY_DIR})
+add_custom_command(
+  OUTPUT millpond.1.gz completion.bash completion.zsh
+  COMMAND millpond manual > millpond.1
+  COMMAND gzip -9nf millpond.1
+  COMMAND millpond completion bash > completion.bash
+  COMMAND millpond completion zsh > completion.zsh
+  DEPENDS millpond)
+add_custom_target(manual ALL DEPENDS millpond.1.gz)
+
+install(TARGETS millpond)
+install(FILES ${made}/millpond.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${made}/completion.bash RENAME millpond
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install(FILES ${made}/completion.zsh RENAME _millpond
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/zsh/vendor-completions)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES systemd/sysusers.conf RENAME millpond.conf DESTINATION lib/sysusers.d)
+install(FILES systemd/tmpfiles.conf RENAME millpond.conf DESTINATION lib/tmpfiles.d)
+
+# A unit is the part that all roles share, with the role's own lines.
+function(install_unit role description)
+  list(JOIN ARGN "\n" settings)
+  configure_file(systemd/role.service.in millpond-${role}.service @ONLY)
+  install(FILES ${made}/millpond-${role}.service DESTINATION lib/systemd/system)
+endfunction()
+
+install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes")
+install_unit(manager "manager" "PrivateDevices=yes")
+install_unit(node "storage node")
+install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"
+             "RuntimeDirectoryPreserve=yes" "OOMScoreAdjust=-500")
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Millpond project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "shared log-structured pool of virtual disks")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Millpond serves replicated virtual disks over NBD, with instant snapshots and
+clones. This package holds every role: storage node, host, manager and the
+command line.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, qemu-utils, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+include(CPack)
