@@ -29,6 +29,8 @@ void define(CLI::App& app, Context& context) {
   add_snapshot_commands(app, context);
   add_cluster_commands(app, context);
   add_role_commands(app, context);
+  add_setup_commands(app, context);
+  add_manual_commands(app, context);
   add_dev_commands(app, context);
   add_bench_commands(app, context);
 }

@@ -16,7 +16,7 @@
 #include "io/task_group.h"
 #include "os/files.h"
 #include "os/os.h"
-#include "process/descriptor.h"
+#include "os/descriptor.h"
 #include "process/spawn.h"
 
 namespace millpond::cli {
@@ -30,7 +30,7 @@ const Options& assume(const config::Config& config, const std::vector<Options>& 
                       std::string_view role, const std::string& name) {
   const std::string wanted = !name.empty()        ? name
                              : listed.size() == 1 ? listed.front().name
-                                                  : config::machine_name();
+                                                  : config.machine;
   const auto found = std::ranges::find(listed, wanted, &Options::name);
   if (found == listed.end()) {
     std::vector<std::string> names(listed.size());
@@ -51,15 +51,6 @@ void make_parent(const fs::path& path) {
   make_parent(parent);
   fs::create_directory(parent);
   os::sync_parent(parent);
-}
-
-void prepare_store(const fs::path& path) {
-  // A misspelt device would otherwise become a file in memory.
-  if (path.string().starts_with("/dev/") && !path.string().starts_with("/dev/shm/") &&
-      !fs::exists(path)) {
-    throw Error(Code::kNotFound, "there is no device {}", path.string());
-  }
-  make_parent(path);
 }
 
 Task<> settle(Task<> task, Promise<> promise) {
@@ -97,15 +88,15 @@ Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
 // Leaves a process behind that, once the result is closed, sees the member through to its vote. It
 // ends with the member. Call this before any thread is started.
-process::Descriptor fork_promoter(const etcd::MemberOptions& member) {
-  const process::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
+  const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> ends{};
   const pid_t child = self && pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
   if (child > 0) {
     waitpid(child, nullptr, 0);
     close(ends[0]);
-    return process::Descriptor(ends[1]);
+    return os::Descriptor(ends[1]);
   }
   // etcd would never reap a child, so this is left to a grandchild.
   if (fork() != 0) _exit(0);
@@ -131,8 +122,10 @@ Task<> prepare_etcd(Env& env, etcd::MemberOptions member, process::Command& comm
 
 void run_node(Context& context, const std::string& name) {
   const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
-  prepare_store(options.log_path);
-  prepare_store(options.pool_path);
+  for (const std::string& path : {options.log_path, options.pool_path}) {
+    config::require_no_missing_device(path);
+    make_parent(path);
+  }
   context.run([&](rpc::Network& network) {
     return either(network.env(), stop_request(network.env()), node::serve(network, options));
   });
@@ -155,7 +148,7 @@ void run_etcd(Context& context, const std::string& name) {
   const etcd::MemberOptions& member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
   make_parent(member.directory);
-  const process::Descriptor closed_by_exec = fork_promoter(member);
+  const os::Descriptor closed_by_exec = fork_promoter(member);
   process::Command command{"etcd"};
   os::run([&](Env& env) { return prepare_etcd(env, member, command); });
   process::become(command);

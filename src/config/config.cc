@@ -6,17 +6,24 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
-#include <cstring>
 #include <fstream>
 #include <map>
 
 #include "config/section.h"
 #include "meta/catalog.h"
+#include "os/descriptor.h"
 
 namespace millpond::config {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  CHECK(gethostname(name.data(), name.size() - 1) == 0);
+  const std::string_view full = name.data();
+  return std::string(full.substr(0, full.find('.')));
+}
 
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
@@ -24,9 +31,10 @@ class Loader {
   Config load(const Section& root, const fs::path& file) {
     root.allow({"cluster", "etcd", "manager", "node", "host"});
     const Section cluster = root.table("cluster");
-    cluster.allow({"key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
+    cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
                    "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});
     config_.file = file;
+    config_.machine = cluster.text("machine", host_name());
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
 
@@ -116,7 +124,7 @@ class Loader {
     section.allow({"log_address", "pool_address", "log", "pool", "log_size", "pool_size", "cache",
                    "destage_limit", "domain"});
     node::Options node{.name = section.name(), .managers = config_.manager_addresses};
-    node.domain = section.text("domain", machine_name());
+    node.domain = section.text("domain", config_.machine);
     node.log_address = own_address(section, "log_address");
     node.pool_address = own_address(section, "pool_address");
     node.log_path = store_path(section, "log");
@@ -163,17 +171,13 @@ fs::path locate(const std::string& flag) {
 }
 
 Config load(const fs::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) {
-    throw Error(errno == EACCES ? Code::kDenied : Code::kNotFound,
-                "cannot read the configuration {}: {}. Name it with --config or $MILLPOND_CONFIG",
-                file.string(), std::strerror(errno));
+  std::string text;
+  try {
+    text = read_text(file);
+  } catch (const Error& error) {
+    throw Error(error.code(), "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG", error.what());
   }
-  if (fs::is_directory(file)) {
-    throw Error(Code::kInvalid, "{} is a directory: name the file, as in {}", file.string(),
-                (file / "millpond.toml").string());
-  }
-  return parse(std::string(std::istreambuf_iterator<char>(stream), {}), file);
+  return parse(text, file);
 }
 
 Config parse(std::string_view text, const fs::path& file) {
@@ -191,11 +195,18 @@ tls::Handshake handshake(const Config& config) {
   return tls::Handshake(tls::Key::load(config.key_file), config.encryption);
 }
 
-std::string machine_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  CHECK(gethostname(name.data(), name.size() - 1) == 0);
-  const std::string_view full = name.data();
-  return std::string(full.substr(0, full.find('.')));
+void require_no_missing_device(const fs::path& path) {
+  const std::string& text = path.native();
+  if (text.starts_with("/dev/") && !text.starts_with("/dev/shm/") && !fs::exists(path)) {
+    throw Error(Code::kNotFound, "there is no device {}", text);
+  }
+}
+
+std::string read_text(const fs::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream) throw os::failure(errno, "read", file.string());
+  if (fs::is_directory(file)) throw os::failure(EISDIR, "read", file.string());
+  return {std::istreambuf_iterator<char>(stream), {}};
 }
 
 }  // namespace millpond::config

@@ -25,6 +25,7 @@ struct Manager {
 // Every path is absolute, and every list is in the order of the file.
 struct Config {
   std::filesystem::path file;
+  std::string machine;  // by default its host name, without the DNS domain
   std::string key_file;
   tls::Encryption encryption = tls::Encryption::kBetweenMachines;
   std::vector<std::string> manager_addresses;
@@ -47,7 +48,10 @@ Config parse(std::string_view text, const std::filesystem::path& file);
 // Reads the cluster's key, to make an rpc::Network with.
 tls::Handshake handshake(const Config& config);
 
-// This machine's host name, without its DNS domain.
-std::string machine_name();
+// Throws kNotFound for a path under /dev where there is nothing, and a file would be made in memory.
+void require_no_missing_device(const std::filesystem::path& path);
+
+// The whole of a small file. Throws kNotFound, kDenied or kIo.
+std::string read_text(const std::filesystem::path& file);
 
 }  // namespace millpond::config

@@ -6,6 +6,8 @@
 #include <variant>
 #include <vector>
 
+#include "config/config.h"
+
 namespace millpond::config {
 
 struct Setting {
@@ -16,23 +18,24 @@ struct Setting {
 
 class Draft {
  public:
-  // Starts from the file's text, or from `preamble` if there is no such file.
-  Draft(std::filesystem::path file, const std::string& preamble);
+  // A draft of `file` that starts as `text`.
+  Draft(std::filesystem::path file, std::string_view text);
 
-  // Both edit [ROLE.NAME], or [ROLE] if `name` is empty. add() makes the table, and set() needs it.
+  // These are about [ROLE.NAME], or [ROLE] if `name` is empty. set() needs the table to exist.
+  bool has(const std::string& role, const std::string& name) const;
   void add(const std::string& role, const std::string& name, const std::vector<Setting>& settings);
   void set(const std::string& role, const std::string& name, const Setting& setting);
+  void remove_all(const std::string& role);
 
-  // Replaces the file in one step, if anything changed. Throws kInvalid, and leaves the file alone,
-  // if the result would not load.
+  std::string text() const;
+  // Both throw kInvalid if the draft has a mistake.
+  Config parse() const { return config::parse(text(), file_); }
+  // Replaces the file in one step, unless it is the same.
   void save() const;
 
  private:
-  std::string text() const;
-
   std::filesystem::path file_;
   std::vector<std::string> lines_;
-  bool changed_ = false;
 };
 
 }  // namespace millpond::config

@@ -34,6 +34,8 @@ void issue_missing_certificates(const Config& config) {
   }
 }
 
+std::string random_word() { return tls::Key::generate().hex().substr(0, 12); }
+
 std::string host_of(const std::string& address) {
   const std::string host = address.substr(0, address.rfind(':'));
   return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;

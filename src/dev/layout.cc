@@ -11,10 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 using config::exact_size;
+using config::random_word;
 
 constexpr const char* kFileName = "millpond.toml";
+constexpr const char* kPreamble = "# A cluster on one machine. `millpond dev up` adds to this file.";
 
-std::string random_word() { return tls::Key::generate().hex().substr(0, 12); }
 
 // Brings a Draft from the `old` configuration, which is empty for a new cluster, to a Layout.
 class Planner {
@@ -24,8 +25,7 @@ class Planner {
         old_(old),
         layout_(layout),
         ports_(dir),
-        draft_(dir / kFileName,
-               "# A cluster on one machine. `millpond dev up` adds to this file.") {}
+        draft_(dir / kFileName, is_new() ? kPreamble : config::read_text(old.file)) {}
 
   void save() {
     for (const Process& process : processes(old_)) {

@@ -39,7 +39,7 @@ fs::path user_directory() {
 
 bool is_taken_port(const std::string& address) {
   if (!address.starts_with(kLoopback)) return false;
-  const process::Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const os::Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int on = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   const sockaddr_in name{.sin_family = AF_INET,

@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <string>
 
-#include "process/descriptor.h"
+#include "os/descriptor.h"
 
 namespace millpond::dev {
 
@@ -35,7 +35,7 @@ class Ports {
 
   std::filesystem::path cluster_dir_;
   std::filesystem::path claims_;
-  process::Descriptor lock_;
+  os::Descriptor lock_;
   int end_;
   int next_;
 };

@@ -116,7 +116,7 @@ bool can_join(const std::vector<Process>& all, const Process& process) {
   return has_quorum && (process.role == "etcd" || running("manager") > 0);
 }
 
-pb::ClusterStatus start_all(const config::Config& config, process::Descriptor lock,
+pb::ClusterStatus start_all(const config::Config& config, os::Descriptor lock,
                             const OnWait& on_wait) {
   std::vector<Process> launched;
   for (Process& process : processes(config)) {
@@ -124,7 +124,7 @@ pb::ClusterStatus start_all(const config::Config& config, process::Descriptor lo
     launch(config, process);
     launched.push_back(process);
   }
-  lock = process::Descriptor();
+  lock = os::Descriptor();
 
   Watch watch(config, std::move(launched), on_wait);
   if (!watch.run(kUpLimit, &Watch::until_serving)) {
@@ -138,7 +138,7 @@ pb::ClusterStatus start_all(const config::Config& config, process::Descriptor lo
 
 pb::ClusterStatus up(const fs::path& dir, const Layout& layout, const OnWait& on_wait) {
   fs::create_directories(dir);
-  process::Descriptor lock = process::lock_directory(dir);
+  os::Descriptor lock = process::lock_directory(dir);
   const config::Config config = lay_out(dir, layout);
   const bool is_new = !fs::exists(processes(config).front().pid_file);
   try {
@@ -155,7 +155,7 @@ pb::ClusterStatus up(const fs::path& dir, const Layout& layout, const OnWait& on
 
 bool start(const fs::path& dir, const std::string& name, const OnWait& on_wait) {
   const config::Config config = load(dir);
-  process::Descriptor lock = process::lock_directory(dir);
+  os::Descriptor lock = process::lock_directory(dir);
   std::vector<Process> all = processes(config);
   const auto process = std::ranges::find(all, name, &Process::name);
   if (process == all.end()) {
@@ -164,14 +164,14 @@ bool start(const fs::path& dir, const std::string& name, const OnWait& on_wait) 
   }
   if (process->pid) return true;
   launch(config, *process);
-  lock = process::Descriptor();
+  lock = os::Descriptor();
   return Watch(config, {*process}, on_wait)
       .run(can_join(all, *process) ? kStartLimit : kMistakeShowsWithin, &Watch::until_joined);
 }
 
 void down(const fs::path& dir) {
   const config::Config config = load(dir);
-  const process::Descriptor lock = process::lock_directory(dir);
+  const os::Descriptor lock = process::lock_directory(dir);
   stop(processes(config));
 }
 

@@ -1,1 +1,1 @@
-millpond_library(process base absl::cleanup absl::strings)
+millpond_library(process os absl::cleanup absl::strings)

@@ -8,13 +8,13 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "process/descriptor.h"
+#include "os/descriptor.h"
 
 namespace millpond::process {
 
 // Waits until no other process has locked `directory`, and holds it until the result is destroyed.
-[[nodiscard]] inline Descriptor lock_directory(const std::filesystem::path& directory) {
-  Descriptor fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+[[nodiscard]] inline os::Descriptor lock_directory(const std::filesystem::path& directory) {
+  os::Descriptor fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!fd || flock(fd.get(), LOCK_EX) != 0) {
     throw Error(Code::kIo, "cannot lock {}: {}", directory.string(), std::strerror(errno));
   }

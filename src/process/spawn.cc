@@ -13,7 +13,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "process/descriptor.h"
+#include "os/descriptor.h"
 
 namespace millpond::process {
 namespace {
@@ -73,17 +73,17 @@ int reap(pid_t pid) {
 }  // namespace
 
 pid_t start_detached(const Command& command, const std::filesystem::path& log) {
-  const Descriptor file(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const os::Descriptor file(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!file) throw Error(Code::kIo, "cannot write {}: {}", log.string(), std::strerror(errno));
   return start(command, file.get(), file.get(), true);
 }
 
 void run(const Command& command, const std::function<void(std::string_view)>& on_output) {
   std::array<int, 2> ends{};
-  const Descriptor errors(memfd_create("stderr", MFD_CLOEXEC));
+  const os::Descriptor errors(memfd_create("stderr", MFD_CLOEXEC));
   if (!errors || pipe2(ends.data(), O_CLOEXEC) != 0) throw cannot_run(command, errno);
-  const Descriptor output(ends[0]);
-  const pid_t pid = start(command, Descriptor(ends[1]).get(), errors.get(), false);
+  const os::Descriptor output(ends[0]);
+  const pid_t pid = start(command, os::Descriptor(ends[1]).get(), errors.get(), false);
   absl::Cleanup abandon = [pid] {
     kill(pid, SIGKILL);
     reap(pid);

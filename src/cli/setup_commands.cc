@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/commands.h"
+#include "config/secrets.h"
+#include "setup/setup.h"
+
+namespace millpond::cli {
+namespace {
+
+void add_machine(CLI::App& command, setup::Machine& machine) {
+  const auto add_path = [&](const std::string& flag, std::filesystem::path& path, const std::string& help) {
+    command.add_option_function<std::string>(flag, [&path](const std::string& text) { path = text; }, help)
+        ->type_name("PATH");
+  };
+  command.add_flag_callback("--no-node", [&] { machine.runs_node = false; }, "This machine stores no data");
+  command.add_flag_callback("--no-host", [&] { machine.runs_host = false; }, "This machine runs no VMs");
+  add_path("--data", machine.data, "For the log, the pool and etcd; default /var/lib/millpond");
+  add_path("--log", machine.log, "A file, directory or empty block device for the log");
+  add_path("--pool", machine.pool, "A file, directory or empty block device for the pool");
+  add_size(command, "--log-size", machine.log_bytes, "Of a file; default 8G, or a tenth of the free space if less");
+  add_size(command, "--pool-size", machine.pool_bytes, "Of a file; default 70% of the free space");
+  command.add_option("--domain", machine.domain, "Copies go to different failure domains; default the machine")
+      ->type_name("LABEL");
+  add_path("--socket", machine.socket, "The host's NBD socket; default /run/millpond/nbd.sock");
+  command.add_option("--socket-group", machine.socket_group, "A group that may use the socket, such as QEMU's")
+      ->type_name("GROUP");
+}
+
+void explain_start(const config::Config& config) {
+  std::vector<std::string> units;
+  const auto add = [&]<class Options>(const char* role, const std::vector<Options>& listed) {
+    if (std::ranges::count(listed, config.machine, &Options::name) != 0) {
+      units.push_back(fmt::format("millpond-{}", role));
+    }
+  };
+  add("etcd", config.etcd_members);
+  add("manager", config.managers);
+  add("node", config.nodes);
+  add("host", config.hosts);
+  fmt::print("Wrote {} for {}.\n", config.file.string(), config.machine);
+  if (units.empty()) return;
+  fmt::print("\nStart this machine:\n  sudo systemctl enable --now {}\n", fmt::join(units, " "));
+}
+
+void explain_invitations(const config::Config& config) {
+  std::string here;
+  std::vector<std::string> others;
+  for (const config::Manager& manager : config.managers) {
+    if (manager.name == config.machine) {
+      here = config::host_of(manager.options.address);
+    } else {
+      others.push_back(manager.name);
+    }
+  }
+  others.emplace_back("NAME");
+  fmt::print("\nThen, on each other machine, with its name:\n");
+  for (const std::string& name : others) {
+    fmt::print("  ssh {} sudo millpond invite {} | sudo millpond join\n", here, name);
+  }
+}
+
+void add_init(CLI::App& app, Context& context) {
+  auto& founders = context.make<std::vector<std::string>>();
+  auto& copies = context.make<std::optional<int>>();
+  auto& machine = context.make<setup::Machine>();
+  CLI::App& command = add_command(app, "init", "Write a new cluster's configuration, key and certificates, on its first machine",
+      {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3", "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --log /dev/nvme0n1 --pool /dev/sdb"});
+  add_operands(command, "NAME=ADDRESS", founders, "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
+  add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies, "Copies of all data: 2, the default, or 3");
+  add_machine(command, machine);
+  command.callback([&] {
+    const config::Config config = setup::init(config::locate(context.config_flag), founders, copies.value_or(config::kMinCopies), machine);
+    explain_start(config);
+    explain_invitations(config);
+  });
+}
+
+void add_invite(CLI::App& app, Context& context) {
+  auto& name = context.make<std::string>();
+  CLI::App& command = add_command(app, "invite", "Print what a machine needs to join, including the cluster's key",
+                                  {"invite b | ssh b sudo millpond join"});
+  add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
+  command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name)); });
+}
+
+std::string read_invitation(const std::string& file) {
+  if (file != "-") return config::read_text(file);
+  if (isatty(STDIN_FILENO) == 1) {
+    throw CLI::RequiredError("An invitation from `millpond invite`, in FILE or on standard input,");
+  }
+  return {std::istreambuf_iterator<char>(std::cin), {}};
+}
+
+void add_join(CLI::App& app, Context& context) {
+  auto& file = context.make<std::string>() = "-";
+  auto& address = context.make<std::string>();
+  auto& machine = context.make<setup::Machine>();
+  CLI::App& command = add_command(app, "join", "Write this machine's configuration and keys, from an invitation",
+                                  {"join --pool /dev/sdb < invitation", "join invitation --no-node --socket-group kvm"});
+  command.add_option("FILE", file, "What `millpond invite` printed; by default standard input")->type_name("");
+  command.add_option("--address", address, "This machine's; by default the one from which it reaches the managers")
+      ->type_name("HOST[:PORT]");
+  add_machine(command, machine);
+  command.callback([&] {
+    explain_start(setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
+  });
+}
+
+}  // namespace
+
+void add_setup_commands(CLI::App& app, Context& context) {
+  add_init(app, context);
+  add_invite(app, context);
+  add_join(app, context);
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,175 @@
+#include "setup/setup.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "config/secrets.h"
+#include "meta/catalog.h"
+#include "os/descriptor.h"
+#include "os/files.h"
+
+namespace millpond::setup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kInvitationVersion = 1;
+
+struct Founder {
+  std::string name;
+  Place place;
+};
+
+std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
+  if (texts.size() % 2 == 0) {
+    throw Error(Code::kInvalid, "list 1, 3 or 5 machines here, since etcd needs a majority of them. "
+                "Any others then join with `millpond join`");
+  }
+  std::vector<Founder> founders;
+  for (const std::string& text : texts) {
+    const size_t equals = text.find('=');
+    if (equals == std::string::npos) {
+      throw Error(Code::kInvalid, "'{}' is not NAME=ADDRESS, such as a=10.0.0.1", text);
+    }
+    const std::string name = text.substr(0, equals);
+    meta::check_name(name);
+    if (std::ranges::count(founders, name, &Founder::name) != 0) {
+      throw Error(Code::kInvalid, "two machines are named {}", name);
+    }
+    founders.push_back({name, Place::parse(text.substr(equals + 1))});
+  }
+  return founders;
+}
+
+// Where the secrets of the machine `name` are kept, by their names in an invitation.
+std::map<std::string, fs::path> secrets_of(const config::Config& config, const std::string& name) {
+  std::map<std::string, fs::path> files{{"cluster_key", config.key_file}};
+  const auto add = [&](const std::string& role, const etcd::Credentials& credentials) {
+    files["authority"] = credentials.authority;
+    files[role + "_certificate"] = credentials.certificate;
+    files[role + "_key"] = credentials.key;
+  };
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) add("client", config.etcd.credentials);
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    if (member.name == name) add("member", member.credentials);
+  }
+  return files;
+}
+
+// The services run as the folder's owner, and set-up usually as root.
+void give_to_folder_owner(const config::Config& config) {
+  const fs::path folder = config.file.parent_path();
+  struct stat status {};
+  os::must(stat(folder.c_str(), &status), "examine", folder.string());
+  if (geteuid() != 0 || status.st_uid == 0) return;
+  std::vector<fs::path> paths{config.file, config.key_file};
+  if (const fs::path certs = fs::path(config.etcd.credentials.authority).parent_path(); fs::exists(certs)) {
+    paths.push_back(certs);
+    paths.insert(paths.end(), fs::directory_iterator(certs), fs::directory_iterator());
+  }
+  for (const fs::path& path : paths) {
+    os::must(lchown(path.c_str(), status.st_uid, status.st_gid), "change the owner of", path.string());
+  }
+}
+
+nlohmann::json parse_invitation(const std::string& text) {
+  nlohmann::json invitation = nlohmann::json::parse(text, nullptr, false);
+  if (!invitation.is_object() || !invitation.contains("millpond_invitation")) {
+    throw Error(Code::kInvalid, "that is not an invitation: `millpond invite NAME` prints one, on the "
+                "machine where `millpond init` ran");
+  }
+  if (invitation["millpond_invitation"] != kInvitationVersion) {
+    throw Error(Code::kInvalid, "the invitation is from a later version of millpond: upgrade this machine");
+  }
+  return invitation;
+}
+
+Place own_place(const config::Config& shared, const std::string& name, const std::string& address) {
+  if (!address.empty()) return Place::parse(address);
+  const auto manager = std::ranges::find(shared.managers, name, &config::Manager::name);
+  return manager != shared.managers.end() ? Place::parse(manager->options.address)
+                                          : Place::facing(shared.manager_addresses.front());
+}
+
+void write_secret(const fs::path& path, const std::string& contents) {
+  if (fs::exists(path)) {
+    if (config::read_text(path) == contents) return;
+    throw Error(Code::kExists, "{} belongs to another cluster: move it away first", path.string());
+  }
+  if (fs::create_directories(path.parent_path())) fs::permissions(path.parent_path(), fs::perms::owner_all);
+  os::write_private_file(path, contents);
+}
+
+Error already_set_up(const fs::path& file) {
+  return {Code::kExists, "this machine is already set up, in {}: edit that, or name another file with --config",
+          file.string()};
+}
+
+}  // namespace
+
+config::Config init(const fs::path& file, const std::vector<std::string>& founder_texts, int copies,
+                    const Machine& machine) {
+  if (fs::exists(file)) throw already_set_up(file);
+  const std::vector<Founder> founders = parse_founders(founder_texts);
+  const auto self = std::ranges::find_if(founders, [](const Founder& f) { return f.place.is_this_machine(); });
+  if (self == founders.end()) throw Error(Code::kInvalid, "none of these addresses is this machine's");
+
+  config::Draft draft(file, "# A machine of a Millpond cluster. Paths are relative to this file's folder.");
+  draft.add("cluster", "",
+            {{"copies", copies, "fixed when the cluster first starts"},
+             {"encrypt", true, "connections between machines"},
+             {"key_file", "cluster.key"},
+             {"etcd_token", config::random_word()}});
+  for (const auto& [name, place] : founders) {
+    draft.add("etcd", name,
+              {{"address", place.address(Port::kEtcd)},
+               {"peer_address", place.address(Port::kEtcdPeer)},
+               {"dir", (Machine().data / "etcd").string()}});
+  }
+  for (const auto& [name, place] : founders) draft.add("manager", name, {{"address", place.address(Port::kManager)}});
+  describe_machine(draft, self->name, self->place, machine);
+
+  // The file comes last, so that an attempt which fails can be made again.
+  config::Config config = draft.parse();
+  fs::create_directories(config.file.parent_path());
+  config::create_root_secrets(config);
+  config::issue_missing_certificates(config);
+  draft.save();
+  give_to_folder_owner(config);
+  return config;
+}
+
+std::string invite(const config::Config& config, const std::string& name) {
+  meta::check_name(name);
+  config::Draft shared(config.file, config::read_text(config.file));
+  shared.remove_all("node");
+  shared.remove_all("host");
+  nlohmann::json invitation{{"millpond_invitation", kInvitationVersion}, {"name", name}, {"configuration", shared.text()}};
+  for (const auto& [key, path] : secrets_of(config, name)) invitation["secrets"][key] = config::read_text(path);
+  return invitation.dump(2);
+}
+
+config::Config join(const fs::path& file, const std::string& invitation_text, const std::string& address,
+                    const Machine& machine) {
+  const nlohmann::json invitation = parse_invitation(invitation_text);
+  const std::string name = invitation.at("name");
+  config::Draft draft(file, invitation.at("configuration"));
+  const Place place = own_place(draft.parse(), name, address);
+  if (!place.is_this_machine()) {
+    throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name, place.host);
+  }
+  describe_machine(draft, name, place, machine);
+  if (fs::exists(file) && config::read_text(file) != draft.text()) throw already_set_up(file);
+
+  config::Config config = draft.parse();
+  fs::create_directories(config.file.parent_path());
+  for (const auto& [key, path] : secrets_of(config, name)) write_secret(path, invitation.at("secrets").at(key));
+  draft.save();
+  give_to_folder_owner(config);
+  return config;
+}
+
+}  // namespace millpond::setup
