@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <random>

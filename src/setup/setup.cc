@@ -156,7 +156,7 @@ config::Config join(const fs::path& file, const std::string& invitation_text, co
                     const Machine& machine) {
   const nlohmann::json invitation = parse_invitation(invitation_text);
   const std::string name = invitation.at("name");
-  config::Draft draft(file, invitation.at("configuration"));
+  config::Draft draft(file, invitation.at("configuration").get<std::string>());
   const Place place = own_place(draft.parse(), name, address);
   if (!place.is_this_machine()) {
     throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name, place.host);

@@ -1,0 +1,223 @@
+"""The commands for disks, snapshots and clones."""
+
+import os
+import shlex
+from concurrent.futures import ThreadPoolExecutor
+from xml.etree import ElementTree
+
+import nbd
+import pytest
+
+from cluster import GIB, KIB, MIB, Cluster, assert_same, run
+
+ONE, TWO, THREE = (bytes([fill]) * 8 * KIB for fill in (1, 2, 3))
+
+
+def test_create_list_and_info(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    for name, size in [("ls-a", "40G"), ("ls-b", "40g"), ("ls-c", "40GiB"), ("ls-d", "1000")]:
+        cluster.create(name, size)
+    listed = cluster.json("disk", "ls", "ls-")
+    assert [disk["size"] for disk in listed] == [40 * GIB] * 3 + [1024]
+    assert listed[0] == cluster.json("disk", "info", "ls-a")
+    assert (listed[0]["parent"], listed[0]["owner"], listed[0]["used_bytes"]) == (None, None, 0)
+
+    heading, *rows = cluster.cli("disk", "ls", "ls-").stdout.splitlines()
+    assert {row.index("iB") + 2 for row in rows} == {heading.index("SIZE") + 4}
+    assert "40 GiB" in cluster.cli("disk", "info", "ls-a").stdout
+    assert "ls-a" in cluster.refused("disk", "create", "ls-a", "--size", "1G")
+    assert "nobody" in cluster.refused("disk", "info", "nobody")
+
+
+@pytest.mark.parametrize("name", ["", "a b", "a/b", "a@b", "..", "x" * 300, "é"])
+def test_a_bad_name_is_refused_with_the_rule(shared_cluster: Cluster, name: str) -> None:
+    assert "not a valid name" in shared_cluster.refused("disk", "create", name, "--size", "1M")
+
+
+@pytest.mark.parametrize("size", ["0", "7E"])
+def test_a_size_out_of_range_is_refused(shared_cluster: Cluster, size: str) -> None:
+    assert "not a valid size" in shared_cluster.refused("disk", "create", "sized", "--size", size)
+
+
+def test_attach_and_detach(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("at-1")
+    cluster.create("at-2", "1M")
+    uris = cluster.cli("disk", "attach", "at-1", "at-2", "--host", "host1").stdout.split()
+    assert [run("nbdinfo", "--size", uri).stdout.strip() for uri in uris] == [str(64 * MIB), str(MIB)]
+    assert cluster.owner("at-1") == "host1"
+
+    client = cluster.open("at-1", "host1")
+    assert "host1" in cluster.refused("disk", "attach", "at-1", "--host", "host0")
+    cluster.refused("disk", "detach", "at-1")
+    cluster.refused("disk", "rm", "at-1")
+    client.pwrite(ONE, 0)
+    client.shutdown()
+    for _ in range(2):
+        cluster.cli("disk", "detach", "at-1", "at-2")
+    info = cluster.json("disk", "info", "at-1")
+    assert (info["owner"], info["used_bytes"]) == (None, len(ONE))
+    assert "host9" in cluster.refused("disk", "attach", "at-1", "--host", "host9")
+
+
+def test_one_bad_name_does_not_stop_the_others(shared_cluster: Cluster) -> None:
+    shared_cluster.create("some-1")
+    shared_cluster.create("some-2")
+    assert "some-9" in shared_cluster.refused("disk", "rm", "some-1", "some-9", "some-2")
+    assert shared_cluster.json("disk", "ls", "some-") == []
+
+
+def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("vm-1")
+    cluster.create("vm-2")
+    cluster.cli("snapshot", "create", "vm-2@s")
+    arguments = cluster.cli("disk", "attach", "vm-1", "vm-2@s", "--host", "host0", "--qemu").stdout
+    assert "reconnect-delay" in arguments
+    run(
+        "qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio",
+        *shlex.split(arguments), input='qemu-io millpond0 "write -P 1 0 8k"\nquit\n',
+    )
+    assert cluster.read("vm-1", 0, len(ONE)) == ONE
+
+    disk = ElementTree.fromstring(cluster.cli("disk", "attach", "vm-1", "--libvirt").stdout)
+    assert disk.findall("source[@name='vm-1']/host")[0].get("socket") == cluster.socket("host0")
+    assert disk.findall("source/reconnect")
+
+
+def test_resize_shows_zeros_and_only_grows(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("grown", 5120)
+    old = cluster.open("grown")
+    old.pwrite(b"x" * 5120, 0)
+    cluster.cli("disk", "resize", "grown", "--size", "1M")
+    assert old.pread(5120, 0) == b"x" * 5120
+    assert cluster.read("grown") == b"x" * 5120 + bytes(MIB - 5120)
+    cluster.refused("disk", "resize", "grown", "--size", "4K")
+
+
+def test_rename_keeps_data_and_snapshots(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("before")
+    cluster.create("taken")
+    cluster.write("before", 0, ONE)
+    cluster.cli("snapshot", "create", "before@s")
+    cluster.refused("disk", "rename", "before", "taken")
+    cluster.cli("disk", "rename", "before", "after")
+    assert cluster.read("after", 0, len(ONE)) == cluster.read("after@s", 0, len(ONE)) == ONE
+    with pytest.raises(nbd.Error):
+        cluster.open("before")
+
+
+def test_a_name_used_again_shows_nothing_of_the_old_disk(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("again", "1M")
+    cluster.write("again", 0, os.urandom(MIB))
+    cluster.cli("disk", "rm", "again")
+    cluster.create("again", "1M")
+    assert_same(cluster.read("again"), bytes(MIB))
+
+
+def test_snapshots_and_rollback(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("roll", len(ONE))
+    client = cluster.open("roll")
+    for name, data in [("one", ONE), ("two", TWO)]:
+        client.pwrite(data, 0)
+        cluster.cli("snapshot", "create", f"roll@{name}")
+    client.pwrite(THREE, 0)
+    cluster.refused("snapshot", "create", "roll@one")
+    cluster.refused("disk", "rollback", "roll@one")
+    client.shutdown()
+    assert [s["name"] for s in cluster.json("snapshot", "ls", "roll")] == ["one", "two"]
+
+    cluster.cli("disk", "rollback", "roll@one")
+    assert (cluster.read("roll"), cluster.read("roll@two", host="host1")) == (ONE, TWO)
+    assert "snapshot" in cluster.refused("disk", "rm", "roll")
+    cluster.cli("snapshot", "rm", "roll@one", "roll@two")
+    assert cluster.read("roll") == ONE
+    cluster.cli("disk", "rm", "roll")
+
+
+def test_clones_are_apart_and_outlive_their_image(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("image", "16K")
+    cluster.write("image", 0, ONE + ONE)
+    cluster.cli("snapshot", "create", "image@v1")
+    assert cluster.json("clone", "image@v1", "desk", "--count", 3) == ["desk-0001", "desk-0002", "desk-0003"]
+    assert cluster.json("disk", "info", "desk-0002")["parent"] == "image@v1"
+    cluster.refused("clone", "image@v1", "desk", "--count", 4)
+
+    cluster.write("desk-0001", 512, TWO)
+    cluster.write("desk-0002", 0, THREE, host="host1")
+    cluster.write("desk-0003", 0, THREE)
+    cluster.cli("disk", "reset", "desk-0003")
+    cluster.cli("snapshot", "rm", "image@v1")
+    cluster.cli("disk", "rm", "image")
+    assert cluster.read("desk-0001") == ONE[:512] + TWO + ONE[512:]
+    assert cluster.read("desk-0002") == THREE + ONE
+    assert cluster.read("desk-0003") == ONE + ONE
+
+
+def test_two_thousand_clones(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("big", "1T")
+    cluster.write("big", 512 * GIB, ONE)
+    cluster.cli("snapshot", "create", "big@s")
+    names = cluster.cli("clone", "big@s", "many", "--count", 2000).stdout.split()
+    assert [disk["name"] for disk in cluster.json("disk", "ls", "many-")] == names
+    assert cluster.read("many-2000", 512 * GIB, len(ONE)) == ONE
+    cluster.cli("disk", "rm", *names)
+
+
+def test_each_snapshot_under_load_is_a_point_in_the_history(shared_cluster: Cluster) -> None:
+    cluster, blocks = shared_cluster, 64
+    cluster.create("history", blocks * 4 * KIB)
+    client = cluster.open("history")
+    acknowledged = 0
+
+    def snapshots(prefix: str) -> list[tuple[str, int, int]]:
+        taken = []
+        for number in range(10):
+            before = acknowledged
+            cluster.cli("snapshot", "create", name := f"history@{prefix}{number}")
+            taken.append((name, before, acknowledged + 1))
+        return taken
+
+    with ThreadPoolExecutor() as pool:
+        loops = [pool.submit(snapshots, prefix) for prefix in "ab"]
+        while not all(loop.done() for loop in loops):
+            number = acknowledged + 1
+            client.pwrite(number.to_bytes(8, "little") * 512, number % blocks * 4 * KIB)
+            acknowledged = number
+
+    for name, least, most in loops[0].result() + loops[1].result():
+        data = cluster.read(name, host="host1")
+        numbers = [int.from_bytes(data[at:at + 8], "little") for at in range(0, len(data), 4 * KIB)]
+        last = max(numbers)
+        assert least <= last <= most
+        assert numbers == [max(0, last - (last - block) % blocks) for block in range(blocks)]
+
+
+def test_limits_change_one_at_a_time(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("limited")
+    cluster.cli("disk", "limit", "limited", "--iops", 500, "--bandwidth", "50M")
+    cluster.cli("disk", "limit", "limited", "--iops", 0, "--weight", 4)
+    expected = {"weight": 4, "iops": None, "bytes_per_second": 50 * MIB}
+    assert cluster.json("disk", "limit", "limited") == expected
+    assert cluster.json("disk", "info", "limited")["limits"] == expected
+
+
+def test_status_has_the_documented_fields(shared_cluster: Cluster) -> None:
+    status = shared_cluster.json("status")
+    assert status["health"] == "ok"
+    assert 0 < status["log"]["capacity_bytes"] <= 3 * 128 * MIB
+    assert {"used_bytes", "capacity_bytes", "degraded_bytes"} <= status["pool"].keys()
+    assert {"written_bytes", "destaged_bytes", "cleaned_bytes"} <= status["totals"].keys()
+    assert {"name", "up", "socket", "disks", "map_bytes"} <= status["hosts"][0].keys()
+    assert [(node["name"], node["up"]) for node in shared_cluster.json("node", "ls")] == [
+        (f"node{number}", True) for number in range(3)
+    ]
+    assert "3 of 3 up" in shared_cluster.cli("status").stdout
+    assert "host1" in shared_cluster.cli("host", "ls").stdout

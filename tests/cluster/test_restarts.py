@@ -1,0 +1,42 @@
+"""The whole cluster restarts: all at once, or one process at a time."""
+
+import signal
+from typing import Callable
+
+from cluster import Cluster, assert_same
+from guest import Guest, advance, finish, start_guests
+
+
+def test_killing_everything_loses_no_write_or_snapshot(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(log_size="32M")
+    guests = start_guests(cluster, 3) + start_guests(cluster, 3, "host1")
+    snapshots: dict[str, bytes] = {}
+    for round in range(3):
+        first = guests[0]
+        first.stop()
+        cluster.cli("snapshot", "create", name := f"{first.disk}@{round}")
+        snapshots[name] = bytes(first.contents)
+        guests[0] = Guest(cluster, first.disk)
+        advance(guests)
+
+        cluster.kill_all()
+        cluster.up()
+        finish(guests)
+        for name, contents in snapshots.items():
+            assert_same(cluster.read(name, host="host1"), contents, name)
+        guests = [Guest(cluster, guest.disk, guest.host) for guest in guests]
+    finish(guests)
+    cluster.wait_for_health("ok")
+    cluster.cli("check")
+
+
+def test_a_rolling_restart_costs_guests_no_error(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(etcd=3, managers=2, log_size="32M")
+    guests = start_guests(cluster, 2, reconnects=True) + start_guests(cluster, 2, "host1", reconnects=True)
+    for name in cluster.processes():
+        cluster.kill(name, number=signal.SIGTERM)
+        cluster.start(name)
+        cluster.wait_for_health("ok")
+        advance(guests)
+    finish(guests)
+    cluster.cli("check")

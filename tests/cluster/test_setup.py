@@ -1,0 +1,118 @@
+"""init, invite and join, with each machine played by a directory and a run of loopback ports."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+from cluster import MIB, MILLPOND, PATIENCE, Cluster, run, wait_until
+
+PORTS_A_MACHINE = 6
+
+
+def free_ports(count: int) -> int:
+    """The first of a run, below those of outgoing connections and of `dev up`."""
+    while True:
+        first = random.randrange(8000, 12000 - count)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            for port in range(first, first + count):
+                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+class Site:
+    def __init__(self, root: Path) -> None:
+        first = free_ports(4 * PORTS_A_MACHINE)
+        self.machines = {name: Cluster(root / name) for name in "abcd"}
+        self.addresses = {name: f"127.0.0.1:{first + PORTS_A_MACHINE * i}" for i, name in enumerate("abcd")}
+
+    def options(self, name: str) -> list[object]:
+        home = self.machines[name].dir
+        return ["--data", home / "data", "--socket", home / "nbd.sock", "--log-size=16M", "--pool-size=1G"]
+
+    def init(self, status: int = 0) -> str:
+        founders = [f"{name}={self.addresses[name]}" for name in "abc"]
+        result = self.machines["a"].cli("init", *founders, *self.options("a"), status=status)
+        return result.stdout + result.stderr
+
+    def join(self, name: str, *options: object, status: int = 0) -> str:
+        invitation = self.machines["a"].cli("invite", name).stdout
+        command = [MILLPOND, "join", *self.options(name), *options]
+        result = run(*command, input=invitation, env=self.machines[name].env, status=status)
+        return result.stdout + result.stderr
+
+    @contextlib.contextmanager
+    def running(self, name: str, role: str) -> Iterator[None]:
+        with subprocess.Popen([MILLPOND, role], env=self.machines[name].env) as process:
+            try:
+                yield
+                process.terminate()
+                assert process.wait(PATIENCE) == (-signal.SIGTERM if role == "etcd" else 0)
+            finally:
+                process.kill()
+
+
+def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    assert "millpond invite b" in site.init()
+    for name in "bc":
+        assert "millpond-etcd millpond-manager millpond-node millpond-host" in site.join(name)
+
+    with contextlib.ExitStack() as processes:
+        for role in ("etcd", "manager", "node", "host"):
+            for name in "abc":
+                processes.enter_context(site.running(name, role))
+        b, d = site.machines["b"], site.machines["d"]
+        b.wait_for_health("ok")
+        b.wait_for_member("b", up=True)
+        data = os.urandom(MIB)
+        b.create("disk", "1M")
+        b.write("disk", 0, data, host="b")
+
+        assert "--now millpond-node millpond-host" in site.join("d", "--address", site.addresses["d"])
+        for role in ("node", "host"):
+            processes.enter_context(site.running("d", role))
+        wait_until(lambda: len(d.status()["nodes"]) == len(d.status()["hosts"]) == 4, "d joining")
+        assert [node["domain"] for node in d.json("node", "ls")] == list("abcd")
+        assert d.read("disk", host="d") == data
+
+
+def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    site.init()
+    site.join("b")
+    site.join("d", "--no-node")
+    keys = {name: sorted(key.name for key in (tmp_path / name).rglob("*.key")) for name in "bd"}
+    assert keys == {"b": ["client.key", "cluster.key", "member-b.key"], "d": ["cluster.key"]}
+    assert not any(key.stat().st_mode & 0o077 for key in tmp_path.rglob("*.key"))
+    assert "[node." not in site.machines["d"].config.read_text()
+
+
+def test_set_up_never_replaces_what_is_there(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    site.init()
+    assert "already set up" in site.init(status=1)
+    site.join("b")
+    site.join("b")
+    assert "already set up" in site.join("b", "--no-host", status=1)
+    assert "/dev/no-such-disk" in site.join("c", "--pool", "/dev/no-such-disk", status=1)
+    c = site.machines["c"]
+    assert "not an invitation" in run(MILLPOND, "join", input="hello", env=c.env, status=1).stderr
+    assert "1, 3 or 5" in c.refused("init", "a=127.0.0.1:7400", "b=127.0.0.1:7500")
+    assert not c.dir.exists()
+
+
+def test_a_node_refuses_a_file_that_holds_something_else(tmp_path: Path) -> None:
+    site, a = Site(tmp_path), tmp_path / "a"
+    site.init()
+    (a / "data").mkdir()
+    for name in ("log", "pool"):
+        precious = os.urandom(MIB) * 128
+        (a / "data" / name).write_bytes(precious)
+        assert str(a / "data" / name) in site.machines["a"].refused("node")
+        assert (a / "data" / name).read_bytes() == precious
+        (a / "data" / name).unlink()
