@@ -18,13 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  CHECK(gethostname(name.data(), name.size() - 1) == 0);
-  const std::string_view full = name.data();
-  return std::string(full.substr(0, full.find('.')));
-}
-
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
  public:
@@ -34,7 +27,7 @@ class Loader {
     cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
                    "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});
     config_.file = file;
-    config_.machine = cluster.text("machine", host_name());
+    config_.machine = cluster.text("machine", machine_name());
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
 
@@ -164,6 +157,13 @@ static_assert(kMaxSocketPath == sizeof(sockaddr_un::sun_path) - 1);
 
 }  // namespace
 
+std::string machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  CHECK(gethostname(name.data(), name.size() - 1) == 0);
+  const std::string_view full = name.data();
+  return std::string(full.substr(0, full.find('.')));
+}
+
 fs::path locate(const std::string& flag) {
   if (!flag.empty()) return flag;
   const char* variable = std::getenv("MILLPOND_CONFIG");
@@ -175,7 +175,9 @@ Config load(const fs::path& file) {
   try {
     text = read_text(file);
   } catch (const Error& error) {
-    throw Error(error.code(), "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG", error.what());
+    throw Error(error.code(),
+                "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
+                error.what());
   }
   return parse(text, file);
 }

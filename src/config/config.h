@@ -25,7 +25,7 @@ struct Manager {
 // Every path is absolute, and every list is in the order of the file.
 struct Config {
   std::filesystem::path file;
-  std::string machine;  // by default its host name, without the DNS domain
+  std::string machine;  // the one that the file is for
   std::string key_file;
   tls::Encryption encryption = tls::Encryption::kBetweenMachines;
   std::vector<std::string> manager_addresses;
@@ -48,7 +48,11 @@ Config parse(std::string_view text, const std::filesystem::path& file);
 // Reads the cluster's key, to make an rpc::Network with.
 tls::Handshake handshake(const Config& config);
 
-// Throws kNotFound for a path under /dev where there is nothing, and a file would be made in memory.
+// This machine's host name, without its DNS domain.
+std::string machine_name();
+
+// Throws kNotFound for a path under /dev where there is nothing, and a file would be made in
+// memory.
 void require_no_missing_device(const std::filesystem::path& path);
 
 // The whole of a small file. Throws kNotFound, kDenied or kIo.
