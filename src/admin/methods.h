@@ -44,5 +44,8 @@ inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kDrainNode{0x0632
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveNode{0x0633};
 // Forgets a host that is down and owns no disks.
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x0634};
+// After a restore of the metadata: lets the cleaner delete whatever the restored records do not
+// name.
+inline constexpr rpc::Method<pb::ResumeDeletionRequest, pb::AdminDone> kResumeDeletion{0x0635};
 
 }  // namespace millpond::admin

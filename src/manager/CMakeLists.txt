@@ -1,1 +1,1 @@
-millpond_library(manager admin cluster control pool repair)
+millpond_library(manager admin cleaner cluster control pool repair)

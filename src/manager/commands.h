@@ -39,6 +39,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request);
 Task<pb::CheckReport> check(Context& context, pb::CheckRequest request);
 
 }  // namespace millpond::manager

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/admin.pb.h"
+#include "cleaner/cleaner.h"
 #include "manager/hosts.h"
 #include "manager/overview.h"
 #include "meta/catalog.h"
@@ -21,6 +22,7 @@ struct Context {
   const Liveness& liveness;
   Overview& overview;
   Hosts& hosts;
+  cleaner::Cleaner& cleaner;
 
   Env& env() const { return meta.env; }
 };

@@ -32,6 +32,14 @@ Task<LayerBytes> measure(meta::Reader& reader, std::vector<LayerId> ids) {
   co_return bytes;
 }
 
+// What removing each would free. Maps are read for it, so while nodes are down it stays unknown.
+Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
+                                                           std::vector<LayerId> layers) {
+  auto bytes = co_await attempt(with_timeout(context.env(), kOperatorPatience,
+                                             context.cleaner.exclusive_bytes(std::move(layers))));
+  co_return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
+}
+
 pb::DiskInfo describe(const pb::Disk& disk) {
   pb::DiskInfo info;
   info.set_name(disk.name());
@@ -72,7 +80,6 @@ Task<pb::DiskList> finish(meta::Reader& reader, Listing listing, meta::Prefix<pb
   LayerBytes bytes = co_await measure(reader, listing.layers);
   for (size_t i = 0; i < holders.size(); ++i) {
     holders[i]->set_used_bytes(holders[i]->used_bytes() + bytes[listing.layers[i]]);
-    if (std::cmp_less(i, disks.size())) holders[i]->set_exclusive_bytes(bytes[listing.layers[i]]);
   }
   std::sort(disks.pointer_begin(), disks.pointer_end(),
             [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
@@ -96,7 +103,13 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
   Listing listing;
   listing.add(disk);
-  co_return (co_await finish(reader, std::move(listing), meta::snapshots(disk.id()))).disks(0);
+  pb::DiskInfo info =
+      (co_await finish(reader, std::move(listing), meta::snapshots(disk.id()))).disks(0);
+  if (request.freed()) {
+    const auto freed = co_await exclusive_bytes(context, {disk.layer()});
+    if (freed) info.set_exclusive_bytes(freed->front());
+  }
+  co_return info;
 }
 
 Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest request) {
@@ -109,7 +122,8 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
 
   std::vector<LayerId> layers;
   for (const auto& snapshot : snapshots) layers.push_back(snapshot.record.layer());
-  LayerBytes bytes = co_await measure(reader, std::move(layers));
+  LayerBytes bytes = co_await measure(reader, layers);
+  const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
   absl::flat_hash_map<LayerId, uint32_t> clones;
   co_await reader.scan<pb::Disk>(meta::disks(),
                                  [&](const pb::Disk& other) { ++clones[other.origin_layer()]; });
@@ -122,7 +136,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
     info.set_created(snapshot.created());
     info.set_used_bytes(bytes[snapshot.layer()]);
     info.set_clones(clones[snapshot.layer()]);
-    info.set_freed_at_most_bytes(info.used_bytes());
+    if (freed) info.set_exclusive_bytes((*freed)[list.snapshots_size() - 1]);
   }
   co_return list;
 }

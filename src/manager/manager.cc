@@ -53,6 +53,7 @@ class Manager {
   Peers peers_;
   Hosts hosts_;
   Failover failover_;
+  cleaner::Cleaner cleaner_;
   Context context_;
   Status status_;
   rpc::Router router_;
@@ -70,7 +71,10 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       peers_(network, options.address, options.managers),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
-      context_{network, {env_, store_, kOperatorPatience}, roster_, liveness_, overview_, hosts_},
+      cleaner_(network, overview_.directory(), meta_,
+               {.is_mine = [this](LayerId layer) { return leads(layer); }}),
+      context_{network, {env_, store_, kOperatorPatience}, roster_, liveness_, overview_, hosts_,
+               cleaner_},
       status_(context_, store_, peers_, failover_),
       tasks_(env_),
       server_(network, env_.listen(options.address), router_) {
@@ -80,6 +84,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   };
   add_routes();
   tasks_.spawn(sweep_tickets());
+  tasks_.spawn(cleaner_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
                                 {.delay = options.repair_delay,
                                  .reports = [this] { return liveness_.last_pool_reports(); },
@@ -111,6 +116,7 @@ void Manager::add_routes() {
   on(admin::kRemoveSnapshots, remove_snapshots);
   on(admin::kClone, clone);
   on(admin::kCheck, check);
+  on(admin::kResumeDeletion, resume_deletion);
   on(admin::kDrainNode, drain_node);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
@@ -121,7 +127,9 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   liveness_.hear(std::move(*pulse.mutable_heartbeat()));
   store_.hear_of(pulse.revision());
   if (pulse.changed() != 0) roster_.want(pulse.changed());
-  co_return overview_.answer(pulse);
+  pb::PulseReply reply = overview_.answer(pulse);
+  reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
+  co_return reply;
 }
 
 Task<pb::IncumbentReply> Manager::incumbent(pb::IncumbentQuery query) {

@@ -1,4 +1,4 @@
-// Commands about nodes and hosts.
+// Commands about nodes, hosts and the cluster as a whole.
 #include "manager/commands.h"
 #include "repair/assessment.h"
 #include "repair/check.h"
@@ -83,6 +83,20 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+Task<bool> try_resume_deletion(Context& context, Revision seen) {
+  meta::Reader reader(context.meta);
+  auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || !cluster->record.deletion_stopped()) co_return true;
+  if (cluster->revision > seen) {
+    throw Error(Code::kBusy, "the cluster's record changed meanwhile; see `millpond status`");
+  }
+  cluster->record.clear_deletion_stopped();
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::cluster_key(), cluster->revision);
+  transaction.put(meta::cluster_key(), cluster->record);
+  co_return (co_await transaction.commit()).has_value();
+}
+
 }  // namespace
 
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
@@ -103,6 +117,12 @@ Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {
   co_return {};
 }
 
+Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request) {
+  const Revision seen = request.intent().revision();
+  co_await converge(context, [&] { return try_resume_deletion(context, seen); });
+  co_return {};
+}
+
 Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   co_await context.roster.refresh(kOperatorPatience);
   if (context.overview.directory().view().copies() == 0) {
@@ -114,6 +134,9 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   report.set_bytes(copies.checked_bytes);
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps();
+  report.set_layers(maps.layers);
+  for (const std::string& problem : maps.problems) report.add_faults(problem);
   co_return report;
 }
 

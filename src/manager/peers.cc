@@ -51,6 +51,7 @@ Task<> Peers::watch(Peer& peer) {
         co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
     peer.up = reply.has_value();
     peer.fit = reply && reply->reaches_store() && reply->informed();
+    if (reply) peer.cleaned_bytes = reply->cleaned_bytes();
     if (!reply || pulse.changed() == announced_) co_await news_.wait_until(next);
   }
 }

@@ -19,6 +19,7 @@ class Peers {
     uint64_t seed = 0;
     bool up = true;
     bool fit = true;  // it reaches etcd and hears the nodes
+    uint64_t cleaned_bytes = 0;
   };
 
   Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all);

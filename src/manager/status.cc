@@ -141,7 +141,7 @@ Task<pb::ClusterStatus> Status::report() {
   if (context_.roster.records().cluster.deletion_stopped()) {
     add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
         "the metadata went back in time, so it may not know of all the data",
-        "follow 'Restoring' in docs/metadata.md");
+        "run `millpond check`, and once the restored disks will do, `millpond resume-deletion`");
   }
 
   auto& problems = *status.mutable_problems();
@@ -244,7 +244,9 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
 }
 
 void Status::add_managers(pb::ClusterStatus& status) const {
+  status.set_cleaned_bytes(status.cleaned_bytes() + context_.cleaner.cleaned_bytes());
   for (const Peers::Peer& peer : peers_.all()) {
+    status.set_cleaned_bytes(status.cleaned_bytes() + peer.cleaned_bytes);
     pb::ManagerStatus& manager = *status.add_managers();
     manager.set_address(peer.address);
     manager.set_up(peer.up);

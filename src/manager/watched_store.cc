@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "manager/leap.h"
 #include "meta/catalog.h"
 
 namespace millpond::manager {
@@ -58,10 +59,9 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
   if (reply.revision() < floor) {
     suspect("its revision has fallen");
     highest_ = 0;
-  } else if (!cluster_.deletion_stopped() && cluster_.id() != 0 &&
-             (reply.went_back() || reply.store_id() != cluster_.store_id())) {
-    suspect("it is not the store that it was");
   }
+  if (reply.went_back() && !std::exchange(store_noticed_, true)) suspect("its client says so");
+  if (cluster_.id() != 0 && reply.store_id() != cluster_.store_id()) suspect("it has a new id");
   highest_ = std::max(highest_, reply.revision());
   co_return reply;
 }
@@ -92,22 +92,26 @@ Task<> WatchedStore::settle_cluster() {
       meta::decode_value(entry, cluster);
       revision = entry.revision();
     }
-    if (revision == 0) {
-      if (cluster_.id() != 0) suspect("it is empty");
-      cluster.set_id(meta::new_id(env_));
-      cluster.set_copies(copies_);
-      cluster.set_store_id(reply.store_id());
-    } else if (cluster.store_id() != reply.store_id() && !cluster.deletion_stopped()) {
-      suspect("it was restored from a backup");
-    }
-    if (revision != 0 && (cluster.deletion_stopped() || !went_back_)) {
+    const bool same_store = cluster.store_id() == reply.store_id();
+    if (revision == 0 && cluster_.id() != 0) suspect("it is empty");
+    if (revision != 0 && !same_store) suspect("it was restored from a backup");
+    if (revision != 0 && same_store && (cluster.deletion_stopped() || !went_back_)) {
       if (!trusted_) trusted_ = cluster.deletion_stopped() ? revision : 0;
       went_back_ = false;
       cluster_ = std::move(cluster);
       co_return;
     }
+
+    const meta::Client direct{env_, store_, 0s};
+    if (revision == 0) {
+      cluster.set_id(meta::new_id(env_));
+      cluster.set_copies(copies_);
+    }
+    // The flag goes last, so it also says that the counters have leapt.
     cluster.set_deletion_stopped(went_back_);
-    meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
+    cluster.set_store_id(reply.store_id());
+    if (went_back_) co_await leap_counters({env_, store_});
+    meta::Transaction transaction(direct, meta::Urgency::kUrgent);
     transaction.expect(meta::cluster_key(), revision);
     transaction.put(meta::cluster_key(), cluster);
     on_roster_change((co_await transaction.commit()).value_or(0));

@@ -13,8 +13,9 @@
 namespace millpond::manager {
 
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
-// change, and whether the store has gone back in time. From a store that has, no read gets through
-// until Cluster.deletion_stopped is set, so whoever reads that flag with the rest is safe.
+// change, and whether the store has gone back in time. If it has, no request gets through until
+// its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
+// with the other records is safe.
 class WatchedStore : public meta::Store {
  public:
   WatchedStore(Env& env, meta::Store& store, uint32_t copies)
@@ -47,6 +48,7 @@ class WatchedStore : public meta::Store {
   pb::Cluster cluster_;                // as last inspected
   Revision highest_ = 0;               // that the store is known to have reached
   bool went_back_ = false;             // and the record does not say so yet
+  bool store_noticed_ = false;         // ReadReply.went_back, which stays set, has been acted on
   std::optional<Revision> trusted_;    // reads from here on see the flag if it is due
   Time last_inspected_ = Time::min();  // with success
   std::string last_failure_ = "it has not answered yet";

@@ -1,0 +1,1 @@
+millpond_test(meta meta sim_world)

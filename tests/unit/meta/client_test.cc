@@ -1,0 +1,212 @@
+#include "meta/client.h"
+
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "sim/world/memory_store.h"
+
+namespace millpond::meta {
+namespace {
+
+// Lets a test decide the fate of the next commit that is not a ticket's.
+class ScriptedStore : public Store {
+ public:
+  explicit ScriptedStore(sim::MemoryStore& store) : store_(store) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override { return store_.read(request); }
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    if (!instead_of_answering || request.compares().empty()) {
+      co_return co_await store_.commit(request);
+    }
+    std::exchange(instead_of_answering, {})(request);
+    throw Error(Code::kUnavailable, "no answer");
+  }
+
+  std::function<void(const pb::CommitRequest&)> instead_of_answering;
+
+ private:
+  sim::MemoryStore& store_;
+};
+
+pb::Disk sized(uint64_t size) {
+  pb::Disk disk;
+  disk.set_size(size);
+  return disk;
+}
+
+class MetaTest : public testing::Test {
+ protected:
+  template <class T>
+  T run(Task<T> task) {
+    return world.run(process, std::move(task));
+  }
+  std::optional<Revision> commit(Transaction& transaction) { return run(transaction.commit()); }
+
+  // What some other process does, at once.
+  Revision rival_puts(const Key<pb::Disk>& key, uint64_t size = 0) {
+    pb::CommitRequest request;
+    pb::Entry& put = *request.add_puts();
+    put.set_key(key.text);
+    put.set_value(encode_value(1, sized(size)));
+    return memory.commit_now(request).revision();
+  }
+  void rival_erases(const Key<pb::Disk>& key) {
+    pb::CommitRequest request;
+    request.add_erases(key.text);
+    memory.commit_now(request);
+  }
+
+  Transaction change(const Key<pb::Disk>& key, Revision from) {
+    Transaction transaction(client);
+    transaction.expect(key, from);
+    transaction.put(key, sized(42));
+    return transaction;
+  }
+
+  sim::World world;
+  sim::Process& process = world.process("p");
+  sim::MemoryStore memory{world};
+  ScriptedStore store{memory};
+  Client client{process.env(), store};
+  const Key<pb::Disk> a = disks() / 1;
+  const Key<pb::Disk> b = disks() / 2;
+};
+
+TEST_F(MetaTest, ListingsAndBatchesOfAnySizeAreAtOneRevision) {
+  std::vector<Key<pb::Disk>> keys;
+  for (uint64_t i = 0; i < 4500; ++i) rival_puts(keys.emplace_back(disks() / i), i);
+  keys.push_back(disks() / 9999);
+  Reader reader(client);
+  ASSERT_TRUE(run(reader.get(a)));
+  rival_erases(keys[4400]);
+  rival_puts(keys.back());
+
+  const auto listed = run(reader.list(disks()));
+  const auto got = run(reader.get_all(keys));
+  ASSERT_EQ(listed.size(), 4500U);
+  for (uint64_t i = 0; i < listed.size(); ++i) {
+    EXPECT_EQ(listed[i].record.size(), i);
+    EXPECT_EQ(got[i]->record.size(), i);
+  }
+  EXPECT_FALSE(got.back());
+}
+
+TEST_F(MetaTest, APatientClientGivesUp) {
+  memory.available = false;
+  Reader reader({process.env(), store, 3s});
+  EXPECT_EQ(run(attempt(reader.get(a))).error().code(), Code::kUnavailable);
+  EXPECT_LT(world.now(), 10s);
+}
+
+TEST_F(MetaTest, ALaterFormatIsRefused) {
+  pb::Entry entry;
+  entry.set_value(encode_value(1, sized(1)));
+  entry.mutable_value()->front() = 2;
+  pb::Disk disk;
+  EXPECT_THROW(decode_value(entry, disk), Error);
+}
+
+TEST_F(MetaTest, ALostReplyIsFoundUnderLaterChanges) {
+  Transaction transaction = change(a, rival_puts(a));
+  Revision applied = 0;
+  store.instead_of_answering = [&](const pb::CommitRequest& request) {
+    for (int i = 0; i < 30; ++i) rival_puts(b);
+    applied = memory.commit_now(request).revision();
+    for (int i = 0; i < 30; ++i) i % 7 == 1 ? rival_erases(a) : void(rival_puts(a));
+  };
+  const std::optional<Revision> revision = commit(transaction);
+  EXPECT_EQ(revision, applied);
+}
+
+TEST_F(MetaTest, ARivalsIdenticalChangeIsNotMistakenForOurs) {
+  Transaction transaction = change(a, rival_puts(a));
+  store.instead_of_answering = [&](const pb::CommitRequest&) { rival_puts(a, 42); };
+  EXPECT_FALSE(commit(transaction));
+}
+
+TEST_F(MetaTest, HistoryThatIsGoneLeavesItUndecided) {
+  Transaction transaction = change(a, rival_puts(a));
+  store.instead_of_answering = [&](const pb::CommitRequest& request) {
+    memory.commit_now(request);
+    memory.compact(rival_puts(a));
+  };
+  EXPECT_EQ(run(attempt(transaction.commit())).error().code(), Code::kUndecided);
+}
+
+TEST_F(MetaTest, OnlyTheHistorySinceTheCommitIsNeeded) {
+  Transaction transaction = change(a, rival_puts(a));
+  for (int i = 0; i < 100; ++i) memory.compact(rival_puts(b));
+  store.instead_of_answering = [&](const pb::CommitRequest& request) {
+    memory.commit_now(request);
+    rival_puts(a);
+  };
+  EXPECT_TRUE(commit(transaction));
+}
+
+TEST_F(MetaTest, ALateCopyCannotBringBackWhatWasCreatedAndRemoved) {
+  Transaction transaction = change(a, 0);
+  pb::CommitRequest late;
+  store.instead_of_answering = [&](const pb::CommitRequest& request) { late = request; };
+  ASSERT_TRUE(commit(transaction));
+  rival_erases(a);
+  EXPECT_FALSE(memory.commit_now(late).applied());
+  Reader reader(client);
+  EXPECT_TRUE(run(reader.list(tickets())).empty());
+}
+
+TEST_F(MetaTest, ACommitThatFailedOnATakenNameStaysFailedWhenTheNameIsFreed) {
+  Transaction transaction = change(a, rival_puts(a, 7));
+  transaction.expect(b, 0);
+  rival_puts(b);
+  pb::CommitRequest late;
+  store.instead_of_answering = [&](const pb::CommitRequest& request) { late = request; };
+  ASSERT_FALSE(commit(transaction));
+  rival_erases(b);
+  EXPECT_FALSE(memory.commit_now(late).applied());
+  Reader reader(client);
+  EXPECT_EQ(run(reader.get(a))->record.size(), 7U);
+}
+
+TEST_F(MetaTest, AnEraseThatAnyoneCouldHaveMadeIsUndecided) {
+  Transaction transaction(client);
+  transaction.expect(a, rival_puts(a));
+  transaction.erase(a);
+  store.instead_of_answering = [&](const pb::CommitRequest&) { rival_erases(a); };
+  EXPECT_EQ(run(attempt(transaction.commit())).error().code(), Code::kUndecided);
+}
+
+// Adds one to a counter `times` times, by what commit() says.
+Task<> count_up(Client client, int times) {
+  while (times > 0) {
+    Reader reader(client);
+    const auto counter = (co_await reader.get(disks() / 1)).value_or(Versioned<pb::Disk>{});
+    Transaction transaction(client);
+    transaction.expect(disks() / 1, counter.revision);
+    transaction.put(disks() / 1, sized(counter.record.size() + 1));
+    if (co_await transaction.commit()) --times;
+  }
+}
+
+TEST(Meta, RacingCountersAreExactUnderLostAndLateCommits) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    sim::World world(seed);
+    sim::Process& process = world.process("p");
+    sim::MemoryStore store(world);
+    store.timeout = 5ms;
+    store.lateness = 50ms;
+    store.lost_request_rate = store.lost_reply_rate = store.late_commit_rate = 0.15;
+    const Client client{process.env(), store};
+    std::vector<Task<>> racers;
+    racers.reserve(4);
+    for (int i = 0; i < 4; ++i) racers.push_back(count_up(client, 25));
+    world.run(process, run_all(process.env(), std::move(racers)));
+    world.run_for(1s);
+    Reader reader(client);
+    ASSERT_EQ(world.run(process, reader.get(disks() / 1))->record.size(), 100U) << "seed " << seed;
+  }
+  EXPECT_GT(probe_counts()["meta.history_searched"], 0U);
+  EXPECT_GT(probe_counts()["meta.lost_reply_was_applied"], 0U);
+}
+
+}  // namespace
+}  // namespace millpond::meta
