@@ -1,8 +1,6 @@
 // A pool in memory, and a trivial model of a map to compare against.
 #pragma once
 
-#include <gtest/gtest.h>
-
 #include <map>
 #include <random>
 

@@ -1,5 +1,6 @@
 #include "map/page.h"
 
+#include <gtest/gtest.h>
 #include <rapidcheck.h>
 
 #include "fixture.h"
