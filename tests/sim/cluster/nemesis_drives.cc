@@ -165,6 +165,8 @@ Task<> Nemesis::drain_node() {
 Task<> Nemesis::remove_node(Member& node) {
   pb::MemberRequest request;
   request.set_name(node.name());
+  // Only an operator can say that a node is gone for good, whose partners have restarted since.
+  request.set_force(!node.process.powered());
   for (;;) {
     co_await stage_.env.sleep(2 * kPollInterval);
     const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));

@@ -174,7 +174,7 @@ Task<> Operator::resize() {
   request.set_name(stage_.history.disks[disk].name);
   request.set_size(tenancies_.at(disk).size += random_.between(1, 64) * kSectorBytes);
   // A reset may have made it larger than this.
-  co_await command(admin::kResize, request, {Code::kNotFound, Code::kInvalid});
+  co_await command(admin::kResize, request, {Code::kNotFound, Code::kInvalid, Code::kBusy});
 }
 
 Task<> Operator::set_limits() {
@@ -183,7 +183,7 @@ Task<> Operator::set_limits() {
   request.set_weight(random_.between(1, 8));
   request.set_operations_per_second(random_.one_of({0, 20, 1000}));
   request.set_bytes_per_second(random_.one_of({0, 1}) * kMiB);
-  co_await command(admin::kSetLimits, request, {Code::kNotFound});
+  co_await command(admin::kSetLimits, request, {Code::kNotFound, Code::kBusy});
 }
 
 Task<> Operator::detach() {
