@@ -5,10 +5,10 @@ from __future__ import annotations
 import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any, Callable, TypeVar
 from urllib.parse import quote
 
@@ -108,7 +108,7 @@ class Cluster:
             assert processes[name]["pid"], f"{name} is not running"
             os.kill(processes[name]["pid"], number)
 
-    def kill(self, *names: str, number: int = signal.SIGKILL) -> None:
+    def kill(self, *names: str, number: int = SIGKILL) -> None:
         """Returns once they have stopped."""
         self.signal(number, *names)
         wait_until(lambda: not any(self.processes()[n]["pid"] for n in names), f"stopping {names}")
@@ -117,10 +117,10 @@ class Cluster:
         self.kill(*(name for name, process in self.processes().items() if process["pid"]))
 
     def freeze(self, *names: str) -> None:
-        self.signal(signal.SIGSTOP, *names)
+        self.signal(SIGSTOP, *names)
 
     def thaw(self, *names: str) -> None:
-        self.signal(signal.SIGCONT, *names)
+        self.signal(SIGCONT, *names)
 
     def log(self, name: str) -> str:
         return (self.dir / "logs" / f"{name}.log").read_text(errors="replace")

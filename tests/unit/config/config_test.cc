@@ -1,0 +1,122 @@
+#include "config/config.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "config/draft.h"
+
+namespace millpond::config {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kFile = "/nowhere/millpond.toml";
+constexpr std::string_view kSample = R"([cluster]
+machine = "a"
+copies = 3
+repair_delay = "2m"
+
+[etcd.a]
+address = "10.0.0.1:7404"
+peer_address = "10.0.0.1:7405"
+dir = "/var/etcd"
+
+[manager.b]
+address = "10.0.0.2:7400"
+
+[manager.a]
+address = "10.0.0.1:7400"
+
+[node.a]
+log_address = "10.0.0.1:7401"
+pool_address = "10.0.0.1:7402"
+log = "data/"  # the fast one
+pool = "/dev/sdb"
+log_size = "4G"
+
+[host.a]
+address = "10.0.0.1:7403"
+memory = 1073741824
+)";
+
+// The complaint about the sample with one change.
+std::string mistake(const std::string& from, const std::string& to) {
+  try {
+    parse(absl::StrReplaceAll(std::string(kSample), {{from, to}}), kFile);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "accepted";
+}
+
+TEST(Config, FillsEachRolesOptions) {
+  const Config config = parse(kSample, kFile);
+  EXPECT_EQ(config.key_file, "/nowhere/cluster.key");
+  EXPECT_EQ(config.encryption, tls::Encryption::kBetweenMachines);
+  EXPECT_THAT(config.etcd.endpoints, ElementsAre("10.0.0.1:7404"));
+  EXPECT_EQ(config.etcd_members.at(0).credentials.key, "/nowhere/certs/member-a.key");
+  EXPECT_EQ(config.managers.at(1).options.copies, 3);
+  EXPECT_EQ(config.managers.at(1).options.repair_delay, 2min);
+
+  const node::Options& node = config.nodes.at(0);
+  EXPECT_THAT(node.managers, ElementsAre("10.0.0.2:7400", "10.0.0.1:7400"));
+  EXPECT_EQ(node.domain, "a");
+  EXPECT_EQ(node.log_path, "/nowhere/data/log");
+  EXPECT_EQ(node.pool_path, "/dev/sdb");
+  EXPECT_EQ(node.log_bytes, 4 * kGiB);
+  EXPECT_EQ(config.hosts.at(0).memory_bytes, kGiB);
+}
+
+TEST(Config, ReadsWhatWindowsSaves) {
+  const std::string text =
+      "\xEF\xBB\xBF" + absl::StrReplaceAll(std::string(kSample), {{"\n", "\r\n"}});
+  EXPECT_EQ(parse(text, kFile).nodes.at(0).log_bytes, 4 * kGiB);
+}
+
+TEST(Config, NamesTheLineOfAMistake) {
+  EXPECT_THAT(mistake("copies = 3", "copies = "), HasSubstr("/nowhere/millpond.toml, line 3"));
+  EXPECT_THAT(mistake("copies = 3", "copies = 1"), HasSubstr("line 3: [cluster] copies: expected"));
+  EXPECT_THAT(mistake("log_address", "log_adress"),
+              HasSubstr("line 18: [node.a] log_adress: unknown"));
+  EXPECT_THAT(mistake("[host.a]", "[hosts.a]"), HasSubstr("line 24: hosts: unknown"));
+  EXPECT_THAT(mistake("[host.a]", "[host]"), HasSubstr("such as [host.NAME]"));
+  EXPECT_THAT(mistake("[host.a]", "[host.'a b']"), HasSubstr("not a valid name"));
+  EXPECT_THAT(mistake("pool = \"/dev/sdb\"", ""),
+              HasSubstr("line 17: [node.a] pool: this key is required"));
+  EXPECT_THAT(mistake("\"4G\"", "\"4 gigs\""),
+              HasSubstr("line 22: [node.a] log_size: '4 gigs' is not"));
+  EXPECT_THAT(mistake("\"4G\"", "4"), HasSubstr("line 22: [node.a] log_size: 4 B is too small"));
+  EXPECT_THAT(mistake(":7403", ""), HasSubstr("line 25: [host.a] address: '10.0.0.1' is not"));
+  EXPECT_THAT(mistake(":7403", ":7401"), HasSubstr("is also the log_address of a"));
+  EXPECT_THAT(mistake("10.0.0.2", "0.0.0.0"), HasSubstr("line 12"));
+  EXPECT_THAT(mistake("data/", "/dev/sdb"),
+              HasSubstr("line 21: [node.a] pool: the log is there too"));
+  EXPECT_THAT(mistake("copies = 3", "etcd_endpoints = ['e:2379']"), HasSubstr("either this list"));
+}
+
+TEST(Draft, KeepsTheRestOfTheFile) {
+  Draft draft(kFile, kSample);
+  EXPECT_EQ(draft.text(), kSample);
+  draft.set("node", "a", {"log_size", "8G"});
+  draft.set("node", "a", {"domain", "rack \"7\"\\"});
+  draft.add("host", "b.example", {{"address", "10.0.0.2:7403"}});
+
+  const Config config = draft.parse();
+  EXPECT_EQ(config.nodes.at(0).log_bytes, 8 * kGiB);
+  EXPECT_EQ(config.nodes.at(0).domain, "rack \"7\"\\");
+  EXPECT_EQ(config.hosts.at(1).name, "b.example");
+  EXPECT_THAT(draft.text(), HasSubstr("# the fast one"));
+}
+
+TEST(Draft, RemovesARolesTables) {
+  Draft draft(kFile, kSample);
+  draft.remove_all("node");
+  EXPECT_TRUE(draft.parse().nodes.empty());
+  EXPECT_EQ(draft.parse().hosts.size(), 1);
+  EXPECT_THAT(draft.text(), Not(HasSubstr("\n\n\n")));
+}
+
+}  // namespace
+}  // namespace millpond::config
