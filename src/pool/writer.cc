@@ -90,6 +90,12 @@ Task<> send_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks bl
   co_await run_all(peers.env(), std::move(copies));
 }
 
+// The copies that were cancelled may still be on their way.
+Task<> erase_later(Env& env, Client& client, Address address) {
+  co_await env.sleep(2s);
+  co_await client.erase({{address.segment, address.group}});
+}
+
 }  // namespace
 
 Writer::Writer(Client& client, SegmentId& next, Purpose purpose)
@@ -137,7 +143,7 @@ Task<Address> Writer::write(std::vector<Block> blocks) {
       co_return address;
     }
     probe("pool.write_moved_on");
-    state.tidying.spawn(client_.erase({{address.segment, address.group}}));
+    state.tidying.spawn(erase_later(state.peers.env(), client_, address));
   }
 }
 

@@ -48,14 +48,17 @@ Task<> Device::watch(Task<> operation) {
 
 bool Device::is_stalled() const { return watched_ > 0 && env_.now() > last_progress_ + kStall; }
 
+Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
+  bytes_written_ += bytes.size();
+  return watch(file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync));
+}
+
 Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks) {
   const uint64_t size = run.count * kBlockBytes;
   co_await pacer_.pass(size, write_limit_);
   Bytes piece = Bytes::allocate_aligned(size);
   lay_out(blocks, position, {piece.mutable_data(), size});
-  co_await watch(
-      file_.write(run.first * kBlockBytes, std::move(piece), File::Durability::kAtNextSync));
-  bytes_written_ += size;
+  co_await write_blocks(run.first, std::move(piece));
 }
 
 Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
@@ -84,10 +87,7 @@ Task<Bytes> Device::read_range(const Runs& runs, uint64_t begin, uint64_t end) {
   for (const Run& run : runs) {
     const uint64_t from = std::max(first, at);
     const uint64_t to = std::min(last, at + run.count);
-    if (from < to) {
-      pieces.push_back(
-          co_await file_.read((run.first + from - at) * kBlockBytes, (to - from) * kBlockBytes));
-    }
+    if (from < to) pieces.push_back(co_await read_blocks({run.first + from - at, to - from}));
     at += run.count;
   }
   co_return flatten(pieces).slice(begin % kBlockBytes, end - begin);

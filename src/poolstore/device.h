@@ -30,13 +30,20 @@ class Device {
   // or cannot be read, comes back empty.
   Task<pool::SealedBlocks> read(Layout layout, pool::Address address, uint32_t count);
 
-  // Awaits a write or a sync. The device is stalled if seconds pass in which none of them ends.
-  Task<> watch(Task<> operation);
+  // For the index, past the queue of segments.
+  Task<Bytes> read_blocks(Run run) {
+    return file_.read(run.first * kBlockBytes, run.count * kBlockBytes);
+  }
+  Task<> write_blocks(uint64_t first, Bytes bytes);
+  Task<> sync() { return watch(file_.sync()); }
+
+  // Whether seconds have passed in which writes or syncs were waiting, and none ended.
   bool is_stalled() const;
 
   uint64_t bytes_written() const { return bytes_written_; }
 
  private:
+  Task<> watch(Task<> operation);
   Task<> write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks);
   Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
 

@@ -21,12 +21,12 @@ uint32_t Index::checksum_of(const Entry& entry, uint64_t slot) const {
 
 // Both sides of each page. A block that cannot be read comes back as zeros.
 Task<Bytes> Index::read_pages(uint64_t first, uint64_t count) {
-  const uint64_t offset = index_block(first, 0) * kBlockBytes;
-  const Result<Bytes> all = co_await attempt(file_.read(offset, 2 * count * kBlockBytes));
+  const Run run{index_block(first, 0), 2 * count};
+  const Result<Bytes> all = co_await attempt(device_.read_blocks(run));
   if (all) co_return *all;
   Rope blocks;
-  for (uint64_t i = 0; i < 2 * count; ++i) {
-    const Result<Bytes> one = co_await attempt(file_.read(offset + i * kBlockBytes, kBlockBytes));
+  for (uint64_t block = run.first; block < run.end(); ++block) {
+    const Result<Bytes> one = co_await attempt(device_.read_blocks({block, 1}));
     blocks.push_back(one ? *one : Bytes::zeros(kBlockBytes));
   }
   co_return flatten(blocks);
@@ -98,9 +98,7 @@ Task<> Index::grow() {
   const uint64_t count =
       std::min(std::clamp(first, kGrowthPages, kLoadPages / 4), max_pages_ - first);
   if (count == 0) throw Error(Code::kNoSpace, "the pool's index is full");
-  co_await file_.write(index_block(first, 0) * kBlockBytes, image_of(first, count, 2),
-                       File::Durability::kAtNextSync);
-  bytes_written_ += 2 * count * kBlockBytes;
+  co_await device_.write_blocks(index_block(first, 0), image_of(first, count, 2));
   pages_.resize(first + count);
   for (uint64_t slot = first * kEntriesPerPage; slot < size(); ++slot) {
     release(static_cast<Slot>(slot));
@@ -126,9 +124,7 @@ Task<> Index::write_changes() {
   std::vector<Task<>> writes;
   for (const uint64_t page : std::exchange(changed_, {})) {
     const uint8_t side = std::exchange(pages_[page].next_side, 1 - pages_[page].next_side);
-    writes.push_back(file_.write(index_block(page, side) * kBlockBytes, image_of(page, 1, 1),
-                                 File::Durability::kAtNextSync));
-    bytes_written_ += kBlockBytes;
+    writes.push_back(device_.write_blocks(index_block(page, side), image_of(page, 1, 1)));
   }
   co_await run_all(env_, std::move(writes), kWritesInFlight);
 }

@@ -9,9 +9,7 @@
 
 #include <deque>
 
-#include "io/env.h"
-#include "io/sync.h"
-#include "poolstore/format.h"
+#include "poolstore/device.h"
 
 namespace millpond::poolstore {
 
@@ -20,8 +18,8 @@ using Slots = absl::InlinedVector<Slot, 2>;
 
 class Index {
  public:
-  Index(Env& env, File& file, const Superblock& superblock)
-      : env_(env), file_(file), node_(superblock.node), max_pages_(superblock.index_pages) {}
+  Index(Env& env, Device& device, const Superblock& superblock)
+      : env_(env), device_(device), node_(superblock.node), max_pages_(superblock.index_pages) {}
 
   // Reads the pages that have ever been used. Every slot counts as taken until it is released.
   Task<> load();
@@ -32,7 +30,6 @@ class Index {
   }
   uint64_t capacity() const { return max_pages_ * kEntriesPerPage; }
   uint64_t taken() const { return size() - free_.size(); }
-  uint64_t bytes_written() const { return bytes_written_; }
 
   // Throws kNoSpace, or kIo if the table cannot grow.
   Task<Slots> take(size_t count);
@@ -59,14 +56,14 @@ class Index {
   Task<> grow();
 
   Env& env_;
-  File& file_;
+  Device& device_;
   NodeId node_;
   uint64_t max_pages_;
   std::deque<Page> pages_;
   absl::btree_set<Slot> free_;
   absl::btree_set<uint64_t> changed_;
   uint64_t serial_ = 0;
-  uint64_t bytes_written_ = 0;
+
   Semaphore growing_;
 };
 

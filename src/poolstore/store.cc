@@ -247,8 +247,8 @@ Task<> Store::sync_when_wanted() {
       while (syncs_done_ == syncs_wanted_) co_await sync_wanted_.wait();
       const Time start = env_.now();
       ++syncs_begun_;
-      co_await device_.watch(index_.write_changes());
-      co_await device_.watch(file_->sync());
+      co_await index_.write_changes();
+      co_await device_.sync();
       ++syncs_done_;
       sync_done_.notify_all();
       co_await env_.sleep_until(start + kSyncInterval);

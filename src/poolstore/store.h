@@ -61,7 +61,7 @@ class Store {
   // Shrinks for a while to what the file has already, if its file system is full.
   uint64_t capacity_bytes() const;
   uint64_t queued_bytes() const { return queued_bytes_; }
-  uint64_t bytes_written() const { return device_.bytes_written() + index_.bytes_written(); }
+  uint64_t bytes_written() const { return device_.bytes_written(); }
   bool is_stalled() const { return device_.is_stalled(); }
   const std::string& failure() const { return failure_; }
 

@@ -12,7 +12,7 @@ Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Super
       file_(std::move(file)),
       superblock_(superblock),
       device_(env, *file_, write_limit),
-      index_(env, *file_, superblock),
+      index_(env, device_, superblock),
       tasks_(env) {}
 
 Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t size_if_new,

@@ -28,13 +28,11 @@ Task<> write_copy(File& file, uint64_t home, Superblock superblock) {
   co_await file.write(home * kBlockBytes, std::move(block), File::Durability::kOnReturn);
 }
 
-Task<std::optional<Superblock>> read_copy(File& file, uint64_t home) {
-  const Result<Bytes> block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
-  if (!block) co_return std::nullopt;
-  const auto superblock = load<Superblock>(*block);
-  if (superblock.magic != Superblock().magic || superblock.checksum != checksum_of(superblock)) {
-    co_return std::nullopt;
-  }
+// Throws kNotFound if the block has no trace of a superblock.
+Task<Superblock> read_copy(File& file, uint64_t home) {
+  const auto superblock = load<Superblock>(co_await file.read(home * kBlockBytes, kBlockBytes));
+  if (superblock.magic != Superblock().magic) throw Error(Code::kNotFound, "it is not there");
+  if (superblock.checksum != checksum_of(superblock)) throw Error(Code::kDamaged, "it is damaged");
   co_return superblock;
 }
 
@@ -70,10 +68,15 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path) {
     throw Error(Code::kInvalid, "{} is too small for a pool: give it at least {} MiB", path,
                 kMinPoolBytes / kMiB);
   }
-  const std::optional<Superblock> first = co_await read_copy(file, kSuperblockHomes[0]);
-  const std::optional<Superblock> second = co_await read_copy(file, kSuperblockHomes[1]);
+  const Result<Superblock> first = co_await attempt(read_copy(file, kSuperblockHomes[0]));
+  const Result<Superblock> second = co_await attempt(read_copy(file, kSuperblockHomes[1]));
   if (!first && !second) {
     if (!co_await is_blank(file)) {
+      for (const Error& error : {first.error(), second.error()}) {
+        if (error.code() == Code::kNotFound) continue;
+        throw Error(error.code(), "cannot read either superblock of the pool in {}: {}", path,
+                    error.what());
+      }
       throw Error(Code::kInvalid, "{} holds something other than a pool: name another, or erase it",
                   path);
     }

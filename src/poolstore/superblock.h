@@ -7,7 +7,8 @@
 namespace millpond::poolstore {
 
 // Reads the superblock and mends a bad copy of it, or formats a blank device. Throws kInvalid if
-// the device holds something else, is too small, or has a later format.
+// the device holds something else, is too small, or has a later format, and
+// kIo or kDamaged if it may be a pool but cannot be read.
 Task<Superblock> open_or_format(Env& env, File& file, std::string path);
 
 Task<> write_superblock(File& file, Superblock superblock);

@@ -1,0 +1,1 @@
+millpond_test(pool poolstore repair sim_world)

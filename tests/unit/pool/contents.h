@@ -1,0 +1,38 @@
+// Blocks whose bytes follow from a seed and a slot, so that any read can be checked.
+#pragma once
+
+#include "base/probe.h"
+#include "pool/seal.h"
+
+namespace millpond::pool {
+
+inline Bytes content_of(uint64_t seed, uint32_t slot) {
+  Bytes data = Bytes::allocate(kBlockBytes);
+  const uint64_t word = hash_of({.segment = {.layer = seed}, .slot = slot});
+  for (size_t at = 0; at < kBlockBytes; at += sizeof word) {
+    const uint64_t value = word + at;
+    std::memcpy(data.mutable_data() + at, &value, sizeof value);
+  }
+  return data;
+}
+
+// Each block's tag is its slot.
+inline std::vector<Block> blocks_of(uint64_t seed, uint32_t count) {
+  std::vector<Block> blocks;
+  blocks.reserve(count);
+  for (uint32_t slot = 0; slot < count; ++slot) blocks.push_back({slot, content_of(seed, slot)});
+  return blocks;
+}
+
+// How often a probe has been passed since this was made.
+class ProbeCount {
+ public:
+  explicit ProbeCount(std::string_view name) : name_(name), start_(probe_counts()[name]) {}
+  uint64_t operator()() const { return probe_counts()[name_] - start_; }
+
+ private:
+  std::string_view name_;
+  uint64_t start_;
+};
+
+}  // namespace millpond::pool

@@ -1,0 +1,1 @@
+millpond_test(poolstore poolstore sim_world)

@@ -1,0 +1,304 @@
+#include "poolstore/store.h"
+
+#include <gmock/gmock.h>
+
+#include "sim/world/world.h"
+#include "unit/pool/contents.h"
+
+namespace millpond::poolstore {
+namespace {
+
+using pool::ProbeCount;
+
+Name name_of(uint32_t number, GroupId group = 1) { return {group, {1, 1, number}}; }
+
+NewSegment segment(Name name, uint32_t count) {
+  NewSegment made{.name = name, .group_version = 1};
+  for (pool::Block& block : pool::blocks_of(name.segment.counter, count)) {
+    const pool::Address address = name.address(static_cast<uint32_t>(block.tag));
+    made.blocks.push_back({seal_of(address, block.tag, block.data), block.data});
+  }
+  return made;
+}
+
+// One simulated machine with a store.
+struct Machine {
+  explicit Machine(uint64_t seed = 1, uint64_t size = 16 * kMiB) : world(seed), bytes(size) {}
+
+  template <class T>
+  T run(Task<T> task) {
+    return world.run(process, std::move(task));
+  }
+  void open() {
+    close();
+    process.restore_power();
+    store = run(Store::open(process.env(), "pool", bytes));
+  }
+  void close() {
+    process.kill();
+    store.reset();
+  }
+  Result<> put(uint32_t number, uint32_t count) {
+    return run(attempt(store->put(segment(name_of(number), count))));
+  }
+  bool holds(uint32_t number, uint32_t count) {
+    const auto blocks = run(store->read(name_of(number).address(), count));
+    for (uint32_t slot = 0; blocks && slot < count; ++slot) {
+      if ((*blocks)[slot].data != pool::content_of(number, slot)) return false;
+    }
+    return blocks.has_value();
+  }
+  std::string refusal() {
+    return run(attempt(Store::open(process.env(), "pool", bytes))).error().what();
+  }
+
+  sim::World world;
+  uint64_t bytes;
+  sim::Process& process = world.process("node");
+  sim::Drive& drive = process.drive("pool");
+  std::unique_ptr<Store> store;
+};
+
+class StoreTest : public testing::Test, protected Machine {
+ protected:
+  StoreTest() { open(); }
+};
+
+TEST_F(StoreTest, KeepsItsIdAndSegmentsAcrossARestart) {
+  const NodeId id = store->id();
+  ASSERT_TRUE(put(1, 1) && put(2, 1024) && put(3, 5));
+  run(store->erase({name_of(3)}));
+  const uint64_t used = store->used_bytes();
+  EXPECT_EQ(used, (1 + 1027) * kBlockBytes);
+  open();
+  EXPECT_EQ(store->id(), id);
+  EXPECT_TRUE(holds(1, 1) && holds(2, 1024));
+  EXPECT_FALSE(holds(3, 5));
+  EXPECT_EQ(store->used_bytes(), used);
+}
+
+TEST(Store, FormatsAndOpensTerabytesWithLittleIo) {
+  Machine machine(1, 8 * kTiB);
+  machine.open();
+  ASSERT_TRUE(machine.put(1, 10));
+  machine.open();
+  EXPECT_TRUE(machine.holds(1, 10));
+  EXPECT_LT(machine.drive.counts().bytes_written, 200 * kKiB);
+  EXPECT_LT(machine.drive.counts().bytes_read, 5 * kMiB);
+  EXPECT_GT(machine.store->capacity_bytes(), 8 * kTiB / 100 * 99);
+}
+
+TEST(Store, AnEntryReachesTheEndOfTheLargestPool) {
+  Entry entry;
+  const poolstore::Run run{kMaxPoolBlocks - 1027, 1027};
+  entry.set_run(3, run);
+  EXPECT_EQ(entry.run(3), run);
+}
+
+TEST(Store, RefusesWhatIsNotItsOwn) {
+  for (const uint64_t offset : {uint64_t{510}, 4 * kKiB, 64 * kKiB, 16 * kMiB - 100}) {
+    Machine machine;
+    machine.run(machine.process.env().open("pool", machine.bytes));
+    machine.drive.flip_bit(offset);
+    EXPECT_THAT(machine.refusal(), testing::HasSubstr("something other than a pool"));
+    EXPECT_EQ(machine.drive.counts().writes, 0);
+  }
+  EXPECT_THAT(Machine(1, kMiB).refusal(), testing::HasSubstr("too small"));
+}
+
+TEST_F(StoreTest, RefusesAnotherCluster) {
+  run(store->join_cluster(5));
+  open();
+  run(store->join_cluster(5));
+  EXPECT_THROW(run(store->join_cluster(6)), Error);
+}
+
+TEST_F(StoreTest, MendsEitherSuperblock) {
+  const NodeId id = store->id();
+  for (const uint64_t home : kSuperblockHomes) {
+    close();
+    drive.flip_bit(home * kBlockBytes + 30);
+    open();
+    EXPECT_EQ(store->id(), id);
+  }
+}
+
+TEST_F(StoreTest, DoesNotCallADamagedPoolForeign) {
+  close();
+  for (const uint64_t home : kSuperblockHomes) drive.flip_bit(home * kBlockBytes + 30);
+  EXPECT_THAT(refusal(), testing::HasSubstr("either superblock"));
+}
+
+TEST_F(StoreTest, TakesTheLargestSegmentWhenOnlySingleBlocksAreFree) {
+  std::vector<Task<>> puts;
+  const auto count = static_cast<uint32_t>(store->capacity_bytes() / kBlockBytes);
+  puts.reserve(count);
+  for (uint32_t i = 0; i < count; ++i) puts.push_back(store->put(segment(name_of(i), 1)));
+  run(run_all(process.env(), std::move(puts), 256));
+  EXPECT_EQ(put(count, 1).error().code(), Code::kNoSpace);
+  std::vector<Name> names;
+  for (uint32_t i = 0; i < 1027; ++i) names.push_back(name_of(2 * i));
+  run(store->erase(names));
+  ASSERT_TRUE(put(count, 1024));
+  open();
+  EXPECT_TRUE(holds(count, 1024) && holds(1, 1));
+  EXPECT_EQ(store->used_bytes(), store->capacity_bytes());
+}
+
+TEST_F(StoreTest, ConcurrentSegmentsShareSyncs) {
+  std::vector<Task<>> puts;
+  puts.reserve(200);
+  for (uint32_t i = 0; i < 200; ++i) puts.push_back(store->put(segment(name_of(i / 2), 2)));
+  const uint64_t before = drive.counts().syncs;
+  run(run_all(process.env(), std::move(puts)));
+  EXPECT_LE(drive.counts().syncs - before, 4);
+  EXPECT_EQ(store->used_bytes(), 300 * kBlockBytes);
+}
+
+TEST_F(StoreTest, AnInventoryWaitsForAcceptedWrites) {
+  process.spawn(store->put(segment(name_of(1), 100)));
+  world.run_for(100us);
+  EXPECT_THAT(store->list({1}, 10), testing::IsEmpty());
+  run(store->finish_writes(1));
+  EXPECT_EQ(store->list({1}, 10).size(), 1);
+  close();
+}
+
+TEST_F(StoreTest, DropsAGroupOnlyAtALaterVersion) {
+  NewSegment made = segment(name_of(1), 2);
+  made.group_version = 5;
+  run(store->put(made));
+  run(store->put(segment(name_of(2, 2), 2)));
+  open();
+  run(store->drop(1, 4));
+  EXPECT_TRUE(holds(1, 2));
+  run(store->drop(1, 6));
+  EXPECT_FALSE(holds(1, 2));
+  EXPECT_EQ(store->blocks_in(name_of(2, 2)), 2);
+}
+
+TEST_F(StoreTest, ReusesDeletedSpaceAndLaterGivesItBack) {
+  for (uint32_t i = 0; i < 20; ++i) {
+    ASSERT_TRUE(put(i, 256));
+    run(store->erase({name_of(i)}));
+  }
+  EXPECT_THAT(drive.allocated_bytes(), testing::AllOf(testing::Gt(kMiB), testing::Lt(2 * kMiB)));
+  world.run_for(70s);
+  EXPECT_LT(drive.allocated_bytes(), 100 * kKiB);
+}
+
+TEST_F(StoreTest, AFullFileSystemStopsOnlyGrowth) {
+  ASSERT_TRUE(put(1, 100) && put(2, 100));
+  drive.full = true;
+  EXPECT_EQ(put(3, 50).error().code(), Code::kNoSpace);
+  EXPECT_EQ(store->capacity_bytes(), store->used_bytes());
+  run(store->erase({name_of(1)}));
+  EXPECT_TRUE(put(3, 50));
+  drive.full = false;
+  world.run_for(10s);
+  EXPECT_TRUE(put(4, 1000));
+  EXPECT_EQ(store->failure(), "");
+}
+
+TEST_F(StoreTest, AFailedSyncIsFinal) {
+  ASSERT_TRUE(put(1, 4) && put(2, 4));
+  drive.write_error_rate = 1;
+  EXPECT_THROW(run(store->erase({name_of(2)})), Error);
+  drive.write_error_rate = 0;
+  EXPECT_EQ(put(3, 4).error().code(), Code::kIo);
+  EXPECT_NE(store->failure(), "");
+  EXPECT_TRUE(holds(1, 4));
+}
+
+TEST_F(StoreTest, AFlippedBitInTheIndexCostsAtMostTheLastChange) {
+  for (uint32_t i = 0; i < 6; ++i) ASSERT_TRUE(put(i, 1 + i));
+  close();
+  const sim::Drive::Image image = drive.save();
+  for (uint64_t side = 0; side < 2; ++side) {
+    for (uint64_t byte = 0; byte < 7 * sizeof(Entry); byte += 13) {
+      drive.restore(image);
+      drive.flip_bit(index_block(0, side) * kBlockBytes + byte);
+      open();
+      for (uint32_t i = 0; i < 5; ++i) ASSERT_TRUE(holds(i, 1 + i));
+      close();
+    }
+  }
+}
+
+TEST_F(StoreTest, ADeletedEntryThatComesBackLosesToTheNewOwnerOfItsSpace) {
+  std::vector<Task<>> puts;
+  puts.reserve(65);
+  for (uint32_t i = 0; i < 65; ++i) puts.push_back(store->put(segment(name_of(i), 1)));
+  run(run_all(process.env(), std::move(puts), 1));
+  run(store->erase({name_of(62), name_of(63), name_of(64)}));
+  ASSERT_TRUE(put(100, 2));
+  close();
+  drive.flip_bit(index_block(1, 1) * kBlockBytes + 20);
+  const ProbeCount abandoned("poolstore.entry_abandoned");
+  open();
+  EXPECT_EQ(abandoned(), 1);
+  EXPECT_TRUE(holds(100, 2));
+  EXPECT_EQ(store->blocks_in(name_of(64)), 0);
+}
+
+// What a store has promised, under a workload that power cuts interrupt.
+struct Model {
+  Task<> churn(Store& store, sim::Random& random) {
+    while (true) {
+      if (durable.size() > 60 || (!durable.empty() && random() % 3 == 0)) {
+        const uint32_t number = std::next(durable.begin(), random() % durable.size())->first;
+        durable.erase(number);
+        co_await store.erase({name_of(number)});
+        erased.insert(number);
+      } else {
+        const uint32_t number = ++last;
+        const auto count = static_cast<uint32_t>(1 + random() % (random() % 4 == 0 ? 90 : 3));
+        co_await store.put(segment(name_of(number), count));
+        durable[number] = count;
+      }
+    }
+  }
+
+  uint32_t last = 0;
+  std::map<uint32_t, uint32_t> durable;
+  std::set<uint32_t> erased;
+};
+
+void survive_power_cuts(uint64_t seed) {
+  Machine machine(seed, kMinPoolBytes);
+  Model model;
+  for (int round = 0; round < 12; ++round) {
+    // The first cut may come during formatting, and the others during recovery.
+    machine.process.spawn([](Env& env, uint64_t bytes) -> Task<> {
+      co_await Store::open(env, "pool", bytes);
+    }(machine.process.env(), machine.bytes));
+    machine.world.run_for(1us * (machine.world.random()() % 3000));
+    machine.process.cut_power();
+    machine.open();
+    for (const auto& [number, count] : model.durable) ASSERT_TRUE(machine.holds(number, count));
+    for (const pool::StoredSegment& stored : machine.store->list({1}, SIZE_MAX)) {
+      ASSERT_FALSE(model.erased.contains(stored.id.counter));
+      ASSERT_TRUE(machine.holds(stored.id.counter, stored.blocks));
+      model.durable[stored.id.counter] = stored.blocks;
+    }
+    for (int i = 0; i < 8; ++i) {
+      machine.process.spawn(model.churn(*machine.store, machine.world.random()));
+    }
+    // Just after a sync begins, when the most is in flight.
+    machine.world.run_for(10ms * (machine.world.random()() % 12) +
+                          1us * (machine.world.random()() % 1500));
+    round % 4 == 3 ? machine.process.kill() : machine.process.cut_power();
+    machine.store.reset();
+  }
+}
+
+TEST(Store, PowerCutsLoseNothingThatWasAcknowledged) {
+  const ProbeCount torn("poolstore.index_page_mended");
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_NO_FATAL_FAILURE(survive_power_cuts(seed)) << "seed " << seed;
+  }
+  EXPECT_GT(torn(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::poolstore

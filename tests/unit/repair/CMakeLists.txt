@@ -1,0 +1,1 @@
+millpond_test(repair poolstore repair sim_world)

@@ -1,0 +1,285 @@
+#include "unit/pool/rig.h"
+
+namespace millpond::repair {
+namespace {
+
+using pool::ProbeCount;
+using pool::Rig;
+using testing::Contains;
+using testing::HasSubstr;
+
+class RepairTest : public testing::Test, protected Rig {
+ protected:
+  uint64_t written_to(const Node& node) { return node.drive().counts().bytes_written; }
+  uint32_t groups_on(const Node& node) {
+    return holdings_of(node.id, directory.view(), reports).groups;
+  }
+  void return_with(Node& node, sim::Drive::Image image) {
+    node.process.kill();
+    node.drive().restore(std::move(image));
+    start(node);
+  }
+  void expect_reads() {
+    for (const Written& written : committed) ASSERT_TRUE(read(written));
+  }
+};
+
+TEST_F(RepairTest, GroupsSpanFailureDomainsAndThenStayAsTheyAre) {
+  for (const char* domain : {"a", "a", "a", "b", "b", "c"}) add_node(16 * kMiB, domain);
+  start_cluster(6);
+  for (const pb::GroupView& view : directory.view().groups()) {
+    EXPECT_NE(directory.node(view.group().nodes(0))->node().domain(),
+              directory.node(view.group().nodes(1))->node().domain());
+  }
+  for (const Node& node : nodes) EXPECT_GE(groups_on(node), 16);
+  const Revision revision = store.revision();
+  world.run_for(1min);
+  EXPECT_EQ(store.revision(), revision);
+}
+
+TEST_F(RepairTest, SaysWhyThereAreNoGroups) {
+  add_node(16 * kMiB, "a");
+  add_node(16 * kMiB, "a");
+  start_manager();
+  world.run_for(2s);
+  EXPECT_THAT(assess().problems, Contains(HasSubstr("different failure domains")));
+}
+
+TEST_F(RepairTest, AllNodesRebuildALostOneAfterTheDelay) {
+  start_cluster(5);
+  write_mebibytes(30);
+  world.run_for(1s);
+  const uint64_t lost = used_bytes(nodes[0]);
+  std::vector<uint64_t> before;
+  for (const Node& node : nodes) before.push_back(written_to(node));
+  nodes[0].process.kill();
+  world.run_for(repair_delay);
+  EXPECT_EQ(assess().degraded_bytes, lost);
+  EXPECT_EQ(written_to(nodes[1]), before[1]);
+  wait_until_whole();
+  for (size_t i = 1; i < nodes.size(); ++i) EXPECT_GT(written_to(nodes[i]), before[i]);
+  expect_all_copies();
+
+  start(nodes[0]);
+  const ProbeCount dropped("poolstore.group_dropped");
+  world.run_for(3s);
+  EXPECT_GT(dropped(), 0);
+  EXPECT_EQ(used_bytes(nodes[0]), 0);
+}
+
+TEST_F(RepairTest, ANodeThatWasAwayCopiesNothing) {
+  start_cluster(3);
+  write_mebibytes(10);
+  nodes[0].process.kill();
+  write_mebibytes(2);
+  world.run_for(repair_delay / 2);
+  const ProbeCount copied("poolstore.segment_copied");
+  start(nodes[0]);
+  wait_until_whole();
+  EXPECT_EQ(copied(), 0);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, AnOldDiskCopiesWhatItLacks) {
+  start_cluster(3);
+  write_mebibytes(5);
+  const sim::Drive::Image old = nodes[0].drive().save();
+  committed.clear();
+  write_mebibytes(5);
+  const auto missed = std::ranges::count_if(
+      committed, [&](const Written& written) { return holders(written)[0] == &nodes[0]; });
+  const ProbeCount copied("poolstore.segment_copied");
+  return_with(nodes[0], old);
+  wait_until_whole();
+  EXPECT_EQ(copied(), missed);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, ASegmentFromBeforeARestartCannotBeCommittedAfterTheComparison) {
+  start_cluster(2);
+  const sim::Drive::Image old = nodes[0].drive().save();
+  write_mebibytes(1);
+  // The catching up is slow, so the late segment arrives between the inventory and its record.
+  nodes[0].options.destage_limit = 200 * kKiB;
+  pool::SegmentId next{.layer = 2, .term = 1};
+  pool::Writer writer(client, next, pool::Purpose::kDestage);
+  const Written late{world.run(host, writer.write(pool::blocks_of(1, 1024)))};
+  return_with(nodes[0], old);
+  world.run_for(2s);
+  ASSERT_FALSE(assess().whole);
+  EXPECT_FALSE(world.run(host, commit(writer))) << describe(late.address.segment);
+}
+
+TEST_F(RepairTest, AnOldDiskDoesNotReplaceAPartnerThatIsDown) {
+  start_cluster(3);
+  const sim::Drive::Image old = nodes[0].drive().save();
+  write_mebibytes(5);
+  nodes[1].process.kill();
+  return_with(nodes[0], old);
+  world.run_for(3 * repair_delay);
+  EXPECT_THAT(assess().problems, Contains(HasSubstr("node0 may be old")));
+  start(nodes[1]);
+  wait_until_whole();
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, ADamagedCopyDoesNotReplaceAPartnerThatIsDown) {
+  start_cluster(3);
+  const Written written = write(8);
+  Node& absent = *holders(written)[1];
+  corrupt(*holders(written)[0], written, 3);
+  absent.process.kill();
+  world.run_for(3 * repair_delay);
+  EXPECT_FALSE(assess().whole);
+  start(absent);
+  wait_until_whole();
+  EXPECT_TRUE(read(written));
+}
+
+TEST_F(RepairTest, WhatIsLeftOfADamagedSegmentIsCopiedOnceItsPartnerIsRemoved) {
+  start_cluster(3);
+  const Written written = write(8);
+  Node& absent = *holders(written)[1];
+  corrupt(*holders(written)[0], written, 3);
+  absent.process.kill();
+  remove(absent);
+  wait_until_whole();
+  world.run(host, read_and_compare(written, 4, 4, pool::Purpose::kGuest));
+  EXPECT_THAT(check().problems, testing::ElementsAre(HasSubstr("damaged in every copy")));
+}
+
+TEST_F(RepairTest, AWipedNodeIsRebuiltAtOnce) {
+  repair_delay = 1h;
+  start_cluster(2);
+  write_mebibytes(5);
+  return_with(nodes[0], {});
+  wait_until_whole();
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, AFailedPoolIsRebuiltAtOnce) {
+  repair_delay = 1h;
+  start_cluster(3);
+  write_mebibytes(5);
+  nodes[0].drive().write_error_rate = 0.5;
+  while (reports[nodes[0].id].failure().empty()) write(1);
+  wait_until([&] { return groups_on(nodes[0]) == 0; });
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, StaysDegradedAndServingWithoutRoom) {
+  start_cluster(3);
+  write_mebibytes(74);
+  nodes[0].process.kill();
+  world.run_for(3 * repair_delay);
+  EXPECT_THAT(assess().problems, Contains(HasSubstr("no other node has room")));
+  EXPECT_TRUE(assess().available);
+  expect_reads();
+  const Revision revision = store.revision();
+  world.run_for(30s);
+  EXPECT_EQ(store.revision(), revision);
+  add_node(128 * kMiB);
+  wait_until_whole();
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, UnequalNodesFillInProportion) {
+  for (const uint64_t mebibytes : {32, 32, 64, 96}) add_node(mebibytes * kMiB);
+  start_cluster(4);
+  write_mebibytes(82);
+  nodes[1].process.kill();
+  world.run_for(3 * repair_delay);
+  expect_reads();
+}
+
+TEST_F(RepairTest, AnAddedNodeGetsItsShare) {
+  start_cluster(3);
+  write_mebibytes(48);
+  add_node();
+  world.run_for(1min);
+  for (const Node& node : nodes) EXPECT_NEAR(used_bytes(node), 24 * kMiB, 5 * kMiB);
+  const Revision revision = store.revision();
+  world.run_for(1min);
+  EXPECT_EQ(store.revision(), revision);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, DrainingKeepsEveryCopy) {
+  start_cluster(4);
+  write_mebibytes(20);
+  drain(nodes[0]);
+  wait_until([&] {
+    EXPECT_EQ(assess().degraded_bytes, 0);
+    write(4);
+    return groups_on(nodes[0]) == 0;
+  });
+  wait_until([&] { return used_bytes(nodes[0]) == 0; });
+  nodes[0].process.kill();
+  remove(nodes[0]);
+  expect_all_copies();
+  EXPECT_TRUE(assess().whole);
+}
+
+TEST_F(RepairTest, SaysWhyANodeCannotBeDrained) {
+  start_cluster(2);
+  drain(nodes[0]);
+  world.run_for(1s);
+  EXPECT_THAT(holdings_of(nodes[0].id, directory.view(), reports).obstacle, HasSubstr("add one"));
+  write(4);
+}
+
+TEST_F(RepairTest, ANewManagerResumesACopy) {
+  start_cluster(2);
+  write_mebibytes(20);
+  nodes[0].options.destage_limit = 2 * kMiB;
+  const uint64_t before = written_to(nodes[0]);
+  return_with(nodes[0], {});
+  world.run_for(5s);
+  world.process("manager").kill();
+  EXPECT_THAT(assess().degraded_bytes,
+              testing::AllOf(testing::Gt(5 * kMiB), testing::Lt(15 * kMiB)));
+  start_manager();
+  wait_until_whole();
+  EXPECT_LT(written_to(nodes[0]) - before, 22 * kMiB);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, TheScrubMendsWhatNobodyReads) {
+  start_cluster(2);
+  const Written written = write(100);
+  nodes[0].options.scrub_period = 20s;
+  restart(nodes[0]);
+  corrupt(nodes[0], written, 70);
+  const ProbeCount mended("poolstore.segment_mended");
+  world.run_for(30s);
+  EXPECT_EQ(mended(), 1);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, CheckReadsAndMendsEveryCopy) {
+  start_cluster(3);
+  write_mebibytes(4);
+  for (size_t i = 0; i < 3; ++i) corrupt(*holders(committed[i])[i % 2], committed[i], 9);
+  const CheckReport report = check();
+  EXPECT_EQ(report.checked_bytes, 8 * kMiB);
+  EXPECT_EQ(report.mended_segments, 3);
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  expect_all_copies();
+  nodes[0].process.kill();
+  world.run_for(2s);
+  EXPECT_THAT(check().problems, Contains(HasSubstr("node0")));
+}
+
+TEST(Repair, ThreeCopiesSurviveTheLossOfTwo) {
+  Rig rig(3);
+  rig.start_cluster(5);
+  rig.write_mebibytes(10);
+  rig.nodes[0].process.kill();
+  rig.nodes[1].process.kill();
+  for (const Rig::Written& written : rig.committed) ASSERT_TRUE(rig.read(written));
+  rig.wait_until_whole();
+  rig.expect_all_copies();
+}
+
+}  // namespace
+}  // namespace millpond::repair
