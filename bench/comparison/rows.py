@@ -1,0 +1,260 @@
+"""What is measured. A row has a way to measure a store and, for some, the floor or the raw disk."""
+
+from __future__ import annotations
+
+import json
+import os
+import re
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any, Callable, Sequence
+
+from .fio import Result, fio
+from .stores import FioTarget, Store
+from .tools import GIB, MIB, Failure, cpu_seconds, run
+
+Metrics = dict[str, float]
+
+DISKS, DEPTH = 32, 16
+WRITES_PER_DESKTOP, DESKTOPS_PER_HOST = 39, 30
+
+
+@dataclass(frozen=True)
+class Settings:
+    scratch: Path
+    seconds: int
+    aged: str
+    data_bytes: int  # for the rows that move a fixed amount
+
+    def timed(self) -> dict[str, object]:
+        return {"time_based": 1, "runtime": self.seconds}
+
+
+@dataclass(frozen=True)
+class Row:
+    name: str
+    store: Callable[[Settings, Store], Metrics]
+    floor: Callable[[Settings, Path], Metrics] | None = None
+    disk: Callable[[Settings], Metrics] | None = None
+
+
+# The storm
+
+
+def run_storm(store: Store, size: list[str], extra: list[str], kill_after: float | None) -> Any:
+    with store.running(size), tempfile.TemporaryFile("w+") as report:
+        command = [*store.storm_command(), *size, *extra, "--keep", "--json"]
+        with subprocess.Popen(
+            command, stdout=report, stderr=subprocess.PIPE, text=True, env=os.environ | store.env
+        ) as storm:
+            assert storm.stderr is not None
+            line = ""
+            for line in storm.stderr:
+                if kill_after is not None and line.startswith("storm: booting"):
+                    time.sleep(kill_after)
+                    store.kill_servers()
+        report.seek(0)
+        text = report.read()
+    if not text:
+        raise Failure(f"the storm stopped: {line.strip()}")
+    result = json.loads(text)
+    if not result["right"]:
+        raise Failure(f"WRONG BYTES: {result['tally']['wrong_reads']}")
+    return result
+
+
+def storm_size(settings: Settings, desktops: int) -> list[str]:
+    return ["--desktops", str(desktops), "--seconds", str(settings.seconds)]
+
+
+def percentiles(latencies: Any, suffix: str = "") -> Metrics:
+    return {
+        f"{kind} {label}{suffix}, ms": latencies[f"{kind}s"][key]
+        for kind in ("write", "read")
+        for label, key in (("p50", "p50_ms"), ("p99", "p99_ms"), ("p99.9", "p999_ms"))
+    }
+
+
+def storm(desktops: int, aged: bool, settings: Settings, store: Store) -> Metrics:
+    size = storm_size(settings, desktops) + (["--aged", settings.aged] if aged else [])
+    report = run_storm(store, size, [], None)
+    return {
+        **percentiles(report["tally"]["latencies"]),
+        "writes/s": report["writes_per_second"],
+        "snapshot p99, ms": report["tally"]["snapshots"]["p99_ms"],
+        "clones/s": report["clones"] / (report["clone_seconds"] or 1),
+        "cores, client included": sum(role["cores"] for role in report["roles"].values()),
+        "client's lag p99, ms": report["tally"]["lag"]["p99_ms"],
+    }
+
+
+def storm_with_faults(desktops: int, settings: Settings, store: Store) -> Metrics:
+    report = run_storm(store, storm_size(settings, desktops), [], settings.seconds / 3)
+    return {
+        **percentiles(report["undisturbed"], " on other hosts"),
+        "longest stall, ms": report["longest_stall_ms"],
+    }
+
+
+def time_to_desktop(desktops: int, settings: Settings, store: Store) -> Metrics:
+    report = run_storm(store, storm_size(settings, desktops), ["--closed-loop"], None)
+    times = report["tally"]["time_to_desktop"]
+    return {"p50, s": times["p50_ms"] / 1000, "p99, s": times["p99_ms"] / 1000}
+
+
+# Single kinds of request
+
+
+def fill(store: Store, targets: Sequence[FioTarget], size: int) -> Result:
+    return fio(targets, store.env, rw="write", bs="1M", iodepth=DEPTH, size=size)
+
+
+def make_image(store: Store, size: int) -> None:
+    fill(store, [store.create("golden", size, for_clones=True)], size)
+
+
+def write_to_clones(
+    settings: Settings, store: Store, stem: str, **shape: object
+) -> tuple[Result, float]:
+    """Also returns the servers' microseconds of CPU for each write."""
+    clones = store.clone("golden", stem, DISKS)
+    pids = store.processes().values()
+    before = cpu_seconds(pids)
+    result = fio(clones, store.env, rw="randwrite", iodepth=DEPTH, **shape, **settings.timed())
+    return result, (cpu_seconds(pids) - before) * 1e6 / result.requests
+
+
+def random_writes(settings: Settings, store: Store) -> Metrics:
+    with store.running():
+        make_image(store, min(GIB, settings.data_bytes))
+        result, cpu = write_to_clones(settings, store, "clone", bs="4k")
+    return {"writes/s": result.per_second, "server CPU a write, us": cpu}
+
+
+def odd_writes(settings: Settings, store: Store) -> Metrics:
+    shapes: dict[str, dict[str, object]] = {
+        "aligned": {"bs": "4k"},
+        "misaligned": {"bs": "4k", "blockalign": 512, "norandommap": 1},
+        "small": {"bsrange": "512-3584", "norandommap": 1},
+    }
+    metrics: Metrics = {}
+    with store.running():
+        make_image(store, min(GIB, settings.data_bytes))
+        for name, shape in shapes.items():
+            result, cpu = write_to_clones(settings, store, name, **shape)
+            metrics |= {f"{name} writes/s": result.per_second, f"{name}: server CPU, us": cpu}
+    return metrics
+
+
+def single_writes(settings: Settings, store: Store) -> Metrics:
+    with store.running():
+        disk = store.create("disk", GIB)
+        result = fio([disk], store.env, rw="randwrite", bs="4k", iodepth=1, **settings.timed())
+    return {"write p50, ms": result.p50_ms, "write p99, ms": result.p99_ms}
+
+
+def cached_reads(settings: Settings, store: Store) -> Metrics:
+    size = min(256 * MIB, settings.data_bytes)
+    with store.running():
+        fill(store, [store.create("golden", size)], size)
+        clones = store.clone("golden", "clone", DISKS)
+        fio(clones, store.env, rw="read", bs="1M", iodepth=4)
+        result = fio(clones, store.env, rw="randread", bs="4k", iodepth=DEPTH, **settings.timed())
+    return {"reads/s": result.per_second}
+
+
+def read_each_block_once(
+    settings: Settings, targets: Sequence[FioTarget], env: dict[str, str]
+) -> Metrics:
+    result = fio(targets, env, rw="randread", bs="4k", iodepth=DEPTH, runtime=settings.seconds)
+    return {"reads/s": result.per_second}
+
+
+def uncached_reads(settings: Settings, store: Store) -> Metrics:
+    names = [f"disk{i}" for i in range(DISKS)]
+    with store.running():
+        disks = [store.create(name, settings.data_bytes // DISKS) for name in names]
+        fill(store, disks, settings.data_bytes // DISKS)
+        store.empty_caches(names)
+        return read_each_block_once(settings, disks, store.env)
+
+
+def sequential(settings: Settings, store: Store) -> Metrics:
+    size = settings.data_bytes
+    with store.running():
+        disk = store.create("disk", size)
+        written = fill(store, [disk], size)
+        read = fio([disk], store.env, rw="read", bs="1M", iodepth=DEPTH)
+    return {"write, MiB/s": written.mib_per_second, "read, MiB/s": read.mib_per_second}
+
+
+def import_and_export(settings: Settings, store: Store) -> Metrics:
+    def speed(copy: Callable[[str, Path], None], file: Path) -> float:
+        began = time.monotonic()
+        copy("disk", file)
+        return settings.data_bytes / MIB / (time.monotonic() - began)
+
+    with store.running(), tempfile.TemporaryDirectory(dir=settings.scratch) as folder:
+        source, copy = Path(folder, "source.raw"), Path(folder, "copy.raw")
+        with source.open("wb") as file:
+            for _ in range(settings.data_bytes // MIB):
+                file.write(os.urandom(MIB))
+            file.flush()
+            os.fsync(file.fileno())
+        metrics = {"import, MiB/s": speed(store.import_file, source)}
+        metrics["export, MiB/s"] = speed(store.export_file, copy)
+        run("cmp", source, copy)
+    return metrics
+
+
+# The floor and the raw disk
+
+
+def floor(
+    hosts: int, disks: int, rate: int, wanted: Sequence[str], settings: Settings, program: Path
+) -> Metrics:
+    output = run(program, settings.scratch, hosts, 3, disks, rate, settings.seconds)
+    figures = output[output.index("done"):]
+    said = {word: float(number) for word, number in re.findall(r"(\S+) ([0-9.]+)", figures)}
+    metrics = {f"write {share}, ms": said[share] for share in ("p50", "p99", "p99.9")}
+    metrics |= {"writes/s": said["done"], "server CPU a write, us": said["nodes"] + said["hosts"]}
+    return {name: value for name, value in metrics.items() if name.startswith(tuple(wanted))}
+
+
+def raw_reads(settings: Settings) -> Metrics:
+    size = settings.data_bytes // DISKS
+    with tempfile.TemporaryDirectory(dir=settings.scratch) as folder:
+        direct = ["--ioengine=libaio", "--direct=1"]
+        files = [[*direct, f"--filename={folder}/{i}"] for i in range(DISKS)]
+        fio(files, {}, rw="write", bs="1M", size=size)
+        return read_each_block_once(settings, files, {})
+
+
+def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
+    """A storm's row is named KIND:DESKTOPS."""
+    rows = []
+    for n in storm_sizes:
+        hosts = -(-n // DESKTOPS_PER_HOST)
+        its_writes = partial(floor, hosts, n, n * WRITES_PER_DESKTOP, ["write"])
+        rows += [
+            Row(f"storm:{n}", partial(storm, n, False), its_writes),
+            Row(f"aged:{n}", partial(storm, n, True)),
+            Row(f"faults:{n}", partial(storm_with_faults, n)),
+            Row(f"time-to-desktop:{n}", partial(time_to_desktop, n)),
+        ]
+    # The floor has no closed loop, so it is offered more than it can take.
+    flat_out = partial(floor, 12, DISKS, 300000, ["writes/", "server"])
+    unhurried = partial(floor, 1, 1, 1000, ["write p50", "write p99,"])
+    return rows + [
+        Row("random-writes", random_writes, flat_out),
+        Row("single-writes", single_writes, unhurried),
+        Row("odd-writes", odd_writes),
+        Row("cached-reads", cached_reads),
+        Row("uncached-reads", uncached_reads, disk=raw_reads),
+        Row("sequential", sequential),
+        Row("import-export", import_and_export),
+    ]

@@ -1,0 +1,183 @@
+"""The storage systems that are compared. Each measurement gets a new cluster."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import signal
+from abc import ABC, abstractmethod
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, ContextManager, Iterator, Sequence
+
+from .tools import run
+
+FioTarget = list[str]  # the options that aim one fio job at one disk
+
+
+class Store(ABC):
+    """The other methods are for use inside running()."""
+
+    env: dict[str, str]  # names the cluster to its clients
+
+    @abstractmethod
+    def running(self, storm: Sequence[str] = ()) -> ContextManager[None]:
+        """Starts a cluster, sized for a storm with those options if there are any."""
+
+    @abstractmethod
+    def processes(self) -> dict[str, int]:
+        """Pids, by name."""
+
+    @abstractmethod
+    def storm_command(self) -> list[str]:
+        """To be followed by the storm's options."""
+
+    @abstractmethod
+    def create(self, name: str, size: int, for_clones: bool = False) -> FioTarget:
+        """An empty disk."""
+
+    @abstractmethod
+    def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
+        """Clones of a new snapshot of the disk."""
+
+    @abstractmethod
+    def import_file(self, name: str, file: Path) -> None:
+        """Makes a disk from a raw image."""
+
+    @abstractmethod
+    def export_file(self, name: str, file: Path) -> None:
+        """Writes a disk out as a raw image."""
+
+    @abstractmethod
+    def empty_caches(self, names: Sequence[str]) -> None:
+        """Afterwards those disks' data has to come from the device."""
+
+    @abstractmethod
+    def kill_servers(self) -> None:
+        """Kills a storage process and, if the system has them, a host."""
+
+
+class Millpond(Store):
+    FIO_HOSTS = 8
+
+    def __init__(self, binary: Path, scratch: Path) -> None:
+        self.binary = binary
+        self.dir = scratch / "pond"
+        self.env = {"MILLPOND_CONFIG": str(self.dir / "millpond.toml")}
+        self.attached = 0
+
+    def cli(self, *words: object) -> str:
+        return run(self.binary, *words, env=self.env)
+
+    @contextmanager
+    def running(self, storm: Sequence[str] = ()) -> Iterator[None]:
+        size = ["--hosts", str(self.FIO_HOSTS), "--pool-size", "64G"]
+        if storm:
+            size = self.cli("bench", "size", *storm).split()
+        self.dir.mkdir()
+        try:
+            self.cli("dev", "up", self.dir, *size)
+            yield
+        finally:
+            if Path(self.env["MILLPOND_CONFIG"]).exists():
+                self.cli("dev", "down", self.dir)
+            shutil.rmtree(self.dir)
+
+    def processes(self) -> dict[str, int]:
+        listed: list[dict[str, Any]] = json.loads(self.cli("dev", "ps", self.dir, "--json"))
+        return {process["name"]: process["pid"] for process in listed if process["pid"]}
+
+    def storm_command(self) -> list[str]:
+        return [str(self.binary), "bench", "storm"]
+
+    def attach(self, name: str) -> FioTarget:
+        self.attached += 1
+        host = f"host{self.attached % self.FIO_HOSTS}"
+        uri = self.cli("disk", "attach", name, "--host", host).strip()
+        return ["--ioengine=nbd", f"--uri={uri}"]
+
+    def create(self, name: str, size: int, for_clones: bool = False) -> FioTarget:
+        self.cli("disk", "create", name, "--size", size)
+        return self.attach(name)
+
+    def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
+        self.cli("disk", "detach", name)
+        self.cli("snapshot", "create", f"{name}@{stem}")
+        self.cli("clone", f"{name}@{stem}", stem, "--count", count)
+        return [self.attach(f"{stem}-{i + 1:04}") for i in range(count)]
+
+    def import_file(self, name: str, file: Path) -> None:
+        self.cli("disk", "import", name, file)
+
+    def export_file(self, name: str, file: Path) -> None:
+        self.cli("disk", "export", name, file)
+
+    def empty_caches(self, names: Sequence[str]) -> None:
+        self.cli("disk", "detach", *names)
+        self.cli("dev", "down", self.dir)
+        self.cli("dev", "up", self.dir)
+
+    def kill_servers(self) -> None:
+        pids = self.processes()
+        for name in ("node0", "host0"):
+            os.kill(pids[name], signal.SIGKILL)
+
+
+class Ceph(Store):
+    def __init__(self, script: Path, driver: Path, scratch: Path, osds: int, order: int) -> None:
+        self.script = script
+        self.driver = driver
+        self.dir = scratch / "ceph"
+        self.osds = osds
+        self.order = order  # of the objects of images that are cloned
+        self.env = {"CEPH_CONF": str(self.dir / "ceph.conf")}
+
+    def rbd(self, *words: object) -> None:
+        run("rbd", "--rbd-default-features=1", "--rbd-default-clone-format=2", *words, env=self.env)
+
+    @contextmanager
+    def running(self, storm: Sequence[str] = ()) -> Iterator[None]:
+        run("bash", self.script, "up", self.dir, self.osds)
+        try:
+            yield
+        finally:
+            run("bash", self.script, "down", self.dir)
+
+    def processes(self) -> dict[str, int]:
+        lines = run("bash", self.script, "pids", self.dir).splitlines()
+        return {name: int(pid) for name, pid in map(str.split, lines)}
+
+    def storm_command(self) -> list[str]:
+        watched = [f"{name.partition('.')[0]}={pid}" for name, pid in self.processes().items()]
+        return [str(self.driver), "--order", str(self.order), "--watch", *watched]
+
+    @staticmethod
+    def target(name: str) -> FioTarget:
+        return ["--ioengine=rbd", "--clientname=admin", "--pool=rbd", f"--rbdname={name}"]
+
+    def create(self, name: str, size: int, for_clones: bool = False) -> FioTarget:
+        # Small objects make a clone's first writes cheap. Stock ones are best for all else.
+        objects = ["--object-size", str(1 << self.order)] if for_clones else []
+        self.rbd("create", "--size", f"{size}B", *objects, name)
+        return self.target(name)
+
+    def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
+        self.rbd("snap", "create", f"{name}@{stem}")
+        for i in range(count):
+            self.rbd("clone", f"{name}@{stem}", f"{stem}-{i}")
+        return [self.target(f"{stem}-{i}") for i in range(count)]
+
+    def import_file(self, name: str, file: Path) -> None:
+        self.rbd("import", "--no-progress", file, name)
+
+    def export_file(self, name: str, file: Path) -> None:
+        self.rbd("export", "--no-progress", name, file)
+
+    def empty_caches(self, names: Sequence[str]) -> None:
+        run("ceph", "tell", "osd.*", "cache", "drop", env=self.env)
+
+    def kill_servers(self) -> None:
+        os.kill(self.processes()["osd.0"], signal.SIGKILL)
+        # With two copies, its groups would otherwise block for ten minutes.
+        run("ceph", "osd", "out", 0, env=self.env)

@@ -1,0 +1,11 @@
+// A Ceph pool as the site of a storm. $CEPH_CONF names the cluster. Each thread is its own client.
+#pragma once
+
+#include "bench/site.h"
+
+namespace millpond::bench {
+
+// Images have objects of 2^`order` bytes, and no feature but layering, which is the fastest.
+SiteFactory rbd_site(std::string pool, int order);
+
+}  // namespace millpond::bench
