@@ -1,1 +1,1 @@
-millpond_library(appender log cluster)
+millpond_library(appender log cluster admission)

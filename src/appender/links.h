@@ -22,6 +22,7 @@ class Links {
   Env& env() const { return shared_.network.env(); }
   cluster::Directory& directory() const { return shared_.directory; }
   Tenants& tenants() { return shared_.tenants; }
+  admission::Credits& credits() { return shared_.credits; }
   int copies() const { return static_cast<int>(directory().view().copies()); }
 
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of

@@ -38,6 +38,7 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
 }
 
 NodeLink::~NodeLink() {
+  shared_.credits.set_grant(node_, {});
   if (connection_) connection_->close();
 }
 
@@ -78,6 +79,7 @@ Task<> NodeLink::keep_renewing() {
     const Result<> renewed = co_await attempt(renew());
     tried_ = true;
     if (!renewed) {
+      shared_.credits.set_grant(node_, {});
       co_await env().sleep(kReconnectPause);
     } else if (!renewal_wanted_) {
       co_await renewal_due_.wait_until(next_renewal(env().now()));
@@ -88,6 +90,7 @@ Task<> NodeLink::keep_renewing() {
 Task<> NodeLink::renew() {
   pb::RenewRequest request;
   request.set_session(shared_.session);
+  request.set_weight(shared_.credits.weight());
   for (const auto& [disk, tenant] : shared_.tenants) {
     if (!tenant->uses(*this)) continue;
     pb::Tenure& tenure = *request.add_disks();
@@ -104,6 +107,7 @@ Task<> NodeLink::renew() {
   boot_ = reply.boot();
   accepting_ = reply.accepting();
   heard_ = env().now();
+  shared_.credits.set_grant(node_, {.share = reply.share(), .burst = reply.burst()});
 
   const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
     const auto found = shared_.tenants.find(tenure.disk());

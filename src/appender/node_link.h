@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "admission/credits.h"
 #include "appender/tenant.h"
 #include "cluster/directory.h"
 #include "io/task_group.h"
@@ -30,6 +31,7 @@ class NodeLink {
     rpc::Network& network;
     cluster::Directory& directory;
     SessionId session;
+    admission::Credits credits{network.env()};
     Tenants tenants;
     Condition news;  // a node has been heard from after a silence, or under a new boot id
   };

@@ -23,10 +23,15 @@ class Directory {
   void update(pb::ClusterView view, bool informed = true);
   Condition& changed() { return changed_; }
 
+  // When a manager was last asked, and had no newer view than this one.
+  Time confirmed_at() const { return confirmed_at_; }
+  void confirm(Time asked) { confirmed_at_ = asked; }
+
  private:
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
   absl::flat_hash_map<GroupId, const pb::GroupView*> groups_;
+  Time confirmed_at_ = Time::min();
   Condition changed_;
 };
 

@@ -74,6 +74,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
   pulse.set_groups_tag(groups_tag_);
   rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
+  const Time asked = network_.env().now();
   Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, kPulseTimeout));
 
   const auto was = manager.usefulness();
@@ -81,6 +82,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   manager.failed = !reply;
   if (reply) {
     if (reply->has_view()) take_view(pulse, *reply);
+    if (pulse.want_view() && reply->nodes_heard() > 0) directory_.confirm(asked);
     manager.standing = std::move(*reply);
   }
   if (manager.usefulness() != was) {

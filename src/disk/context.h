@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "admission/pool_guard.h"
 #include "appender/links.h"
 #include "io/sync.h"
 #include "map/chain.h"
@@ -32,6 +33,7 @@ struct Context {
         host(std::move(host_name)),
         session(host_session),
         links(network, directory, host, session),
+        pool_guard(env, directory),
         pool(network, directory, meta, memory_bytes / 4),
         pages(env, pool, memory_bytes / 8),
         chains(pages),
@@ -45,6 +47,7 @@ struct Context {
   const SessionId session;
 
   appender::Links links;
+  admission::PoolGuard pool_guard;
   pool::Client pool;
   map::PageCache pages;
   map::Chains chains;

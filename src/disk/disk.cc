@@ -15,10 +15,11 @@ constexpr int kMostCuts = 16;
 Disk::Disk(Context& context, Claim claim)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
+      turnstile_(context.env, context.links.credits(), context.pool_guard),
       tenure_(context, std::move(claim.disk), [this] { on_end(); }),
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
-      destager_(context, tenure_, stack_, tail_, [this] { progress_.notify_all(); }),
+      destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),
       reading_{context, tenure_, stack_, tail_},
       tasks_(context.env) {}
 
@@ -29,6 +30,7 @@ Task<> Disk::open(bool accept_loss) {
     }
   }
   co_await stack_.reload(nullptr);
+  turnstile_.set_limits(record().limits());
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
       appender::Appender::Events{
@@ -42,6 +44,7 @@ Task<> Disk::open(bool accept_loss) {
 }
 
 Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
+  if (!turnstile_.reads_are_free()) co_await turnstile_.admit_read(length);
   if (!appender_->has_lease()) co_await appender_->wait_for_lease();
   co_return co_await reading_.read(offset, length);
 }
@@ -55,7 +58,8 @@ Task<> Disk::write(uint64_t offset, Bytes data) {
   Seq last = 0;
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
-    last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)});
+    last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
+                           done == 0);
   }
   co_await appender_->wait_for(last);
 }
@@ -66,7 +70,10 @@ Task<> Disk::zero(uint64_t offset, uint64_t length) {
   co_await appender_->wait_for(seq);
 }
 
-Task<Seq> Disk::append(log::Record record) {
+Task<Seq> Disk::append(log::Record record, bool starts_request) {
+  if (!turnstile_.try_admit_write(record.header)) {
+    co_await turnstile_.admit_write(record.header, starts_request);
+  }
   while (!tenure_.has_ended() && (!appender_->has_room() || destager_.tail_is_full())) {
     co_await progress_.wait();
   }
@@ -80,7 +87,14 @@ void Disk::on_acknowledged(log::Record record) {
   progress_.notify_all();
 }
 
+void Disk::on_destaged() {
+  // The commit may have met new limits of which no order had told.
+  turnstile_.set_limits(record().limits());
+  progress_.notify_all();
+}
+
 void Disk::on_end() {
+  turnstile_.close();
   if (appender_) appender_->stop();
   progress_.notify_all();
 }
@@ -134,7 +148,10 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   co_return std::move(next.cleaned);
 }
 
-Task<> Disk::refresh() { co_await tenure_.refresh(co_await tenure_.lock()); }
+Task<> Disk::refresh() {
+  co_await tenure_.refresh(co_await tenure_.lock());
+  turnstile_.set_limits(record().limits());
+}
 
 Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
   const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { change(disk); };

@@ -4,6 +4,7 @@
 // the Disk is destroyed. Once the tenure has ended, every call throws.
 #pragma once
 
+#include "admission/turnstile.h"
 #include "appender/appender.h"
 #include "cleaner/cleaner.pb.h"
 #include "disk/destager.h"
@@ -40,7 +41,8 @@ class Disk {
   Task<> detach();
 
  private:
-  Task<Seq> append(log::Record record);
+  Task<Seq> append(log::Record record, bool starts_request = true);
+  void on_destaged();
   void on_acknowledged(log::Record record);
   void on_end();
   Task<> keep_epoch_current();
@@ -48,6 +50,7 @@ class Disk {
 
   Context& context_;
   const bool needs_recovery_;
+  admission::Turnstile turnstile_;
   Tenure tenure_;
   Stack stack_;
   Tail tail_;

@@ -1,1 +1,1 @@
-millpond_library(logstore log cluster absl::btree absl::flat_hash_map)
+millpond_library(logstore log admission absl::btree absl::flat_hash_map)

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "admission/cost.h"
 #include "log/record.h"
 
 namespace millpond::logstore {
@@ -56,6 +57,10 @@ struct Listing {
   static Listing of(const log::RecordHeader& header);
   log::RecordHeader header() const;
   uint64_t stored_bytes() const { return sizeof(Listing) + entry.data_bytes(); }
+  uint64_t credits() const { return admission::credits_for(entry.data_bytes()); }
+  uint64_t pool_bytes() const {
+    return admission::pool_bytes_for(entry.offset_sectors * kSectorBytes, entry.length, entry.zero);
+  }
 };
 static_assert(sizeof(Listing) == 56);
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
+#include "base/mix.h"
 #include "base/probe.h"
 
 namespace millpond::logstore {
@@ -48,7 +48,7 @@ Reclaimer::Watch& Reclaimer::watch(DiskId id, const Index::Disk& disk, Time now)
 bool Reclaimer::is_overdue(DiskId id, const Index::Disk& disk) const {
   if (disk.lost_records > 0 || !writer_.failure().empty()) return true;
   constexpr uint64_t kSteps = 1024;
-  const uint64_t step = checksum(bytes_of(id)) % kSteps;
+  const uint64_t step = mix(id, 0) % kSteps;
   const uint64_t point = kEarliestPercent * kSteps + (kLatestPercent - kEarliestPercent) * step;
   return writer_.distance() > disk.since + space_.ordinary_bytes() / (100 * kSteps) * point;
 }

@@ -1,5 +1,6 @@
 #include "logstore/service.h"
 
+#include "admission/governor.h"
 #include "base/probe.h"
 #include "io/sync.h"
 #include "logstore/compactor.h"
@@ -19,6 +20,15 @@ constexpr uint64_t kFetchMemoryBytes = 128 * kMiB;
 // A session that is not reported has been silent for at least this long, or since the start.
 constexpr Duration kSessionMemory = 10min;
 
+// The pool's reports are not in step with the log's, so a debt is reported for this long after it
+// is paid: what has moved from the log to the pool must never be missing from both.
+constexpr Duration kDebtMemory = 500ms;
+
+struct Renewal {
+  Time time;
+  uint64_t weight = 0;
+};
+
 // The log as recovery found it.
 struct Storage {
   explicit Storage(Device opened)
@@ -35,7 +45,7 @@ class Service::State {
  public:
   State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage, Recovered start);
 
-  pb::LogReport report() const;
+  pb::LogReport report();
   Task<> catch_up(meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 
@@ -43,6 +53,8 @@ class Service::State {
   void append(const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   void answer(std::span<const Append> appends, Verdict verdict);
+  admission::Grant grant(Time now);
+  uint64_t debt_to_report(Time now);
   Task<pb::RenewReply> renew(pb::RenewRequest request);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
   Task<Rope> fetch(pb::FetchRequest request);
@@ -53,7 +65,9 @@ class Service::State {
   std::unique_ptr<Storage> storage_;
   Index& index_;
   Fences fences_;
-  absl::btree_map<SessionId, Time> renewals_;
+  absl::btree_map<SessionId, Renewal> renewals_;
+  admission::Governor governor_;
+  std::deque<std::pair<Time, uint64_t>> debts_;  // as reported lately, highest and oldest first
   Semaphore fetch_memory_{kFetchMemoryBytes};
   Peers peers_;
   Writer writer_;
@@ -71,6 +85,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       storage_(std::move(storage)),
       index_(storage_->index),
       fences_(env_.now()),
+      governor_(env_.now()),
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
               std::bind_front(&State::answer, this)),
@@ -125,20 +140,40 @@ void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
     peers_.acknowledge(append.from, {listing.disk, listing.epoch, listing.entry.seq, verdict});
     if (verdict == Verdict::kDurable) {
       reclaimer_.note_stored(listing.disk, append.from->connection, now);
+      governor_.note_stored(listing.disk, listing.credits());
     }
   }
 }
 
+admission::Grant Service::State::grant(Time now) {
+  if (!writer_.failure().empty()) return {};
+  if (governor_.is_due(now)) {
+    const Space& space = storage_->space;
+    admission::LogState log{.fill = space.fill(),
+                            .room_bytes = space.ordinary_bytes(),
+                            .live_credits = space.live_credits()};
+    for (const auto& [session, renewal] : renewals_) {
+      if (now < renewal.time + log::kLease) log.weight += renewal.weight;
+    }
+    governor_.update(now, log);
+  }
+  return governor_.grant();
+}
+
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
-  if (renewals_.insert_or_assign(request.session(), now).second) {
-    absl::erase_if(renewals_,
-                   [now](const auto& renewal) { return renewal.second + kSessionMemory < now; });
+  if (renewals_.insert_or_assign(request.session(), Renewal{now, request.weight()}).second) {
+    absl::erase_if(renewals_, [now](const auto& renewal) {
+      return renewal.second.time + kSessionMemory < now;
+    });
   }
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
   reply.set_accepting(writer_.failure().empty());
+  const admission::Grant granted = grant(now);
+  reply.set_share(granted.share);
+  reply.set_burst(granted.burst);
   for (const pb::Tenure& tenure : request.disks()) {
     if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
   }
@@ -183,7 +218,16 @@ Task<Rope> Service::State::fetch(pb::FetchRequest request) {
   co_return reply;
 }
 
-pb::LogReport Service::State::report() const {
+uint64_t Service::State::debt_to_report(Time now) {
+  const uint64_t debt =
+      storage_->space.live_pool_bytes() + index_.disks().size() * admission::kPoolBytesPerDestage;
+  while (!debts_.empty() && debts_.back().second <= debt) debts_.pop_back();
+  debts_.emplace_back(now, debt);
+  while (debts_.front().first + kDebtMemory < now) debts_.pop_front();
+  return debts_.front().second;
+}
+
+pb::LogReport Service::State::report() {
   pb::LogReport report;
   report.set_node(options_.node);
   report.set_boot(options_.boot);
@@ -192,11 +236,13 @@ pb::LogReport Service::State::report() const {
   report.set_device_written_bytes(storage_->device.written_bytes());
   report.set_failure(writer_.failure());
   const Time now = env_.now();
+  report.set_debt_bytes(debt_to_report(now));
+  report.set_share(grant(now).share);
   for (const auto& [session, renewed] : renewals_) {
-    if (renewed + kSessionMemory < now) continue;
+    if (renewed.time + kSessionMemory < now) continue;
     pb::Renewal& renewal = *report.add_renewals();
     renewal.set_session(session);
-    renewal.set_age_ms(static_cast<uint32_t>((now - renewed) / 1ms));
+    renewal.set_age_ms(static_cast<uint32_t>((now - renewed.time) / 1ms));
   }
   return report;
 }
@@ -233,7 +279,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Service::~Service() = default;
 
-pb::LogReport Service::report() const { return state_->report(); }
+pb::LogReport Service::report() { return state_->report(); }
 Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
 Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   return state_->serve(std::move(listener), meta);

@@ -24,7 +24,7 @@ class Service {
   static Task<std::unique_ptr<Service>> open(rpc::Network& network, Options options);
   ~Service();
 
-  pb::LogReport report() const;
+  pb::LogReport report();
 
   // Frees the records that stopped counting while the node was down. Until then a restarted log may
   // look full, so call it before owners hear of this boot.

@@ -60,6 +60,8 @@ void Space::add(const Listing& listing) {
   CHECK(chunk.held || chunk.live_bytes > 0);
   chunk.live_bytes += listing.stored_bytes();
   live_bytes_ += listing.stored_bytes();
+  live_credits_ += listing.credits();
+  live_pool_bytes_ += listing.pool_bytes();
 }
 
 void Space::remove(const Listing& listing) {
@@ -67,6 +69,8 @@ void Space::remove(const Listing& listing) {
   CHECK(chunks_[id].live_bytes >= listing.stored_bytes());
   chunks_[id].live_bytes -= listing.stored_bytes();
   live_bytes_ -= listing.stored_bytes();
+  live_credits_ -= listing.credits();
+  live_pool_bytes_ -= listing.pool_bytes();
   free_if_unused(id);
 }
 

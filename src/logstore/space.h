@@ -32,7 +32,10 @@ class Space {
   explicit Space(const Layout& layout);
 
   const Chunk& chunk(ChunkId id) const { return chunks_[id]; }
+  // Three measures of the records that count.
   uint64_t live_bytes() const { return live_bytes_; }
+  uint64_t live_credits() const { return live_credits_; }
+  uint64_t live_pool_bytes() const { return live_pool_bytes_; }
   uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
   // What ordinary appends can fill, not counting the head.
   uint64_t ordinary_bytes() const;
@@ -74,6 +77,8 @@ class Space {
   uint32_t prepared_ = 0;
   uint32_t obtainable_;
   uint64_t live_bytes_ = 0;
+  uint64_t live_credits_ = 0;
+  uint64_t live_pool_bytes_ = 0;
   Condition changed_;
 };
 

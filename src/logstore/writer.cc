@@ -54,6 +54,13 @@ Task<> Writer::settle() {
   }
 }
 
+Task<> Writer::clear_damage() {
+  damaged_ = false;
+  batch_wanted_ = true;
+  arrived_.notify_all();
+  while (batch_wanted_) co_await settled_.wait();
+}
+
 uint64_t Writer::share_of(LaneId lane) const {
   return lane == kSmall || env_.now() >= shared_until_ ? kShareBytes : kModestShareBytes;
 }
@@ -147,20 +154,23 @@ Task<> Writer::write(Batch& batch, std::optional<ChunkId> next) {
 
 Task<> Writer::write_batches() {
   while (true) {
-    while (queued_bytes_ == 0) co_await arrived_.wait();
+    while (queued_bytes_ == 0 && !batch_wanted_) co_await arrived_.wait();
+    const bool wanted = batch_wanted_;
     Batch batch = take_batch();
     if (!batch.refused.empty()) {
       probe("log.refused");
       report_(batch.refused, failure_.empty() ? Verdict::kFull : Verdict::kFailed);
     }
     const std::optional<ChunkId> next = choose_next(batch);
-    const bool writes = !batch.appends.empty() || next;
+    const bool writes =
+        !batch.appends.empty() || next || (wanted && failure_.empty() && room_after(0, 0) >= 0);
     if (writes) {
       const Result<> written = co_await attempt(write(batch, next));
       if (!written) fail(written.error());
       report_(batch.appends, written ? Verdict::kDurable : Verdict::kFailed);
     }
     for (Lane& lane : lanes_) lane.settled = lane.submitted - lane.queue.size();
+    if (wanted) batch_wanted_ = false;
     settled_.notify_all();
     if (!writes && batch.overflows) {
       probe("log.waited_for_preparation");

@@ -44,7 +44,8 @@ class Writer {
 
   // Whether unknown records are missing. Every batch carries this, so that it outlives the damage.
   bool damaged() const { return damaged_; }
-  void clear_damage() { damaged_ = false; }
+  // Returns once a batch says so, or at once if the log has no room for one.
+  Task<> clear_damage();
 
  private:
   // Each lane keeps its order, and has its own share of a batch.
@@ -77,6 +78,7 @@ class Writer {
   Index& index_;
   Head head_;
   bool damaged_;
+  bool batch_wanted_ = false;  // even an empty one
   Report report_;
   std::string failure_;
   std::array<Lane, kLanes> lanes_;

@@ -25,7 +25,7 @@ uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, 
 
 bool differs_notably(const pb::NodeView& a, const pb::NodeView& b) {
   const uint64_t moved = distance(a.pool_used_bytes(), b.pool_used_bytes()) +
-                         distance(a.log_used_bytes(), b.log_used_bytes());
+                         distance(a.log_debt_bytes(), b.log_debt_bytes());
   return a.up() != b.up() || a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
          moved > a.pool_capacity_bytes() / kNotableShare ||
          a.node().SerializeAsString() != b.node().SerializeAsString();
@@ -115,7 +115,7 @@ void Overview::update() {
 
 bool Overview::worth_sending(const pb::ClusterView& next) const {
   if (env_.now() - published_ >= kUsageInterval) return tag_of(next, informed_) != nodes_tag_;
-  return next.cluster() != nodes_.cluster() ||
+  return next.cluster() != nodes_.cluster() || next.hosts() > nodes_.hosts() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -123,12 +123,16 @@ pb::ClusterView Overview::nodes_part() const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
   view.set_copies(roster_.records().cluster.copies());
+  for (const auto& [name, host] : roster_.records().hosts) {
+    if (liveness_.host_up(host.session())) view.set_hosts(view.hosts() + 1);
+  }
   for (const pb::Node& record : roster_.records().nodes) {
     pb::NodeView& node = *view.add_nodes();
     *node.mutable_node() = record;
     node.set_up(liveness_.node_up(record.boot()));
     if (const auto* log = liveness_.log(record.boot())) {
       node.set_log_used_bytes(log->report.used_bytes());
+      node.set_log_debt_bytes(log->report.debt_bytes());
     }
     const auto pool = liveness_.last_pool_reports().find(record.id());
     if (pool != liveness_.last_pool_reports().end()) {

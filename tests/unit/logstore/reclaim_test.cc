@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 class ReclaimTest : public testing::Test, protected Rig {
  protected:
-  ReclaimTest() : Rig(16 * kMiB) { start(); }
+  explicit ReclaimTest(uint64_t log_bytes = 16 * kMiB) : Rig(log_bytes) { start(); }
 
   // Appends to `disk` until it is refused, and returns the last number that was stored.
   Seq fill(DiskId disk) {
@@ -76,8 +76,13 @@ TEST_F(ReclaimTest, AStuckDiskCannotPinTheLog) {
   EXPECT_EQ(fetch(1, stuck), stuck);
 }
 
-TEST_F(ReclaimTest, OwnersAreAskedEvenlyAndForLargeBatches) {
-  constexpr DiskId kDisks = 100;
+struct LargerLogTest : ReclaimTest {
+  LargerLogTest() : ReclaimTest(64 * kMiB) {}
+};
+
+TEST_F(LargerLogTest, OwnersAreAskedEvenlyAndForLargeBatches) {
+  world.run_for(2s);
+  constexpr DiskId kDisks = 400;
   constexpr Seq kRounds = 160;  // four times round the log
   std::vector<size_t> asked(kRounds / 10);
   for (Seq seq = 1; seq <= kRounds; ++seq) {
@@ -87,9 +92,10 @@ TEST_F(ReclaimTest, OwnersAreAskedEvenlyAndForLargeBatches) {
     for (const DiskId disk : std::exchange(wanted, {})) release(disk, seq);
   }
   EXPECT_THAT(verdicts, testing::Each(testing::Pair(testing::_, Verdict::kDurable)));
-  // A disk destages about every 42% of the log, which is every 15 rounds.
+  // A disk destages about every 42% of the log, which is every 15 rounds: 267 in ten.
   EXPECT_THAT(std::span(asked).subspan(1),
-              testing::Each(testing::AllOf(testing::Ge(45), testing::Le(85))));
+              testing::Each(testing::AllOf(testing::Ge(200), testing::Le(335))))
+      << testing::PrintToString(asked);
 }
 
 TEST_F(ReclaimTest, AnOwnerIsAskedAgain) {

@@ -63,12 +63,8 @@ void expect_all_kept(Rig& rig, Workload& workload) {
   }
 }
 
-// Starts a log, and gets a batch written that no longer takes it for a replacement.
-void start_trusted(Rig& rig) {
+void start_with_disks(Rig& rig) {
   rig.start();
-  rig.world.run_for(15s);
-  rig.append({.disk = 9}, 0);
-  rig.release(9, 1);
   for (DiskId disk = 1; disk <= kStuck; ++disk) rig.put_disk(disk);
 }
 
@@ -77,7 +73,7 @@ TEST(RecoveryTest, APowerCutAtAnyMomentLosesNothingAndIsNotDamage) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
     Rig rig(seed % 2 == 0 ? 2 * kMiB : 4 * kMiB, seed);
-    start_trusted(rig);
+    start_with_disks(rig);
     Workload workload(rig);
     for (int crash = 0; crash < 25; ++crash) {
       for (uint64_t steps = rig.world.random()() % 30; steps > 0; --steps) workload.step();
@@ -113,7 +109,7 @@ TEST(RecoveryTest, FormattingSurvivesAPowerCutAtAnyMoment) {
 
 TEST(RecoveryTest, DamageToAnyBlockIsHarmlessOrAdmitted) {
   Rig rig(2 * kMiB);
-  start_trusted(rig);
+  start_with_disks(rig);
   Workload workload(rig);
   for (int step = 0; step < 300; ++step) workload.step();
   rig.world.run_for(1s);
@@ -142,7 +138,7 @@ TEST(RecoveryTest, DamageToAnyBlockIsHarmlessOrAdmitted) {
 
 class DamageTest : public testing::Test, protected Rig {
  protected:
-  DamageTest() { start_trusted(*this); }
+  DamageTest() { start_with_disks(*this); }
 
   void append_through(Seq last, uint64_t bytes = kBlockBytes) {
     for (Seq seq = 1; seq <= last; ++seq) ASSERT_EQ(append({.seq = seq}, bytes), Verdict::kDurable);
@@ -196,7 +192,6 @@ TEST_F(DamageTest, ALostBatchIsAdmittedUntilNoEpochCouldHaveUsedIt) {
   for (DiskId disk = 1; disk <= kStuck; ++disk) put_disk(disk);
   world.run_for(30s);
   EXPECT_FALSE(survey(1).damaged());
-  churn();
   restart();
   EXPECT_FALSE(survey(1).damaged());
 }
@@ -207,6 +202,11 @@ TEST_F(DamageTest, WithNoMetadataEveryDiskIsASuspect) {
   store.available = false;
   restart();
   EXPECT_TRUE(survey(4).damaged());
+}
+
+TEST_F(DamageTest, ANewNodesLogIsNotTakenForAWipedOne) {
+  restart();
+  EXPECT_FALSE(survey(1).damaged());
 }
 
 TEST_F(DamageTest, AWipedLogAdmitsWhatItMayHaveHeld) {

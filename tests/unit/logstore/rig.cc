@@ -55,6 +55,9 @@ Task<> Rig::run_node() {
   }
   const meta::Client meta{node.env(), store};
   if (store.available) co_await (*service)->catch_up(meta);
+  pb::Node record;
+  record.set_id(options.node);
+  put((meta::nodes() / "node").text, record);
   service_ = service->get();
   co_await service_->serve(node.env().listen(kAddress), meta);
 }

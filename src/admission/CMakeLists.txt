@@ -1,0 +1,1 @@
+millpond_library(admission log pool absl::flat_hash_map)

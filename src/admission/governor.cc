@@ -1,0 +1,121 @@
+#include "admission/governor.h"
+
+#include <cmath>
+
+#include "base/probe.h"
+
+namespace millpond::admission {
+namespace {
+
+// A log that keeps up stays under the first fill, since owners are asked to destage well before.
+constexpr double kOnset = 0.66;
+constexpr double kSetPoint = 0.8;
+constexpr double kBrakeFrom = 0.9;
+constexpr double kLiftedBelow = 0.55;
+constexpr double kGain = 0.25;
+
+// Releases come in lumps, so their speed is taken over a good part of the log.
+constexpr double kPartMeasured = 0.25;
+constexpr Duration kShortestMeasure = 3s;
+constexpr Duration kLongestMeasure = 1min;
+// However little is being released, the log may reach the onset, and its end, in these times.
+constexpr double kShortestRushSeconds = 0.5;
+constexpr double kLongestFillSeconds = 30;
+
+constexpr Duration kUpdateEvery = 50ms;
+constexpr Duration kTally = 1s;
+// Several times the delay with which a grant reaches the hosts.
+constexpr double kSettlingSeconds = 0.8;
+
+// If every disk spent all that it had saved, they would take this part of the log.
+constexpr double kPartSaved = 0.2;
+constexpr double kMostSaved = 4 * kMiB;
+constexpr double kLeastSavedSeconds = 0.1;
+constexpr double kLeastShare = 64;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// One at the set point, and nearly flat around it; unbounded at the onset, and zero when full.
+double correction(double fill) {
+  const double above_onset = std::max(fill - kOnset, 1e-3) / (kSetPoint - kOnset);
+  const double below_full = std::max(1 - fill, 0.0) / (1 - kSetPoint);
+  const double brake = std::clamp((1 - fill) / (1 - kBrakeFrom), 0.0, 1.0);
+  return std::pow(below_full / above_onset, kGain) * brake;
+}
+
+}  // namespace
+
+Governor::Governor(Time now) : samples_{{.time = now}}, tally_began_(now) {}
+
+void Governor::note_stored(DiskId disk, uint64_t credits) {
+  stored_ += static_cast<double>(credits);
+  most_in_tally_ = std::max(most_in_tally_, tally_[disk] += credits);
+}
+
+bool Governor::is_due(Time now) const { return now >= samples_.back().time + kUpdateEvery; }
+
+double Governor::release_speed(const LogState& log) {
+  const Sample last = samples_.back();
+  const double enough = kPartMeasured * static_cast<double>(log.room_bytes);
+  const auto suffices = [&](const Sample& first) {
+    const Duration span = last.time - first.time;
+    return span >= kLongestMeasure ||
+           (span >= kShortestMeasure && last.released - first.released >= enough);
+  };
+  // A time before a rush, in which nothing was waiting to be destaged, says nothing of the speed.
+  const auto is_idle = [&](const Sample& next) {
+    const double before = samples_.front().released;
+    return next.released == before && (grant_.share == 0 || last.released == before);
+  };
+  while (samples_.size() > 2 && (suffices(samples_[1]) || is_idle(samples_[1]))) {
+    samples_.pop_front();
+  }
+  const Sample& first = samples_.front();
+  return std::max(last.released - first.released, 0.0) / seconds(last.time - first.time);
+}
+
+// No less than the share in force, if any disk is being held to that.
+double Governor::busiest_disk_speed(Time now) {
+  if (now >= tally_began_ + kTally) {
+    most_in_last_tally_ = static_cast<double>(std::exchange(most_in_tally_, 0)) /
+                          seconds(now - std::exchange(tally_began_, now));
+    tally_.clear();
+  }
+  return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / seconds(kTally));
+}
+
+void Governor::update(Time now, const LogState& log) {
+  const double elapsed = seconds(now - samples_.back().time);
+  const double intake = (stored_ - samples_.back().stored) / elapsed;
+  samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
+  const double busiest = busiest_disk_speed(now);
+  const double room = static_cast<double>(log.room_bytes);
+  const double target = std::max({release_speed(log) * correction(log.fill),
+                                  (kOnset - log.fill) * room / kShortestRushSeconds,
+                                  (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
+
+  if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && intake < target / 4) {
+    fraction_ = 0;
+    grant_ = {};
+    return;
+  }
+  // The bounds keep the loop from winding up where the share has no effect: while disks spend their
+  // savings, and while none is near it, as when another node's grant is the lower.
+  const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
+  const double least = 1 / weight;
+  const double most = std::max(2 * busiest / target, 2 * least);
+  if (fraction_ == 0) {
+    probe("admission.throttling_began");
+    fraction_ = std::min(busiest / target, 1.0);
+  }
+  const double error = 1 - intake / target;
+  fraction_ *= std::exp(std::clamp(error * elapsed / kSettlingSeconds, -1.0, 0.5));
+  fraction_ = std::clamp(fraction_, least, most);
+
+  const double share = std::max(fraction_ * target, kLeastShare);
+  const double saved = std::min(kPartSaved * room / weight, kMostSaved);
+  grant_ = {.share = static_cast<uint64_t>(share),
+            .burst = static_cast<uint64_t>(std::max(saved, share * kLeastSavedSeconds))};
+}
+
+}  // namespace millpond::admission

@@ -1,0 +1,38 @@
+// All that one disk's requests must pass before they start: the operator's limits, the logs'
+// credits and the room in the pool. Owned by the host's thread.
+//
+// Only guests come through here. Takeovers, destage, snapshots and cleaning never wait for it.
+#pragma once
+
+#include "admission/credits.h"
+#include "admission/limiter.h"
+#include "admission/pool_guard.h"
+#include "log/record.h"
+
+namespace millpond::admission {
+
+class Turnstile {
+ public:
+  Turnstile(Env& env, Credits& credits, PoolGuard& pool)
+      : limiter_(env), account_(credits), pool_(pool) {}
+
+  void set_limits(const pb::Limits& limits);
+  // The disk has stopped: whoever waits for a limit or a credit is let through to find that out.
+  void close();
+
+  bool reads_are_free() const { return limiter_.is_free(); }
+  Task<> admit_read(uint64_t bytes) { return limiter_.pass(Limiter::kRead, 1, bytes); }
+
+  // One of these for each record, before it is numbered. The first is the usual way, and fails
+  // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
+  // zeroing. A request counts as one operation, with its first record.
+  bool try_admit_write(const log::RecordHeader& header);
+  Task<> admit_write(log::RecordHeader header, bool starts_request);
+
+ private:
+  Limiter limiter_;
+  Account account_;
+  PoolGuard& pool_;
+};
+
+}  // namespace millpond::admission

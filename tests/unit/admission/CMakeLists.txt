@@ -1,0 +1,1 @@
+millpond_test(admission admission logstore sim_world)

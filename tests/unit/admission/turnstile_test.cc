@@ -1,0 +1,161 @@
+#include "admission/turnstile.h"
+
+#include <gmock/gmock.h>
+
+#include "sim/world/world.h"
+
+namespace millpond::admission {
+namespace {
+
+class TurnstileTest : public testing::Test {
+ protected:
+  TurnstileTest() { show_pool(kTiB, 0); }
+  ~TurnstileTest() override { world.shut_down(); }
+
+  // Three equal nodes, and two hosts.
+  void show_pool(uint64_t capacity, uint64_t used, uint64_t debt = 0) {
+    pb::ClusterView view;
+    view.set_copies(2);
+    view.set_hosts(2);
+    for (NodeId id = 1; id <= 3; ++id) {
+      pb::NodeView& node = *view.add_nodes();
+      node.mutable_node()->set_id(id);
+      node.mutable_node()->set_domain(std::to_string(id));
+      node.set_up(true);
+      node.set_pool_capacity_bytes(capacity);
+      node.set_pool_used_bytes(used);
+      node.set_log_debt_bytes(debt);
+    }
+    directory.update(view);
+  }
+  void limit(uint64_t operations, uint64_t bytes) {
+    pb::Limits limits;
+    limits.set_operations_per_second(operations);
+    limits.set_bytes_per_second(bytes);
+    turnstile.set_limits(limits);
+  }
+
+  Task<> admit(log::RecordHeader header) {
+    if (!turnstile.try_admit_write(header)) co_await turnstile.admit_write(header, true);
+  }
+  Task<> keep_writing(uint64_t bytes) {
+    while (co_await attempt(admit({.length = bytes}))) {
+      written += bytes;
+      co_await env.sleep(100us);
+    }
+  }
+  void start_writers(int count, uint64_t bytes = kBlockBytes) {
+    for (int i = 0; i < count; ++i) host.spawn(keep_writing(bytes));
+  }
+  uint64_t written_in(Duration duration) {
+    written = 0;
+    world.run_for(duration);
+    return written;
+  }
+  Duration time_of(Task<> task) {
+    const Duration start = world.now();
+    world.run(host, std::move(task));
+    return world.now() - start;
+  }
+
+  sim::World world;
+  sim::Process& host = world.process("host");
+  Env& env = host.env();
+  cluster::Directory directory;
+  Credits credits{env};
+  PoolGuard pool{env, directory};
+  Turnstile turnstile{env, credits, pool};
+  uint64_t written = 0;
+};
+
+TEST(CostTest, PartialBlocksCountAsWholeOnes) {
+  const uint64_t block = pool_bytes_for(0, kBlockBytes, false);
+  EXPECT_GT(block, kBlockBytes);
+  EXPECT_EQ(pool_bytes_for(512, 512, false), block);
+  EXPECT_EQ(pool_bytes_for(3584, 1024, false), 2 * block);
+  EXPECT_LT(pool_bytes_for(0, kTiB, true), kSectorBytes);
+  EXPECT_GT(pool_bytes_for(512, kTiB, true), 2 * block);
+}
+
+TEST_F(TurnstileTest, WithNoPressureAndNoLimitsNothingSuspends) {
+  EXPECT_TRUE(turnstile.reads_are_free());
+  EXPECT_TRUE(turnstile.try_admit_write({.length = kBlockBytes}));
+}
+
+TEST_F(TurnstileTest, TheLowestGrantRulesUntilItIsWithdrawn) {
+  credits.set_grant(1, {.share = 4 * kMiB, .burst = 64 * kKiB});
+  credits.set_grant(2, {.share = kMiB, .burst = 64 * kKiB});
+  start_writers(4);
+  EXPECT_NEAR(written_in(10s), 10 * kMiB, 128 * kKiB);
+  EXPECT_TRUE(turnstile.reads_are_free());
+  credits.set_grant(2, {});
+  EXPECT_NEAR(written_in(1s), 4 * kMiB, 128 * kKiB);
+  credits.set_grant(1, {});
+  EXPECT_GT(written_in(1s), 50 * kMiB);
+}
+
+TEST_F(TurnstileTest, AnIdleDiskSavesNoMoreThanItsBurst) {
+  credits.set_grant(1, {.share = kMiB, .burst = 64 * kKiB});
+  world.run(host, admit({.length = kBlockBytes}));
+  world.run_for(1min);
+  start_writers(4);
+  EXPECT_NEAR(written_in(1s), kMiB + 64 * kKiB, 16 * kKiB);
+}
+
+TEST_F(TurnstileTest, LimitsHoldAndChangeWhileRequestsWait) {
+  limit(100, 0);
+  start_writers(16);
+  EXPECT_NEAR(written_in(10s), 1000 * kBlockBytes, 20 * kBlockBytes);
+  limit(0, 2 * kMiB);
+  EXPECT_NEAR(written_in(10s), 20 * kMiB, 256 * kKiB);
+  limit(0, 1);
+  EXPECT_LE(written_in(10s), kBlockBytes);
+  limit(0, 0);
+  EXPECT_GT(written_in(10ms), 100 * kBlockBytes);
+}
+
+TEST_F(TurnstileTest, AReadCountsButDoesNotQueueBehindWrites) {
+  limit(100, 0);
+  start_writers(64);
+  world.run_for(1s);
+  written = 0;
+  Duration total{};
+  for (int i = 0; i < 50; ++i) {
+    const Duration took = time_of(turnstile.admit_read(kBlockBytes));
+    EXPECT_LT(took, 25ms);
+    total += took;
+  }
+  EXPECT_NEAR(written / kBlockBytes + 50, total / 10ms, 3);
+}
+
+TEST_F(TurnstileTest, ClosingLetsWaitersGo) {
+  credits.set_grant(1, {.share = 1, .burst = 1});
+  start_writers(1);
+  world.run_for(1s);
+  turnstile.close();
+  EXPECT_GT(written_in(1ms), 0);
+}
+
+TEST_F(TurnstileTest, AHostTakesOnlyItsPartOfTheSlackUntilTheViewCouldShowIt) {
+  show_pool(kGiB, 900 * kMiB);
+  const auto slack = static_cast<double>(*pool_slack(directory.view()));
+  start_writers(8, kSectorBytes);
+  const uint64_t blocks = written_in(1min) / kSectorBytes;
+  EXPECT_NEAR(blocks * pool_bytes_for(0, kSectorBytes, false), slack / 2, 2 * kBlockBytes);
+  directory.confirm(env.now());
+  EXPECT_GT(written_in(1s), 0);
+}
+
+TEST_F(TurnstileTest, AtTheLineWritesAreRefusedAndZeroingsGoOn) {
+  show_pool(kGiB, 800 * kMiB, 160 * kMiB);
+  const Result<> refused = world.run(host, attempt(admit({.length = kBlockBytes})));
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code(), Code::kNoSpace);
+  EXPECT_LT(time_of(admit({.length = kGiB, .kind = log::Kind::kZero})), 1ms);
+  show_pool(kGiB, 800 * kMiB, 100 * kMiB);
+  world.run_for(200ms);
+  EXPECT_LT(time_of(admit({.length = kBlockBytes})), 1ms);
+}
+
+}  // namespace
+}  // namespace millpond::admission
