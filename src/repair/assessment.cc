@@ -53,12 +53,11 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   std::map<std::string, uint64_t> bytes_by_trouble;
   for (const GroupState& group : picture.groups) {
     const auto& members = group.record.nodes();
-    const auto any = [&](auto test) { return std::ranges::any_of(members, test); };
-    if (!any([&](NodeId id) { return picture.node(id).readable; }) &&
+    if (std::ranges::none_of(members, [&](NodeId id) { return picture.node(id).readable; }) &&
         (group.bytes > 0 || !group.measured)) {
       assessment.available = false;
     }
-    if (!any([&](NodeId id) { return picture.nodes.contains(id); })) {
+    if (picture.registered_members(group) == 0) {
       bytes_by_trouble
           ["were all on nodes that have been wiped or removed: bring one back with its "
            "pool, or delete the disks that `millpond check` names and run it again"] +=

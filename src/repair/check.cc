@@ -3,6 +3,7 @@
 #include <set>
 
 #include "io/task_group.h"
+#include "repair/picture.h"
 #include "repair/settle.h"
 
 namespace millpond::repair {
@@ -70,13 +71,32 @@ Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckR
     nodes.push_back(check_node(peers, view.node(), findings));
   }
   co_await run_all(network.env(), std::move(nodes));
-  for (const pb::GroupView& view : directory.view().groups()) {
-    for (const NodeId node : view.group().nodes()) {
-      if (directory.node(node) != nullptr) continue;
-      findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
-    }
+  const Picture picture(directory.view(), {});
+  for (const GroupState& group : picture.groups) {
+    // Whether a group with no copy left held anything is for the maps to say.
+    const int left = picture.registered_members(group);
+    if (left == 0 || left == group.record.nodes_size()) continue;
+    findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
   }
   report.problems.insert(report.problems.end(), findings.problems.begin(), findings.problems.end());
+}
+
+Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {
+  const Picture picture(view, {});
+  for (const GroupState& group : picture.groups) {
+    if (picture.registered_members(group) > 0) continue;
+    pb::Group record;
+    record.set_id(group.record.id());
+    record.set_version(group.record.version());
+    for (std::vector<NodeId> members; members.size() < picture.copies;) {
+      const NodeState* home = picture.find_home(members, 0);
+      if (home == nullptr) co_return;
+      members.push_back(home->id);
+      record.add_nodes(home->id);
+      record.add_boots(home->boot);
+    }
+    co_await change_group(meta, record, group.revision);
+  }
 }
 
 }  // namespace millpond::repair

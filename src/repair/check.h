@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/directory.h"
+#include "meta/client.h"
 #include "rpc/network.h"
 
 namespace millpond::repair {
@@ -18,5 +19,9 @@ struct CheckReport {
 // Has every node read all its copies and mend them from its partners. `report` grows as the check
 // goes on, so it also serves as progress.
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report);
+
+// Gives new, empty nodes to each group whose nodes have all been wiped or removed. Call it only on
+// finding that no map names a segment that is missing.
+Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta);
 
 }  // namespace millpond::repair

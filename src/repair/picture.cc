@@ -99,6 +99,11 @@ const NodeState& Picture::node(NodeId id) const {
   return found == nodes.end() ? gone : found->second;
 }
 
+int Picture::registered_members(const GroupState& group) const {
+  return static_cast<int>(std::ranges::count_if(group.record.nodes(),
+                                                [this](NodeId id) { return nodes.contains(id); }));
+}
+
 bool Picture::is_verified(const GroupState& group, NodeId member) const {
   return nodes.contains(member) && pool::is_verified(group.record, member, node(member).boot);
 }

@@ -58,6 +58,7 @@ class Picture {
   // A node that is not registered is gone.
   const NodeState& node(NodeId id) const;
 
+  int registered_members(const GroupState& group) const;
   // Whether the member is known to hold every committed segment, in its present boot.
   bool is_verified(const GroupState& group, NodeId member) const;
   // Whether the members that can be read are sure to have all that is left of the group.
