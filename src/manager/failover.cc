@@ -37,10 +37,12 @@ Failover::Failover(meta::Client meta, const Roster& roster, const Liveness& live
   tasks_.spawn(watch());
 }
 
-size_t Failover::suspects() const {
-  return std::ranges::count_if(moves_, [&](const auto& each) {
-    return each.second.strikes > kFreeStrikes && each.second.not_before > meta_.env.now();
-  });
+std::vector<DiskId> Failover::held_back() const {
+  std::vector<DiskId> disks;
+  for (const auto& [disk, move] : moves_) {
+    if (move.not_before > meta_.env.now()) disks.push_back(disk);
+  }
+  return disks;
 }
 
 Task<> Failover::watch() {
@@ -76,7 +78,7 @@ void Failover::review_hosts() {
     return !each.second.looking && !lost.contains(each.first);
   });
   for (const std::string_view name : lost) {
-    Loss& loss = losses_.try_emplace(std::string(name), Loss{now, now}).first->second;
+    Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now}).first->second;
     if (now >= loss.next_look && !std::exchange(loss.looking, true)) {
       tasks_.spawn(look_at(std::string(name)));
     }
@@ -88,9 +90,8 @@ Task<> Failover::look_at(std::string host) {
   Loss& loss = losses_.at(host);
   loss.looking = false;
   // Disks that will not move are looked at ever less often.
-  const Duration waited = meta_.env.now() - loss.noticed;
-  const Duration pause = std::clamp(waited / 4, kRetryInterval, kRecheckInterval);
-  loss.next_look = meta_.env.now() + (empty && *empty ? kRecheckInterval : pause);
+  loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
+  loss.next_look = meta_.env.now() + (empty && *empty ? kRecheckInterval : loss.pause);
 }
 
 // Returns whether the host owns nothing any more.
@@ -100,7 +101,9 @@ Task<bool> Failover::evacuate(std::string host) {
   const bool standing_in = meta_.env.now() - losses_.at(host).noticed >= kStandInDelay;
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& [ref, revision] : owned) {
-    if (standing_in || peers_.is_mine(ref.disk())) keys.push_back(meta::disks() / ref.disk());
+    if (peers_.is_mine(ref.disk()) || (standing_in && !peers_.hold_back(ref.disk()))) {
+      keys.push_back(meta::disks() / ref.disk());
+    }
   }
   std::vector<pb::Disk> disks;
   // The reads may have been slow, so silence is judged afresh.

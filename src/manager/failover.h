@@ -19,13 +19,14 @@ class Failover {
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
            const Peers& peers);
 
-  // How many disks are being held back.
-  size_t suspects() const;
+  // The disks that are not being moved, because hosts died of taking them.
+  std::vector<DiskId> held_back() const;
 
  private:
   struct Loss {
     Time noticed;
     Time next_look;
+    Duration pause{};
     bool looking = false;
   };
   struct Move {

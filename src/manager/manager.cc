@@ -124,11 +124,15 @@ void Manager::add_routes() {
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
+  const bool from_peer = !pulse.has_heartbeat();
   liveness_.hear(std::move(*pulse.mutable_heartbeat()));
   store_.hear_of(pulse.revision());
   if (pulse.changed() != 0) roster_.want(pulse.changed());
   pb::PulseReply reply = overview_.answer(pulse);
-  reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
+  if (from_peer) {
+    reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
+    for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);
+  }
   co_return reply;
 }
 

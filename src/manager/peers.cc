@@ -36,6 +36,10 @@ bool Peers::is_mine(uint64_t key) const {
   return std::ranges::max_element(peers_, {}, claim)->address == self_;
 }
 
+bool Peers::hold_back(DiskId disk) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.held_back.contains(disk); });
+}
+
 void Peers::announce(Revision revision) {
   if (revision <= announced_) return;
   announced_ = revision;
@@ -51,7 +55,11 @@ Task<> Peers::watch(Peer& peer) {
         co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
     peer.up = reply.has_value();
     peer.fit = reply && reply->reaches_store() && reply->informed();
-    if (reply) peer.cleaned_bytes = reply->cleaned_bytes();
+    peer.held_back.clear();
+    if (reply) {
+      peer.cleaned_bytes = reply->cleaned_bytes();
+      peer.held_back.insert(reply->held_back().begin(), reply->held_back().end());
+    }
     if (!reply || pulse.changed() == announced_) co_await news_.wait_until(next);
   }
 }

@@ -1,6 +1,7 @@
 // The other managers, and the split of background work among those that are fit for it.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class Peers {
     bool up = true;
     bool fit = true;  // it reaches etcd and hears the nodes
     uint64_t cleaned_bytes = 0;
+    std::set<DiskId> held_back;
   };
 
   Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all);
@@ -27,6 +29,8 @@ class Peers {
   const std::vector<Peer>& all() const { return peers_; }
   // Rendezvous hashing: when a manager comes or goes, only its own share moves.
   bool is_mine(uint64_t key) const;
+  // Whether another manager is putting off the takeover of this disk.
+  bool hold_back(DiskId disk) const;
   // Tells the others at once that the roster changed at `revision`.
   void announce(Revision revision);
 

@@ -245,7 +245,9 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
 
 void Status::add_managers(pb::ClusterStatus& status) const {
   status.set_cleaned_bytes(status.cleaned_bytes() + context_.cleaner.cleaned_bytes());
+  size_t suspects = failover_.held_back().size();
   for (const Peers::Peer& peer : peers_.all()) {
+    suspects += peer.held_back.size();
     status.set_cleaned_bytes(status.cleaned_bytes() + peer.cleaned_bytes);
     pb::ManagerStatus& manager = *status.add_managers();
     manager.set_address(peer.address);
@@ -255,7 +257,7 @@ void Status::add_managers(pb::ClusterStatus& status) const {
           "it does not answer", "start it with `millpond manager`");
     }
   }
-  if (const size_t suspects = failover_.suspects(); suspects != 0) {
+  if (suspects != 0) {
     add(status, Problem::DEGRADED, fmt::format("the takeover of {} disks is held back", suspects),
         "hosts died soon after taking them", "read those hosts' logs; `disk attach` overrides");
   }

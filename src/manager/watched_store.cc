@@ -49,13 +49,14 @@ void WatchedStore::hear_of(Revision revision) {
 }
 
 std::optional<std::string> WatchedStore::outage() const {
-  if (last_inspected_ >= env_.now() - kOutage) return std::nullopt;
+  if (trusted_ && last_read_ >= env_.now() - kOutage) return std::nullopt;
   return last_failure_;
 }
 
 Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
   const Revision floor = request.revision() == 0 ? highest_ : 0;
   pb::ReadReply reply = co_await store_.read(std::move(request));
+  last_read_ = env_.now();
   if (reply.revision() < floor) {
     suspect("its revision has fallen");
     highest_ = 0;
@@ -76,7 +77,6 @@ void WatchedStore::suspect(std::string_view evidence) {
 Task<> WatchedStore::inspect() {
   const Result<> result = co_await attempt(settle_cluster());
   last_failure_ = result ? "it is slow to answer" : result.error().what();
-  if (result) last_inspected_ = env_.now();
   unwrap(result);
 }
 

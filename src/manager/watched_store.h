@@ -30,7 +30,7 @@ class WatchedStore : public meta::Store {
   // Another process has seen the store at this revision.
   void hear_of(Revision revision);
 
-  // Why the store cannot be used, once inspections have been failing for a moment.
+  // Why the store cannot be used, once reads have been failing for a moment.
   std::optional<std::string> outage() const;
 
   // Called with its revision after a commit to a node, host or group; with zero if unanswered.
@@ -50,7 +50,7 @@ class WatchedStore : public meta::Store {
   bool went_back_ = false;             // and the record does not say so yet
   bool store_noticed_ = false;         // ReadReply.went_back, which stays set, has been acted on
   std::optional<Revision> trusted_;    // reads from here on see the flag if it is due
-  Time last_inspected_ = Time::min();  // with success
+  Time last_read_ = Time::min();  // with success
   std::string last_failure_ = "it has not answered yet";
 };
 

@@ -1,0 +1,1 @@
+millpond_test(manager manager sim_world)

@@ -1,0 +1,252 @@
+// Registration, the view, and what managers conclude from silence.
+#include "base/probe.h"
+#include "meta/catalog.h"
+#include "unit/manager/site.h"
+
+namespace millpond::manager {
+namespace {
+
+using Registration = Site;
+using View = Site;
+
+TEST_F(Registration, ANameIsRefusedWhileItsHolderIsUpAndFreeOnceItIsNot) {
+  start(2, 3, 1);
+  start_node("other", "n0");
+  start_host("twin", "h0");
+  world.run_for(2s);
+  EXPECT_EQ(nodes["other"].refusal->code(), Code::kExists);
+  EXPECT_EQ(hosts["twin"].refusal->code(), Code::kExists);
+
+  process("h0").kill();
+  start_host("twin", "h0");
+  world.run_for(3s);
+  EXPECT_EQ(records(meta::hosts()).at(0).address(), "twin:1");
+}
+
+TEST_F(Registration, AWipedNodeReplacesItsOldId) {
+  start(1, 3, 1);
+  const NodeId old = nodes["n1"].id;
+  process("n1").kill();
+  start_node("n1", "n1", 99);
+  world.run_for(1s);
+  EXPECT_EQ(hosts["h0"].uplink->directory().node(old), nullptr);
+  EXPECT_TRUE(hosts["h0"].uplink->directory().node(99)->up());
+}
+
+TEST_F(Registration, OnePoolCannotJoinUnderTwoNames) {
+  start(1, 3, 0);
+  start_node("copy", "copy", nodes["n0"].id);
+  world.run_for(1s);
+  EXPECT_EQ(nodes["copy"].refusal->code(), Code::kExists);
+}
+
+TEST_F(Registration, TotalsSurviveAHostsRestart) {
+  start(1, 3, 1);
+  hosts["h0"].report.set_written_bytes(1000);
+  world.run_for(1s);
+  process("h0").kill();
+  start_host("h0", "h0");
+  hosts["h0"].report.set_written_bytes(1);
+  world.run_for(1s);
+  EXPECT_EQ(ask(admin::kStatus).written_bytes(), 1001U);
+}
+
+TEST_F(View, ShowsADeadOrFailedNodeEvenWhileEtcdIsDown) {
+  start(2, 4, 1);
+  EXPECT_EQ(nodes_up(), "n0 n1 n2 n3");
+  store.available = false;
+  process("n1").cut_power();
+  nodes["n3"].failure = "a sync failed";
+  world.run_for(2500ms);
+  EXPECT_EQ(nodes_up(), "n0 n2");
+}
+
+TEST_F(View, AManagerThatIsCutOffPausedOrNewTakesNoNodeDown) {
+  start(1, 3, 1);
+  const auto stays_whole = [&](Duration time) {
+    const Duration end = world.now() + time;
+    world.run_until([&] { return world.now() >= end || nodes_up() != "n0 n1 n2"; });
+    return nodes_up() == "n0 n1 n2";
+  };
+  process("m0").pause();
+  world.run_for(10s);
+  process("m0").resume();
+  EXPECT_TRUE(stays_whole(5s));
+
+  for (auto& [name, node] : nodes) world.wires().cut(process("m0"), *node.process);
+  EXPECT_TRUE(stays_whole(10s));
+  process("m0").kill();
+  start_manager("m0");
+  EXPECT_TRUE(stays_whole(10s));
+  EXPECT_EQ(hosts["h0"].uplink->directory().view().nodes(0).pool_capacity_bytes(), kTiB);
+  world.wires().heal_all();
+  EXPECT_TRUE(stays_whole(10s));
+}
+
+TEST_F(View, ComesFromTheManagerThatHearsMost) {
+  start(2, 3, 6);
+  world.wires().cut(process("m0"), process("n2"));
+  world.run_for(3s);
+  for (const auto& [name, host] : hosts) EXPECT_EQ(nodes_up(name), "n0 n1 n2") << name;
+}
+
+TEST_F(View, ReachesTheHostsOfEveryManagerWithinAHeartbeatOrTwo) {
+  start(3, 3, 9);
+  ask(admin::kDrainNode, about<pb::MemberRequest>("n0"));
+  world.run_for(400ms);
+  for (const auto& [name, host] : hosts) {
+    EXPECT_TRUE(host.uplink->directory().view().nodes(0).node().draining()) << name;
+  }
+}
+
+TEST_F(View, IsNotSentAgainWhileNothingChanges) {
+  start(1, 3, 20);
+  const uint64_t before = world.wires().bytes_sent();
+  world.run_for(10s);
+  const uint64_t heartbeats = 23 * 4 * 10;
+  EXPECT_LT((world.wires().bytes_sent() - before) / heartbeats, 200U);
+}
+
+class Failover : public Site {
+ protected:
+  void SetUp() override {
+    start(3, 3, 4);
+    desktops(30, "h0");
+    probe_counts().clear();
+  }
+  bool moves_within(Duration limit) {
+    world.run_for(limit);
+    return owned("h0") == 0;
+  }
+  static uint64_t orders() { return probe_counts()["manager.failover"]; }
+};
+
+TEST_F(Failover, SpreadsADeadHostsDisksOnceItHasBeenSilentLongEnough) {
+  process("h0").cut_power();
+  EXPECT_FALSE(moves_within(1200ms));
+  EXPECT_TRUE(moves_within(700ms));
+  EXPECT_EQ(orders(), 30U);
+  for (const char* host : {"h1", "h2", "h3"}) EXPECT_NEAR(owned(host), 10, 2) << host;
+}
+
+TEST_F(Failover, IsNotHeldUpByANodeAndAManagerThatFreezeAtTheSameMoment) {
+  for (const char* name : {"h0", "n1", "m0"}) process(name).pause();
+  EXPECT_TRUE(moves_within(2s));
+}
+
+TEST_F(Failover, IsNotHeldUpByAManagerThatFreezesAsItBegins) {
+  process("h0").pause();
+  world.run_for(1400ms);
+  process("m1").pause();
+  EXPECT_TRUE(moves_within(1200ms));
+}
+
+TEST_F(Failover, MovesTheDisksOfAHostThatReachesOnlyTheManagers) {
+  for (auto& [name, node] : nodes) world.wires().cut(process("h0"), *node.process);
+  EXPECT_TRUE(moves_within(2s));
+}
+
+TEST_F(Failover, MovesTheDisksOfAHostThatTooFewNodesHear) {
+  for (const char* node : {"n0", "n1"}) world.wires().cut(process("h0"), process(node));
+  EXPECT_FALSE(moves_within(4s));
+  EXPECT_TRUE(moves_within(2s));
+}
+
+TEST_F(Failover, LeavesAHostThatOnlyTheManagersHaveLost) {
+  for (const char* name : {"m0", "m1", "m2"}) world.wires().cut(process("h0"), process(name));
+  world.run_for(1min);
+  EXPECT_EQ(orders(), 0U);
+}
+
+TEST_F(Failover, IsNotSetOffByPausesOfManagersOrNodesOrByASlowStore) {
+  const std::vector<std::vector<std::string>> groups = {
+      {"m0", "m1", "m2"}, {"n0", "n1", "n2"}, {"n0", "n1"}, {"m0", "m1", "m2", "n0", "n1", "n2"}};
+  for (const auto& group : groups) {
+    for (const Duration pause : {Duration(1s), Duration(2s), Duration(20s)}) {
+      for (const std::string& name : group) process(name).pause();
+      world.run_for(pause);
+      for (const std::string& name : group) process(name).resume();
+      world.run_for(10s);
+    }
+  }
+  store.latency = {500ms, 900ms};
+  world.run_for(30s);
+  EXPECT_EQ(orders(), 0U);
+}
+
+TEST_F(Failover, GivesAHostTimeToReturnAfterTheWholeClusterRestarts) {
+  world.shut_down();
+  for (const char* name : {"m0", "m1", "m2"}) start_manager(name);
+  for (const char* name : {"n0", "n1", "n2"}) start_node(name, name);
+  start_host("h1", "h1");
+  EXPECT_FALSE(moves_within(25s));
+  EXPECT_EQ(orders(), 0U);
+  EXPECT_TRUE(moves_within(10s));
+}
+
+TEST_F(Failover, ResumesWhenEtcdReturns) {
+  store.available = false;
+  process("h0").kill();
+  world.run_for(20s);
+  store.available = true;
+  EXPECT_TRUE(moves_within(4s));
+}
+
+TEST_F(Failover, HoldsBackADiskThatKillsItsHosts) {
+  for (const char* name : {"h4", "h5", "h6"}) start_host(name, name);
+  world.run_for(1s);
+  poison = disk("desk-0007").id();
+  process("h0").kill();
+  world.run_for(14s);
+  const auto alive = std::ranges::count_if(hosts, [](auto& each) { return each.second.uplink; });
+  EXPECT_EQ(alive, 4);
+  EXPECT_GT(probe_counts()["manager.disk_held_back"], 0U);
+
+  poison = 0;
+  world.run_for(30s);
+  for (const pb::Disk& each : records(meta::disks())) {
+    EXPECT_TRUE(each.owner().empty() || hosts[each.owner()].uplink) << each.name();
+  }
+}
+
+class Restore : public Site {
+ protected:
+  bool deletion_stopped() const {
+    return records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).at(0).deletion_stopped();
+  }
+};
+
+TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
+  start(2, 3, 0);
+  create("a");
+  world.shut_down();
+  ++store_id;
+  start_manager("m0");
+  start_manager("m1");
+  create("b");
+  EXPECT_TRUE(deletion_stopped());
+  EXPECT_GT(disk("a").term(), 1'000'000U);
+  for (const pb::Layer& layer : records(meta::layers())) {
+    EXPECT_EQ(layer.term() > 1'000'000U, layer.id() == disk("a").layer());
+  }
+  EXPECT_NE(ask(admin::kStatus).health(), "ok");
+
+  ask(admin::kResumeDeletion);
+  world.run_for(10s);
+  EXPECT_FALSE(deletion_stopped());
+}
+
+TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
+  start(1, 3, 1);
+  desktops(3);
+  world.run_for(10s);
+  EXPECT_FALSE(deletion_stopped());
+  pb::ClusterView from_the_future = hosts["h0"].uplink->directory().view();
+  from_the_future.set_revision(store.revision() + 1000);
+  hosts["h0"].uplink->directory().update(from_the_future);
+  world.run_for(3s);
+  EXPECT_TRUE(deletion_stopped());
+}
+
+}  // namespace
+}  // namespace millpond::manager
