@@ -29,7 +29,7 @@ function(install_unit role description)
   install(FILES ${made}/millpond-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 
-install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes")
+install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes" "ReadWritePaths=/etc/millpond/certs")
 install_unit(manager "manager" "PrivateDevices=yes")
 install_unit(node "storage node")
 install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"

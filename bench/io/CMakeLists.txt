@@ -1,0 +1,5 @@
+find_package(GTest REQUIRED)
+add_executable(io_bench main.cc)
+set_target_properties(io_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_include_directories(io_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(io_bench PRIVATE etcd GTest::gtest)
