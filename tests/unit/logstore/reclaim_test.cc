@@ -83,18 +83,22 @@ struct LargerLogTest : ReclaimTest {
 TEST_F(LargerLogTest, OwnersAreAskedEvenlyAndForLargeBatches) {
   world.run_for(2s);
   constexpr DiskId kDisks = 400;
-  constexpr Seq kRounds = 160;  // four times round the log
+  constexpr size_t kRounds = 160;  // four times round the log
   std::vector<size_t> asked(kRounds / 10);
-  for (Seq seq = 1; seq <= kRounds; ++seq) {
-    for (DiskId disk = 1; disk <= kDisks; ++disk) send(make_record({disk, seq}, kBlockBytes));
+  std::map<DiskId, Seq> last;
+  for (size_t round = 0; round < kRounds; ++round) {
+    for (DiskId i = 0; i < kDisks; ++i) {
+      const DiskId disk = 1 + world.random().below(kDisks);
+      send(make_record({disk, ++last[disk]}, kBlockBytes));
+    }
     world.run_for(50ms);
-    asked[(seq - 1) / 10] += wanted.size();
-    for (const DiskId disk : std::exchange(wanted, {})) release(disk, seq);
+    asked[round / 10] += wanted.size();
+    for (const DiskId disk : std::exchange(wanted, {})) release(disk, last[disk]);
   }
   EXPECT_THAT(verdicts, testing::Each(testing::Pair(testing::_, Verdict::kDurable)));
-  // A disk destages about every 42% of the log, which is every 15 rounds: 267 in ten.
+  // A disk destages about every 42% of the log, or 16 rounds, so 250 of them do in ten rounds.
   EXPECT_THAT(std::span(asked).subspan(1),
-              testing::Each(testing::AllOf(testing::Ge(200), testing::Le(335))))
+              testing::Each(testing::AllOf(testing::Ge(200), testing::Le(300))))
       << testing::PrintToString(asked);
 }
 
