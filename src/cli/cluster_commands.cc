@@ -29,15 +29,14 @@ void check(Context& context) {
       context.call(admin::kCheck, {}, "Reading every copy and every map");
   if (!report.faults().empty()) context.exit_status = 1;
   if (context.json) {
-    return print_json({{"segments", report.segments()},
-                       {"layers", report.layers()},
+    return print_json({{"layers", report.layers()},
                        {"read_bytes", report.bytes()},
                        {"mended", report.mended()},
                        {"faults", std::vector(report.faults().begin(), report.faults().end())}});
   }
   for (const std::string& fault : report.faults()) fmt::print("{}\n", fault);
-  fmt::print("Read {} in {} of {}: {} mended, {} left.\n", config::human_size(report.bytes()),
-             count_text(report.segments(), "segment"), count_text(report.layers(), "layer"),
+  fmt::print("Read {} and the maps of {}: {} mended, {} left.\n",
+             config::human_size(report.bytes()), count_text(report.layers(), "layer"),
              report.mended(), count_text(report.faults_size(), "fault"));
 }
 
@@ -56,6 +55,7 @@ void add_node_commands(CLI::App& app, Context& context) {
   CLI::App& family = add_command(
       app, "node", "List, drain or remove storage nodes; alone, run one in the foreground",
       {"node ls", "node --name a"});
+  family.require_subcommand(0, 1);
   add_listing(family, context, "nodes", print_nodes);
   auto& request = context.make<pb::MemberRequest>();
 
@@ -85,6 +85,7 @@ void add_host_commands(CLI::App& app, Context& context) {
   CLI::App& family =
       add_command(app, "host", "List or remove hosts; alone, run one in the foreground",
                   {"host ls", "host --name a"});
+  family.require_subcommand(0, 1);
   add_listing(family, context, "hosts", print_hosts);
   auto& request = context.make<pb::MemberRequest>();
   CLI::App& remove = add_command(family, "remove", "Forget a host that is down and owns no disks",
@@ -106,6 +107,11 @@ void add_cluster_commands(CLI::App& app, Context& context) {
       {"check"});
   add_json(check_command, context);
   check_command.callback([&] { check(context); });
+
+  add_command(app, "resume-deletion",
+              "After a restore of the metadata, let the cleaner delete what it does not name",
+              {"resume-deletion"})
+      .callback([&] { context.call(admin::kResumeDeletion, {}); });
 
   add_node_commands(app, context);
   add_host_commands(app, context);

@@ -72,6 +72,7 @@ void add_listings(CLI::App& family, Context& context) {
   ls.callback([&] { print_disks(context.call(admin::kListDisks, list), context.json); });
 
   auto& one = context.make<pb::DiskInfoRequest>();
+  one.set_freed(true);
   CLI::App& info = add_command(family, "info", "Describe a disk", {"disk info alice"});
   add_operand(info, "NAME", *one.mutable_name(), "The disk");
   add_json(info, context);

@@ -23,13 +23,23 @@ std::string limits_text(const pb::Limits& limits) {
                      bytes == 0 ? "unlimited bandwidth" : human_size(bytes) + "/s");
 }
 
+template <class Info>
+Json exclusive_json(const Info& info) {
+  return info.has_exclusive_bytes() ? Json(info.exclusive_bytes()) : Json();
+}
+
+template <class Info>
+std::string exclusive_text(const Info& info) {
+  return info.has_exclusive_bytes() ? human_size(info.exclusive_bytes()) : "unknown";
+}
+
 Json disk_json(const pb::DiskInfo& disk) {
   return {{"name", disk.name()},
           {"size", disk.size()},
           {"parent", or_null(disk.parent())},
           {"owner", or_null(disk.owner())},
           {"used_bytes", disk.used_bytes()},
-          {"exclusive_bytes", disk.exclusive_bytes()},
+          {"exclusive_bytes", exclusive_json(disk)},
           {"snapshots", disk.snapshots()},
           {"created", disk.created()},
           {"id", fmt::format("{:016x}", disk.id())},
@@ -59,8 +69,8 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   Table table({"", ""});
   table.add({"Name", disk.name()});
   table.add({"Size", fmt::format("{} ({} bytes)", human_size(disk.size()), disk.size())});
-  table.add({"Used", fmt::format("{}; removing it frees at least {}", human_size(disk.used_bytes()),
-                                 human_size(disk.exclusive_bytes()))});
+  table.add({"Used", human_size(disk.used_bytes())});
+  table.add({"Removal frees", exclusive_text(disk)});
   table.add({"Parent", or_dash(disk.parent())});
   table.add({"Owner", or_dash(disk.owner())});
   table.add({"Snapshots", std::to_string(disk.snapshots())});
@@ -80,18 +90,18 @@ void print_limits(const pb::Limits& limits, bool json) {
 
 void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json) {
   Json snapshots = Json::array();
-  Table table({"NAME", "CREATED", ">SIZE", ">USED", ">FREES AT MOST", ">CLONES"});
+  Table table({"NAME", "CREATED", ">SIZE", ">USED", ">REMOVAL FREES", ">CLONES"});
   for (const pb::SnapshotInfo& snapshot : list.snapshots()) {
     snapshots.push_back({{"name", snapshot.name()},
                          {"disk", disk},
                          {"size", snapshot.size()},
                          {"created", snapshot.created()},
                          {"used_bytes", snapshot.used_bytes()},
-                         {"freed_at_most_bytes", snapshot.freed_at_most_bytes()},
+                         {"exclusive_bytes", exclusive_json(snapshot)},
                          {"clones", snapshot.clones()}});
     table.add({disk + "@" + snapshot.name(), date_text(snapshot.created()),
                human_size(snapshot.size()), human_size(snapshot.used_bytes()),
-               human_size(snapshot.freed_at_most_bytes()), std::to_string(snapshot.clones())});
+               exclusive_text(snapshot), std::to_string(snapshot.clones())});
   }
   json ? print_json(snapshots) : table.print();
 }

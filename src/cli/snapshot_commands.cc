@@ -16,6 +16,7 @@ void add_create(CLI::App& family, Context& context) {
 
 void add_list(CLI::App& family, Context& context) {
   auto& request = context.make<pb::DiskInfoRequest>();
+  request.set_freed(true);
   CLI::App& command =
       add_command(family, "ls", "List a disk's snapshots, oldest first", {"snapshot ls golden"});
   add_operand(*command.alias("list"), "NAME", *request.mutable_name(), "The disk");

@@ -60,9 +60,10 @@ std::string local_socket(Context& context) {
 
 // A client that has just left may count as present for a moment.
 void call_once_idle(const std::function<pb::Outcomes()>& call) {
-  for (int tries = 50;; --tries) {
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;;) {
     const pb::Outcomes outcomes = call();
-    if (outcomes.outcomes(0).code() != static_cast<uint32_t>(Code::kBusy) || tries == 0) {
+    if (outcomes.outcomes(0).code() != static_cast<uint32_t>(Code::kBusy) ||
+        std::chrono::steady_clock::now() > deadline) {
       return admin::require_success(outcomes);
     }
     std::this_thread::sleep_for(100ms);

@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import subprocess
+import threading
 import time
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -52,6 +53,10 @@ class Cluster:
         self.config = directory / "millpond.toml"
         self.env = dict(os.environ, MILLPOND_CONFIG=str(self.config))
         self._clients: list[nbd.NBD] = []
+        # Ends a test that is blocked in a request, which has no time limit of its own.
+        self._watchdog = threading.Timer(5 * PATIENCE, self.down)
+        self._watchdog.daemon = True
+        self._watchdog.start()
 
     # Commands
 
@@ -181,6 +186,7 @@ class Cluster:
 
     def destroy(self) -> None:
         """Prints the end of each log, for pytest to show, and fails if a process crashed."""
+        self._watchdog.cancel()
         self._clients.clear()
         if not self.config.exists():
             return

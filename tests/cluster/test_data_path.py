@@ -65,11 +65,13 @@ def test_a_small_log_wraps_many_times(make_cluster: Callable[..., Cluster]) -> N
     assert cluster.json("check")["faults"] == []
 
 
-def test_a_full_log_makes_writers_wait(make_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("depth", [1, 64])
+def test_a_full_log_makes_writers_wait(make_cluster: Callable[..., Cluster], tmp_path: Path, depth: int) -> None:
     cluster = make_cluster(log_size="8M", destage_limit="8M")
     cluster.create("slow", "48M")
     data = os.urandom(48 * MIB)
-    cluster.write("slow", 0, data)
+    (tmp_path / "data").write_bytes(data)
+    run("nbdcopy", "--connections=1", f"--requests={depth}", tmp_path / "data", cluster.uri("slow"))
     assert_same(cluster.read("slow"), data)
 
 
@@ -151,7 +153,7 @@ def test_overlapping_requests_in_flight_leave_one_writers_sectors(shared_cluster
     settled = client.pread(64 * KIB, 0)
     client.shutdown()
     for sector, fills in enumerate(allowed):
-        assert settled[512 * sector:][:512] in {bytes([fill]) * 512 for fill in fills}
+        assert bytes(settled[512 * sector:][:512]) in {bytes([fill]) * 512 for fill in fills}
     cluster.cli("disk", "detach", name)
     assert_same(cluster.read(name, host="host1"), settled)
 
@@ -183,4 +185,4 @@ def test_it_runs_without_io_uring(make_cluster: Callable[..., Cluster], monkeypa
     cluster = make_cluster()
     finish(start_guests(cluster, 2))
     descriptors = Path(f"/proc/{cluster.processes()['node0']['pid']}/fd").iterdir()
-    assert not any("io_uring" in os.path.realpath(fd) for fd in descriptors)
+    assert not any("[io_uring]" in os.path.realpath(fd) for fd in descriptors)

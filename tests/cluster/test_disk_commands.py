@@ -19,7 +19,7 @@ def test_create_list_and_info(shared_cluster: Cluster) -> None:
         cluster.create(name, size)
     listed = cluster.json("disk", "ls", "ls-")
     assert [disk["size"] for disk in listed] == [40 * GIB] * 3 + [1024]
-    assert listed[0] == cluster.json("disk", "info", "ls-a")
+    assert cluster.json("disk", "info", "ls-a") == {**listed[0], "exclusive_bytes": 0}
     assert (listed[0]["parent"], listed[0]["owner"], listed[0]["used_bytes"]) == (None, None, 0)
 
     heading, *rows = cluster.cli("disk", "ls", "ls-").stdout.splitlines()

@@ -118,6 +118,6 @@ def test_an_interrupted_import_leaves_no_disk(make_cluster: Callable[..., Cluste
     with subprocess.Popen([MILLPOND, "disk", "import", "half", tmp_path / "large"], env=cluster.env) as work:
         wait_until(lambda: any(disk["owner"] for disk in cluster.json("disk", "ls")), "the import")
         assert "half" not in [disk["name"] for disk in cluster.json("disk", "ls")]
-        work.send_signal(signal.SIGINT)
+        work.send_signal(signal.SIGTERM)
         assert work.wait(PATIENCE) == 1
     assert cluster.json("disk", "ls") == []

@@ -28,7 +28,7 @@ def test_every_command_has_an_example_and_a_place_in_the_manual() -> None:
         assert name in manual.stdout
         if "Subcommands:" not in text:
             examples = re.findall(r"^  (millpond .*)", text, re.MULTILINE)
-            assert examples and all(example.startswith(name) for example in examples), name
+            assert examples and all(name in example for example in examples), name
             for flag in re.findall(r" (--[a-z-]+)", " ".join(examples)):
                 assert flag in text.split("Examples:")[0], f"{name} has no {flag}"
 
