@@ -1,0 +1,103 @@
+"""`millpond bench storm` on real clusters."""
+
+from __future__ import annotations
+
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Callable
+
+import pytest
+
+from cluster import MIB, MILLPOND, PATIENCE, Cluster
+
+MakeCluster = Callable[..., Cluster]
+
+
+def start_storm(cluster: Cluster, *flags: object) -> subprocess.Popen[str]:
+    return subprocess.Popen(
+        [MILLPOND, "bench", "storm", "--json", *map(str, flags)],
+        env=cluster.env,
+        text=True,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    )
+
+
+def await_boot(storm: subprocess.Popen[str]) -> None:
+    assert storm.stderr is not None
+    said = ""
+    while "booting" not in said:
+        line = storm.stderr.readline()
+        assert line, f"the storm never started:\n{said}"
+        said += line
+
+
+def report_of(storm: subprocess.Popen[str], status: int = 0) -> Any:
+    output, progress = storm.communicate(timeout=PATIENCE)
+    assert output, progress
+    report = json.loads(output)
+    assert storm.returncode == status, (report["tally"]["wrong_reads"], report["tally"]["failures"])
+    return report
+
+
+def test_a_storm_on_aged_disks_verifies_reports_and_cleans_up(cluster: Cluster) -> None:
+    report = report_of(start_storm(cluster, "--desktops", 8, "--seconds", 2, "--aged", "1M"))
+    assert report["right"] and report["warm_hosts"] == 0
+    assert report["tally"]["snapshots"]["count"] == 8 and report["clones"] == 26
+    assert report["write_amplification"] > 2
+    assert set(report["roles"]) == {"client", "etcd", "host", "manager", "node"}
+    assert cluster.json("disk", "ls") == []
+
+
+def test_a_wrong_byte_fails_the_storm(cluster: Cluster) -> None:
+    """Another client zeroes the disk under the desktop."""
+    cluster.create("victim", "64M")
+    intruder = cluster.open("victim")
+    storm = start_storm(cluster, "--seconds", 3, "--overwrite", cluster.uri("victim"))
+    await_boot(storm)
+    intruder.zero(64 * MIB, 0)
+    report = report_of(storm, status=1)
+    assert not report["right"]
+    assert "the sector at byte" in report["tally"]["wrong_reads"]["first"][0]
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_desktops_follow_their_disks_when_a_host_and_a_node_fail(
+    make_cluster: MakeCluster, fault: str
+) -> None:
+    cluster = make_cluster(hosts=3)
+    storm = start_storm(cluster, "--desktops", 32, "--seconds", 4, "--snapshots", 0, "--clones", 0)
+    await_boot(storm)
+    getattr(cluster, fault)("host0", "node0")
+    report = report_of(storm)
+    cluster.kill(*(name for name in ("host0", "node0") if cluster.processes()[name]["pid"]))
+    assert report["tally"]["reconnections"] >= 16
+    everyone, undisturbed = report["tally"]["latencies"], report["undisturbed"]
+    assert undisturbed["writes"]["count"] < everyone["writes"]["count"]
+
+
+def test_shards_share_images_and_merge(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(hosts=4)
+    flags = ["--desktops", 9, "--seconds", 1, "--start-at", int(time.time()) + 15]
+    shards = [start_storm(cluster, *flags, "--shard", f"{i}/2") for i in range(2)]
+    reports = [report_of(shard) for shard in shards]
+    files = [tmp_path / f"shard{i}.json" for i in range(2)]
+    for file, report in zip(files, reports):
+        file.write_text(json.dumps(report))
+    merged = cluster.json("bench", "merge", *files)
+    assert (merged["desktops"], merged["images"], merged["hosts"]) == (9, 2, 2)
+    assert merged["tally"]["read_bytes"] == sum(r["tally"]["read_bytes"] for r in reports)
+    assert (merged["roles"]["client"]["processes"], merged["roles"]["node"]["processes"]) == (2, 3)
+    assert cluster.json("disk", "ls") == []
+
+
+def test_an_interrupted_storm_removes_its_disks(cluster: Cluster) -> None:
+    storm = start_storm(cluster, "--desktops", 4, "--seconds", 20)
+    await_boot(storm)
+    storm.send_signal(signal.SIGINT)
+    assert "interrupted" in storm.communicate(timeout=PATIENCE)[1]
+    assert storm.returncode == 1
+    assert cluster.json("disk", "ls") == []
