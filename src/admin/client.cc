@@ -56,20 +56,27 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
   pb::Intent intent;
   intent.set_id(env.random() | 1);
   std::optional<Time> give_up;
-  for (;;) {
+  for (bool unanswered = false;;) {
     try {
       const Contact contact = co_await find_manager(changes && intent.revision() == 0);
       if (intent.revision() == 0) intent.set_revision(contact.revision);
       co_return co_await call_while_alive(contact.manager, method, encode(intent));
     } catch (const Error& error) {
-      // The revision was compacted before the command began. A retry could not know that it had
-      // not.
-      if (error.code() == Code::kStale && !give_up) {
-        intent.set_revision(0);
-        continue;
-      }
       if (!give_up) give_up = env.now() + patience_;
-      if (error.code() != Code::kUnavailable || env.now() >= *give_up) throw;
+      // The intent's revision has been compacted, so this attempt did nothing.
+      if (error.code() == Code::kStale) {
+        if (changes && unanswered) {
+          throw Error(Code::kUndecided,
+                      "a manager failed during the command, which may or may not "
+                      "have been carried out: look, then repeat it");
+        }
+        intent.set_revision(0);
+      } else if (error.code() == Code::kUnavailable) {
+        unanswered = intent.revision() != 0;
+      } else {
+        throw;
+      }
+      if (env.now() >= *give_up) throw;
     }
     co_await env.sleep(kRetryPause);
   }

@@ -1,1 +1,1 @@
-millpond_library(manager admin cleaner cluster control pool repair)
+millpond_library(manager admin admission cleaner cluster control repair)

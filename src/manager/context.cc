@@ -132,8 +132,7 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   if (!restarted && !context.hosts.is_silent(disk.owner_session())) co_return false;
   pb::AttachOrder order;
   order.set_disk(disk.id());
-  // The roster may be the one that is behind, so a host that seems restarted decides for itself.
-  order.set_take_from(restarted ? 0 : disk.owner_session());
+  order.set_take_from(disk.owner_session());
   const std::string host = restarted ? disk.owner() : context.hosts.place({&disk, 1}).front();
   co_await context.hosts.order(host, control::kAttach, order);
   co_return true;

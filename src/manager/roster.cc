@@ -1,7 +1,5 @@
 #include "manager/roster.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 namespace millpond::manager {
@@ -42,12 +40,8 @@ Task<> Roster::refresh(Duration limit) {
 }
 
 Task<> Roster::inspect_store() {
-  for (bool reported = false;;) {
+  for (;;) {
     const Result<> result = co_await attempt(store_.inspect());
-    if (result && std::exchange(reported, false)) spdlog::info("etcd answers");
-    if (!result && store_.outage() && !std::exchange(reported, true)) {
-      spdlog::warn("etcd does not answer: {}", result.error().what());
-    }
     if (result) wake_.notify_all();
     co_await env_.sleep(result ? kInspectionInterval : kRetryPause);
   }

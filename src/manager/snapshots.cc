@@ -4,7 +4,7 @@
 namespace millpond::manager {
 namespace {
 
-constexpr size_t kParallelNudges = 256;
+constexpr size_t kParallelCalls = 256;
 
 // A snapshot as a command saw it when it began.
 struct Target {
@@ -18,6 +18,29 @@ Task<Target> resolve_snapshot(Context& context, pb::Intent intent, std::string t
   const auto disk = co_await meta::find_disk(reader, path.disk);
   const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
   co_return Target{std::move(text), snapshot.record};
+}
+
+Task<Result<Target>> look_for_snapshot(Context& context, pb::Intent intent, std::string path) {
+  Result<Target> target =
+      co_await attempt(resolve_snapshot(context, std::move(intent), std::move(path)));
+  const Code code = target ? Code::kNotFound : target.error().code();
+  if (code != Code::kNotFound && code != Code::kInvalid) throw Error(target.error());
+  co_return target;
+}
+
+using Targets = std::map<std::string, Result<Target>>;
+
+// Before anything is changed, since only then may the client begin again at a later revision.
+Task<Targets> resolve_snapshots(Context& context, pb::Intent intent, std::set<std::string> paths) {
+  std::vector<Task<Result<Target>>> reads;
+  reads.reserve(paths.size());
+  for (const std::string& path : paths) reads.push_back(look_for_snapshot(context, intent, path));
+  Targets targets;
+  auto path = paths.begin();
+  for (Result<Target>& target : co_await gather(context.env(), std::move(reads), kParallelCalls)) {
+    targets.emplace(*path++, std::move(target));
+  }
+  co_return targets;
 }
 
 meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot) {
@@ -70,8 +93,7 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot) {
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<> remove_one(Context& context, pb::Intent intent, std::string path, std::set<DiskId>& disks) {
-  const Target target = co_await resolve_snapshot(context, std::move(intent), std::move(path));
+Task<> remove_one(Context& context, Target target, std::set<DiskId>& disks) {
   co_await converge(context, [&] { return try_remove(context, target.snapshot); });
   disks.insert(target.snapshot.disk());
 }
@@ -110,7 +132,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
 }
 
 Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk seen,
-                 const std::map<std::string, Result<Target>>& targets) {
+                 const Targets& targets) {
   const bool to_origin = request.snapshot().empty();
   if (to_origin && seen.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone: name a snapshot for it", seen.name());
@@ -138,9 +160,11 @@ Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest reques
 
 Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request) {
   const std::vector names = to_vector(request.names());
+  const Targets targets =
+      co_await resolve_snapshots(context, request.intent(), {names.begin(), names.end()});
   std::set<DiskId> disks;
   const auto work = [&](size_t i, pb::Outcome&) {
-    return remove_one(context, request.intent(), names[i], disks);
+    return remove_one(context, unwrap(targets.at(names[i])), disks);
   };
   pb::Outcomes outcomes = co_await for_each_name(context, names, work);
   // Any host may be exporting them.
@@ -149,7 +173,7 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
   for (const pb::Host& host : context.hosts.serving()) {
     nudges.push_back(context.hosts.nudge(host.name(), ids));
   }
-  co_await run_all(context.env(), std::move(nudges), kParallelNudges);
+  co_await run_all(context.env(), std::move(nudges), kParallelCalls);
   co_return outcomes;
 }
 
@@ -165,13 +189,11 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
-  std::map<std::string, Result<Target>> targets;
+  std::set<std::string> paths;
   for (const Result<pb::Disk>& disk : disks) {
-    if (!disk) continue;
-    const std::string& path = request.snapshot().empty() ? disk->origin() : request.snapshot();
-    if (path.empty() || targets.contains(path)) continue;
-    targets.emplace(path, co_await attempt(resolve_snapshot(context, request.intent(), path)));
+    if (disk) paths.insert(request.snapshot().empty() ? disk->origin() : request.snapshot());
   }
+  const Targets targets = co_await resolve_snapshots(context, request.intent(), std::move(paths));
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
     return reset_one(context, request, unwrap(disks[i]), targets);
   });

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "pool/space.h"
+#include "admission/pool_guard.h"
 #include "repair/assessment.h"
 
 namespace millpond::manager {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
-constexpr uint64_t kWarnAtPercent = 75;
+constexpr uint64_t kWarnBelowPercent = 20;
 constexpr size_t kNamesShown = 5;
 
 using pb::Problem;
@@ -79,15 +79,14 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
     add(status, severity, "some data lacks a copy", "", "repair is under way");
   }
 
-  const pb::Space& pool = status.pool();
-  const std::optional<uint64_t> room = pool::destage_room(view);
+  const std::optional<int64_t> slack = admission::pool_slack(view);
   const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
-  if (room && *room <= status.log().used_bytes() / view.copies()) {
+  const uint64_t usable = status.pool().capacity_bytes() / view.copies();
+  if (slack && *slack <= 0) {
     add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
-  } else if (pool.used_bytes() > pool.capacity_bytes() / 100 * kWarnAtPercent) {
-    add(status, Problem::WARNING,
-        fmt::format("the pool is {}% full", pool.used_bytes() * 100 / pool.capacity_bytes()),
-        "writes are refused before it reaches 100%", remedy);
+  } else if (slack && std::cmp_less(*slack, usable / 100 * kWarnBelowPercent)) {
+    add(status, Problem::WARNING, "the pool is nearly full",
+        fmt::format("writes will be refused after {} MiB more", *slack / kMiB), remedy);
   }
 }
 
@@ -175,6 +174,7 @@ Task<> Status::await_heartbeats(Time asked) {
 
 void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) const {
   const repair::Reports& reports = context_.liveness.last_pool_reports();
+  uint64_t share = UINT64_MAX;
   for (const pb::NodeView& each : view.nodes()) {
     const pb::Node& record = each.node();
     pb::NodeStatus& node = *status.add_nodes();
@@ -192,6 +192,7 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) c
       add_space(*node.mutable_log(), *status.mutable_log(), log->report);
       node.set_log_device_written_bytes(log->report.device_written_bytes());
       failure = log->report.failure();
+      if (each.up() && log->report.share() != 0) share = std::min(share, log->report.share());
     }
     if (const auto pool = reports.find(record.id()); pool != reports.end()) {
       add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
@@ -207,6 +208,10 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) c
       add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }
+  }
+  if (share != UINT64_MAX) {
+    add(status, Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),
+        "writes arrive faster than they are destaged", "if it lasts, add nodes or faster pools");
   }
 }
 

@@ -76,7 +76,12 @@ void WatchedStore::suspect(std::string_view evidence) {
 
 Task<> WatchedStore::inspect() {
   const Result<> result = co_await attempt(settle_cluster());
-  last_failure_ = result ? "it is slow to answer" : result.error().what();
+  const std::string earlier =
+      std::exchange(last_failure_, result ? "it is slow to answer" : result.error().what());
+  // The store's client says when it cannot reach etcd.
+  if (!result && result.error().code() != Code::kUnavailable && last_failure_ != earlier) {
+    spdlog::error("the cluster's record cannot be used: {}", last_failure_);
+  }
   unwrap(result);
 }
 
