@@ -183,7 +183,7 @@ void add_limit(CLI::App& family, Context& context) {
       add_command(family, "limit", "Show or change a disk's weight and limits, even while it runs",
                   {"disk limit alice --iops 500 --bandwidth 50M", "disk limit alice --iops 0"});
   add_operand(*command.alias("limits"), "NAME", *request.mutable_name(), "The disk");
-  add_count(command, "--weight", weight, 1, INT32_MAX,
+  add_count(command, "--weight", weight, 1, 1000,
             "Its share under overload, where other disks have 1");
   add_count(command, "--iops", iops, 0, INT32_MAX, "The most requests a second; 0 for no limit");
   add_size(command, "--bandwidth", bandwidth, "The most bytes a second; 0 for no limit")

@@ -1,7 +1,10 @@
 #include <fmt/format.h>
+#include <grp.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <iostream>
+#include <set>
 
 #include "cli/commands.h"
 #include "config/secrets.h"
@@ -11,22 +14,49 @@ namespace millpond::cli {
 namespace {
 
 void add_machine(CLI::App& command, setup::Machine& machine) {
-  const auto add_path = [&](const std::string& flag, std::filesystem::path& path, const std::string& help) {
-    command.add_option_function<std::string>(flag, [&path](const std::string& text) { path = text; }, help)
+  const auto add_path = [&](const std::string& flag, std::filesystem::path& path,
+                            const std::string& help) {
+    command
+        .add_option_function<std::string>(
+            flag, [&path](const std::string& text) { path = text; }, help)
         ->type_name("PATH");
   };
-  command.add_flag_callback("--no-node", [&] { machine.runs_node = false; }, "This machine stores no data");
-  command.add_flag_callback("--no-host", [&] { machine.runs_host = false; }, "This machine runs no VMs");
+  command.add_flag_callback(
+      "--no-node", [&] { machine.runs_node = false; }, "This machine stores no data");
+  command.add_flag_callback(
+      "--no-host", [&] { machine.runs_host = false; }, "This machine runs no VMs");
   add_path("--data", machine.data, "For the log, the pool and etcd; default /var/lib/millpond");
   add_path("--log", machine.log, "A file, directory or empty block device for the log");
   add_path("--pool", machine.pool, "A file, directory or empty block device for the pool");
-  add_size(command, "--log-size", machine.log_bytes, "Of a file; default 8G, or a tenth of the free space if less");
+  add_size(command, "--log-size", machine.log_bytes,
+           "Of a file; default 8G, or a tenth of the free space if less");
   add_size(command, "--pool-size", machine.pool_bytes, "Of a file; default 70% of the free space");
-  command.add_option("--domain", machine.domain, "Copies go to different failure domains; default the machine")
+  command
+      .add_option("--domain", machine.domain,
+                  "Copies go to different failure domains; default the machine")
       ->type_name("LABEL");
   add_path("--socket", machine.socket, "The host's NBD socket; default /run/millpond/nbd.sock");
-  command.add_option("--socket-group", machine.socket_group, "A group that may use the socket, such as QEMU's")
+  command
+      .add_option("--socket-group", machine.socket_group,
+                  "A group that may use the socket, such as QEMU's")
       ->type_name("GROUP");
+}
+
+// Those of the node's devices, and the one that the host gives its socket to.
+std::set<std::string> groups_needed(const config::Config& config) {
+  std::set<std::string> groups;
+  for (const node::Options& node : config.nodes) {
+    for (const std::string& path : {node.log_path, node.pool_path}) {
+      struct stat status{};
+      if (stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode)) continue;
+      const group* owner = getgrgid(status.st_gid);
+      if (owner != nullptr && owner->gr_gid != 0) groups.insert(owner->gr_name);
+    }
+  }
+  for (const host::Options& host : config.hosts) {
+    if (!host.socket_group.empty()) groups.insert(host.socket_group);
+  }
+  return groups;
 }
 
 void explain_start(const config::Config& config) {
@@ -42,7 +72,11 @@ void explain_start(const config::Config& config) {
   add("host", config.hosts);
   fmt::print("Wrote {} for {}.\n", config.file.string(), config.machine);
   if (units.empty()) return;
-  fmt::print("\nStart this machine:\n  sudo systemctl enable --now {}\n", fmt::join(units, " "));
+  fmt::print("\nStart this machine:\n");
+  if (const std::set<std::string> groups = groups_needed(config); !groups.empty()) {
+    fmt::print("  sudo usermod -aG {} millpond\n", fmt::join(groups, ","));
+  }
+  fmt::print("  sudo systemctl enable --now {}\n", fmt::join(units, " "));
 }
 
 void explain_invitations(const config::Config& config) {
@@ -66,13 +100,19 @@ void add_init(CLI::App& app, Context& context) {
   auto& founders = context.make<std::vector<std::string>>();
   auto& copies = context.make<std::optional<int>>();
   auto& machine = context.make<setup::Machine>();
-  CLI::App& command = add_command(app, "init", "Write a new cluster's configuration, key and certificates, on its first machine",
-      {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3", "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --log /dev/nvme0n1 --pool /dev/sdb"});
-  add_operands(command, "NAME=ADDRESS", founders, "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
-  add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies, "Copies of all data: 2, the default, or 3");
+  CLI::App& command =
+      add_command(app, "init",
+                  "Write a new cluster's configuration, key and certificates, on its first machine",
+                  {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
+                   "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --log /dev/nvme0n1 --pool /dev/sdb"});
+  add_operands(command, "NAME=ADDRESS", founders,
+               "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
+  add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies,
+            "Copies of all data: 2, the default, or 3");
   add_machine(command, machine);
   command.callback([&] {
-    const config::Config config = setup::init(config::locate(context.config_flag), founders, copies.value_or(config::kMinCopies), machine);
+    const config::Config config = setup::init(config::locate(context.config_flag), founders,
+                                              copies.value_or(config::kMinCopies), machine);
     explain_start(config);
     explain_invitations(config);
   });
@@ -80,8 +120,9 @@ void add_init(CLI::App& app, Context& context) {
 
 void add_invite(CLI::App& app, Context& context) {
   auto& name = context.make<std::string>();
-  CLI::App& command = add_command(app, "invite", "Print what a machine needs to join, including the cluster's key",
-                                  {"invite b | ssh b sudo millpond join"});
+  CLI::App& command =
+      add_command(app, "invite", "Print what a machine needs to join, including the cluster's key",
+                  {"invite b | ssh b sudo millpond join"});
   add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
   command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name)); });
 }
@@ -98,14 +139,19 @@ void add_join(CLI::App& app, Context& context) {
   auto& file = context.make<std::string>() = "-";
   auto& address = context.make<std::string>();
   auto& machine = context.make<setup::Machine>();
-  CLI::App& command = add_command(app, "join", "Write this machine's configuration and keys, from an invitation",
-                                  {"join --pool /dev/sdb < invitation", "join invitation --no-node --socket-group kvm"});
-  command.add_option("FILE", file, "What `millpond invite` printed; by default standard input")->type_name("");
-  command.add_option("--address", address, "This machine's; by default the one from which it reaches the managers")
+  CLI::App& command = add_command(
+      app, "join", "Write this machine's configuration and keys, from an invitation",
+      {"join --pool /dev/sdb < invitation", "join invitation --no-node --socket-group kvm"});
+  command.add_option("FILE", file, "What `millpond invite` printed; by default standard input")
+      ->type_name("");
+  command
+      .add_option("--address", address,
+                  "This machine's; by default the one from which it reaches the managers")
       ->type_name("HOST[:PORT]");
   add_machine(command, machine);
   command.callback([&] {
-    explain_start(setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
+    explain_start(
+        setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
   });
 }
 

@@ -42,7 +42,8 @@ std::string qemu_arguments(const Attachment& disk, size_t index) {
       "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},{}",
       node, absl::StrReplaceAll(disk.socket, {{",", ",,"}}), disk.name, kReconnectSeconds,
       disk.name.contains('@') ? "read-only=on" : "discard=unmap");
-  return fmt::format("-blockdev {} -device virtio-blk-pci,drive={}", shell_word(blockdev), node);
+  return fmt::format("-blockdev {0} -device virtio-blk-pci,drive={1},id={1}-device",
+                     shell_word(blockdev), node);
 }
 
 std::string libvirt_xml(const Attachment& disk, size_t index) {

@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
-from typing import Any, Callable, TypeVar
+from typing import Any, Callable
 from urllib.parse import quote
 
 import nbd
@@ -22,21 +22,22 @@ MILLPOND = os.path.abspath(
 # No test asserts speed. This only turns a hang into a failure.
 PATIENCE = 120.0
 
-T = TypeVar("T")
 
-
-def run(*command: object, status: int | None = 0, **options: Any) -> subprocess.CompletedProcess[str]:
+def run(
+    *command: object, status: int | None = 0, **options: Any
+) -> subprocess.CompletedProcess[str]:
     """Runs a program, and requires that exit status unless it is None."""
     words = [str(word) for word in command]
     options.setdefault("timeout", PATIENCE)
     result = subprocess.run(words, capture_output=True, text=True, **options)
-    assert status in (None, result.returncode), (
-        f"{' '.join(words)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
-    )
+    assert status in (
+        None,
+        result.returncode,
+    ), f"{' '.join(words)} exited with {result.returncode}:\n{result.stdout}{result.stderr}"
     return result
 
 
-def wait_until(probe: Callable[[], T], what: object, timeout: float = PATIENCE) -> T:
+def wait_until(probe: Callable[[], Any], what: object, timeout: float = PATIENCE) -> Any:
     """Returns the first true result of `probe`. `what` may be a function, called on failure."""
     deadline = time.monotonic() + timeout
     while not (result := probe()):
@@ -86,7 +87,9 @@ class Cluster:
 
         def shown() -> bool:
             status = self.status()
-            return any(m["name"] == name and m["up"] == up for m in status["nodes"] + status["hosts"])
+            return any(
+                m["name"] == name and m["up"] == up for m in status["nodes"] + status["hosts"]
+            )
 
         wait_until(shown, f"{name} being {'up' if up else 'down'}")
 
@@ -173,14 +176,18 @@ class Cluster:
     def write(self, disk: str, offset: int, data: bytes, host: str = "host0") -> None:
         client = self.open(disk, host)
         for at in range(0, len(data), 4 * MIB):
-            client.pwrite(data[at:at + 4 * MIB], offset + at)
+            client.pwrite(data[at : at + 4 * MIB], offset + at)
         client.shutdown()
 
-    def read(self, export: str, offset: int = 0, length: int | None = None, host: str = "host0") -> bytes:
+    def read(
+        self, export: str, offset: int = 0, length: int | None = None, host: str = "host0"
+    ) -> bytes:
         """Reads to the end if no length is given."""
         client = self.open(export, host)
         end = client.get_size() if length is None else offset + length
-        data = b"".join(client.pread(min(4 * MIB, end - at), at) for at in range(offset, end, 4 * MIB))
+        data = b"".join(
+            client.pread(min(4 * MIB, end - at), at) for at in range(offset, end, 4 * MIB)
+        )
         client.shutdown()
         return data
 
@@ -204,7 +211,9 @@ def assert_same(actual: bytes, expected: bytes | bytearray, what: str = "the dat
     """Names the first sector that differs, where pytest would print megabytes."""
     assert len(actual) == len(expected), f"{what} has {len(actual)} bytes, not {len(expected)}"
     if actual != expected:
-        at = next(i for i in range(0, len(actual), 512) if actual[i:i + 512] != expected[i:i + 512])
+        at = next(
+            i for i in range(0, len(actual), 512) if actual[i : i + 512] != expected[i : i + 512]
+        )
         raise AssertionError(
             f"{what} differs in the sector at {at}: it starts {actual[at:at + 16].hex()}, "
             f"and should start {expected[at:at + 16].hex()}"

@@ -9,7 +9,12 @@ pytest.register_assert_rewrite("cluster")
 
 from cluster import Cluster  # noqa: E402
 
-SMALL = {"log_size": "128M", "pool_size": "2G", "node_cache": "32M", "host_memory": "128M"}
+SMALL: dict[str, object] = {
+    "log_size": "128M",
+    "pool_size": "2G",
+    "node_cache": "32M",
+    "host_memory": "128M",
+}
 
 
 @pytest.fixture

@@ -19,7 +19,9 @@ class Guest(threading.Thread):
     request again. An error reply fails the test either way.
     """
 
-    def __init__(self, cluster: Cluster, disk: str, host: str = "host0", reconnects: bool = False) -> None:
+    def __init__(
+        self, cluster: Cluster, disk: str, host: str = "host0", reconnects: bool = False
+    ) -> None:
         super().__init__(daemon=True)
         self.cluster, self.disk, self.host, self.reconnects = cluster, disk, host, reconnects
         self.contents = bytearray(cluster.read(disk, host=host))
@@ -51,7 +53,7 @@ class Guest(threading.Thread):
                 return
             wait_until(self._reconnect, f"reconnecting to {self.disk}")
         if kind != "read":
-            self.contents[offset:offset + length] = data
+            self.contents[offset : offset + length] = data
         self.unanswered = None
         self.requests += 1
 
@@ -62,8 +64,10 @@ class Guest(threading.Thread):
             elif kind == "zero":
                 self._client.zero(len(data), offset)
             else:
-                expected = self.contents[offset:offset + len(data)]
-                assert_same(self._client.pread(len(data), offset), expected, f"{self.disk}+{offset}")
+                expected = self.contents[offset : offset + len(data)]
+                assert_same(
+                    self._client.pread(len(data), offset), expected, f"{self.disk}+{offset}"
+                )
         except nbd.Error:
             if self._client.aio_is_ready():
                 raise
@@ -101,12 +105,14 @@ class Guest(threading.Thread):
             offset, data = self.unanswered
             for at in range(0, len(data), SECTOR):
                 place = slice(offset + at, offset + at + SECTOR)
-                if actual[place] == data[at:at + SECTOR]:
+                if actual[place] == data[at : at + SECTOR]:
                     expected[place] = actual[place]
         assert_same(actual, expected, self.disk)
 
 
-def start_guests(cluster: Cluster, count: int, host: str = "host0", reconnects: bool = False) -> list[Guest]:
+def start_guests(
+    cluster: Cluster, count: int, host: str = "host0", reconnects: bool = False
+) -> list[Guest]:
     """Each on a new disk of its own, and already under way."""
     guests = []
     for number in range(count):

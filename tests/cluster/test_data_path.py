@@ -24,13 +24,19 @@ def test_any_whole_number_of_sectors_reads_back_from_log_and_pool(shared_cluster
     cluster.create("sizes", "40M")
     expected = bytearray(40 * MIB)
     client = cluster.open("sizes")
-    for offset, length in [(512, 32 * MIB), (0, 512), (3584, 1024), (40 * MIB - 512, 512), (8192, 4096)]:
-        expected[offset:offset + length] = data = os.urandom(length)
+    for offset, length in [
+        (512, 32 * MIB),
+        (0, 512),
+        (3584, 1024),
+        (40 * MIB - 512, 512),
+        (8192, 4096),
+    ]:
+        expected[offset : offset + length] = data = os.urandom(length)
         client.pwrite(data, offset)
     for offset, length in [(MIB + 512, 5 * MIB), (9 * MIB + 1024, 512)]:
-        expected[offset:offset + length] = bytes(length)
+        expected[offset : offset + length] = bytes(length)
         client.zero(length, offset)
-    assert_same(client.pread(32 * MIB, 0), expected[:32 * MIB])
+    assert_same(client.pread(32 * MIB, 0), expected[: 32 * MIB])
     client.shutdown()
     cluster.cli("disk", "detach", "sizes")
     assert_same(cluster.read("sizes", host="host1"), expected)
@@ -66,7 +72,9 @@ def test_a_small_log_wraps_many_times(make_cluster: Callable[..., Cluster]) -> N
 
 
 @pytest.mark.parametrize("depth", [1, 64])
-def test_a_full_log_makes_writers_wait(make_cluster: Callable[..., Cluster], tmp_path: Path, depth: int) -> None:
+def test_a_full_log_makes_writers_wait(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, depth: int
+) -> None:
     cluster = make_cluster(log_size="8M", destage_limit="8M")
     cluster.create("slow", "48M")
     data = os.urandom(48 * MIB)
@@ -94,9 +102,17 @@ def test_nbdinfo_sees_every_feature(shared_cluster: Cluster) -> None:
 def test_qemu_io(shared_cluster: Cluster) -> None:
     shared_cluster.create("qemu")
     script = [
-        "write -P 1 0 2M", "write -f -P 2 100 50", "write -z 64k 64k", "discard 1M 64k", "flush",
-        "read -P 1 0 100", "read -P 2 100 50", "read -P 1 150 1000", "read -P 0 64k 64k",
-        "read -P 0 1M 64k", "read -P 0 2M 2M",
+        "write -P 1 0 2M",
+        "write -f -P 2 100 50",
+        "write -z 64k 64k",
+        "discard 1M 64k",
+        "flush",
+        "read -P 1 0 100",
+        "read -P 2 100 50",
+        "read -P 1 150 1000",
+        "read -P 0 64k 64k",
+        "read -P 0 1M 64k",
+        "read -P 0 2M 2M",
     ]
     commands = [word for line in script for word in ("-c", line)]
     result = run("qemu-io", "-f", "raw", "-d", "unmap", *commands, shared_cluster.uri("qemu"))
@@ -126,14 +142,26 @@ def test_nbdcopy_and_qemu_img_copy_sparsely(shared_cluster: Cluster, tmp_path: P
 def test_fio_verifies_concurrent_connections(shared_cluster: Cluster, tmp_path: Path) -> None:
     shared_cluster.create("fio")
     run(
-        "fio", "--name=verify", "--ioengine=nbd", f"--uri={shared_cluster.uri('fio')}",
-        "--rw=randwrite", "--bsrange=512-64k", "--iodepth=16", "--numjobs=4", "--size=16M",
-        "--offset_increment=16M", "--verify=crc32c", "--verify_fatal=1", cwd=tmp_path,
+        "fio",
+        "--name=verify",
+        "--ioengine=nbd",
+        f"--uri={shared_cluster.uri('fio')}",
+        "--rw=randwrite",
+        "--bsrange=512-64k",
+        "--iodepth=16",
+        "--numjobs=4",
+        "--size=16M",
+        "--offset_increment=16M",
+        "--verify=crc32c",
+        "--verify_fatal=1",
+        cwd=tmp_path,
     )
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_overlapping_requests_in_flight_leave_one_writers_sectors(shared_cluster: Cluster, seed: int) -> None:
+def test_overlapping_requests_in_flight_leave_one_writers_sectors(
+    shared_cluster: Cluster, seed: int
+) -> None:
     cluster, name = shared_cluster, f"overlap{seed}"
     cluster.create(name, "64K")
     client = cluster.open(name)
@@ -153,7 +181,7 @@ def test_overlapping_requests_in_flight_leave_one_writers_sectors(shared_cluster
     settled = client.pread(64 * KIB, 0)
     client.shutdown()
     for sector, fills in enumerate(allowed):
-        assert bytes(settled[512 * sector:][:512]) in {bytes([fill]) * 512 for fill in fills}
+        assert bytes(settled[512 * sector :][:512]) in {bytes([fill]) * 512 for fill in fills}
     cluster.cli("disk", "detach", name)
     assert_same(cluster.read(name, host="host1"), settled)
 
@@ -180,7 +208,9 @@ def test_bad_requests_get_errors_and_disturb_nobody(shared_cluster: Cluster) -> 
     assert client.pread(MIB, 0) == bytes(MIB)
 
 
-def test_it_runs_without_io_uring(make_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch) -> None:
+def test_it_runs_without_io_uring(
+    make_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setenv("MILLPOND_IO", "epoll")
     cluster = make_cluster()
     finish(start_guests(cluster, 2))

@@ -17,8 +17,13 @@ def pids(cluster: Cluster) -> dict[str, int | None]:
 
 def test_up_down_and_start_keep_the_data(cluster: Cluster) -> None:
     assert {name: process["role"] for name, process in cluster.processes().items()} == {
-        "etcd0": "etcd", "manager0": "manager", "node0": "node", "node1": "node", "node2": "node",
-        "host0": "host", "host1": "host",
+        "etcd0": "etcd",
+        "manager0": "manager",
+        "node0": "node",
+        "node1": "node",
+        "node2": "node",
+        "host0": "host",
+        "host1": "host",
     }
     data = os.urandom(MIB)
     cluster.create("kept", "1M")
@@ -64,9 +69,12 @@ def test_growing(cluster: Cluster) -> None:
 
 
 def test_a_long_and_odd_directory(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster("it's a \"long\" one, 100% & more/" + "x" * 120)
+    cluster = make_cluster('it\'s a "long" one, 100% & more/' + "x" * 120)
     cluster.create("far", "1M")
-    assert run("nbdinfo", "--size", cluster.cli("disk", "attach", "far").stdout.strip()).stdout == f"{MIB}\n"
+    assert (
+        run("nbdinfo", "--size", cluster.cli("disk", "attach", "far").stdout.strip()).stdout
+        == f"{MIB}\n"
+    )
     cluster.cli("disk", "export", "far", cluster.dir / "far.raw")
 
 
@@ -79,7 +87,9 @@ def test_a_socket_path_that_needs_escaping(make_cluster: Callable[..., Cluster])
 
 def test_a_failure_names_the_process_and_its_cause(cluster: Cluster) -> None:
     cluster.kill("node1")
-    host, port = tomllib.loads(cluster.config.read_text())["node"]["node1"]["log_address"].split(":")
+    host, port = tomllib.loads(cluster.config.read_text())["node"]["node1"]["log_address"].split(
+        ":"
+    )
     with socket.create_server((host, int(port))):
         message = cluster.refused("dev", "up", cluster.dir)
     assert "node1 exited with status 1" in message and port in message
@@ -87,7 +97,9 @@ def test_a_failure_names_the_process_and_its_cause(cluster: Cluster) -> None:
 
 
 def test_a_new_cluster_that_fails_leaves_nothing_running(tmp_path: Path) -> None:
-    message = run(MILLPOND, "dev", "up", tmp_path, "--log-size=8M", status=1, env={"PATH": ""}).stderr
+    message = run(
+        MILLPOND, "dev", "up", tmp_path, "--log-size=8M", status=1, env={"PATH": ""}
+    ).stderr
     assert "etcd0" in message and "etcd is not installed" in message
     assert not any(pids(Cluster(tmp_path)).values())
 
@@ -127,6 +139,8 @@ def test_a_wiped_or_old_directory_is_taken_back(make_cluster: Callable[..., Clus
         cluster.kill(name)
         cluster.restore(name, old[name]) if name in old else cluster.wipe(name)
         cluster.start(name)
-        wait_until(lambda: cluster.cli("check", status=None).returncode == 0, f"a check after {name}")
+        wait_until(
+            lambda: cluster.cli("check", status=None).returncode == 0, f"a check after {name}"
+        )
         cluster.wait_for_health("ok")
     assert_same(cluster.read("kept"), data)

@@ -44,7 +44,10 @@ def test_attach_and_detach(shared_cluster: Cluster) -> None:
     cluster.create("at-1")
     cluster.create("at-2", "1M")
     uris = cluster.cli("disk", "attach", "at-1", "at-2", "--host", "host1").stdout.split()
-    assert [run("nbdinfo", "--size", uri).stdout.strip() for uri in uris] == [str(64 * MIB), str(MIB)]
+    assert [run("nbdinfo", "--size", uri).stdout.strip() for uri in uris] == [
+        str(64 * MIB),
+        str(MIB),
+    ]
     assert cluster.owner("at-1") == "host1"
 
     client = cluster.open("at-1", "host1")
@@ -75,10 +78,17 @@ def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
     arguments = cluster.cli("disk", "attach", "vm-1", "vm-2@s", "--host", "host0", "--qemu").stdout
     assert "reconnect-delay" in arguments
     run(
-        "qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio",
-        *shlex.split(arguments), input='qemu-io millpond0 "write -P 1 0 8k"\nquit\n',
+        "qemu-system-x86_64",
+        "-S",
+        "-nodefaults",
+        "-display",
+        "none",
+        "-monitor",
+        "stdio",
+        *shlex.split(arguments),
+        input='qemu-io -d millpond0-device/virtio-backend "write -P 1 0 8k"\nquit\n',
     )
-    assert cluster.read("vm-1", 0, len(ONE)) == ONE
+    assert_same(cluster.read("vm-1", 0, len(ONE)), ONE)
 
     disk = ElementTree.fromstring(cluster.cli("disk", "attach", "vm-1", "--libvirt").stdout)
     assert disk.findall("source[@name='vm-1']/host")[0].get("socket") == cluster.socket("host0")
@@ -144,7 +154,11 @@ def test_clones_are_apart_and_outlive_their_image(shared_cluster: Cluster) -> No
     cluster.create("image", "16K")
     cluster.write("image", 0, ONE + ONE)
     cluster.cli("snapshot", "create", "image@v1")
-    assert cluster.json("clone", "image@v1", "desk", "--count", 3) == ["desk-0001", "desk-0002", "desk-0003"]
+    assert cluster.json("clone", "image@v1", "desk", "--count", 3) == [
+        "desk-0001",
+        "desk-0002",
+        "desk-0003",
+    ]
     assert cluster.json("disk", "info", "desk-0002")["parent"] == "image@v1"
     cluster.refused("clone", "image@v1", "desk", "--count", 4)
 
@@ -193,7 +207,9 @@ def test_each_snapshot_under_load_is_a_point_in_the_history(shared_cluster: Clus
 
     for name, least, most in loops[0].result() + loops[1].result():
         data = cluster.read(name, host="host1")
-        numbers = [int.from_bytes(data[at:at + 8], "little") for at in range(0, len(data), 4 * KIB)]
+        numbers = [
+            int.from_bytes(data[at : at + 8], "little") for at in range(0, len(data), 4 * KIB)
+        ]
         last = max(numbers)
         assert least <= last <= most
         assert numbers == [max(0, last - (last - block) % blocks) for block in range(blocks)]

@@ -19,7 +19,9 @@ def wait_for_owner(cluster: Cluster, host: str, *disks: str) -> None:
 
 
 @pytest.mark.parametrize("also", [(), ("node0",), ("node1",), ("node2",)])
-def test_a_dead_hosts_disks_move_with_every_acknowledged_write(cluster: Cluster, also: tuple[str, ...]) -> None:
+def test_a_dead_hosts_disks_move_with_every_acknowledged_write(
+    cluster: Cluster, also: tuple[str, ...]
+) -> None:
     guests = start_guests(cluster, 6)
     cluster.kill("host0", *also)
     wait_for_owner(cluster, "host1", *(guest.disk for guest in guests))
@@ -88,13 +90,19 @@ def test_a_disk_in_use_is_taken_only_by_force(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 @pytest.mark.parametrize("after_takeover", [False, True])
-def test_a_restart_under_qemu_is_only_a_pause(cluster: Cluster, number: int, after_takeover: bool) -> None:
+def test_a_restart_under_qemu_is_only_a_pause(
+    cluster: Cluster, number: int, after_takeover: bool
+) -> None:
     cluster.create("vm", "16M")
-    options = f"driver=nbd,server.type=unix,server.path={cluster.socket()},export=vm,reconnect-delay=120"
+    options = (
+        f"driver=nbd,server.type=unix,server.path={cluster.socket()},export=vm,reconnect-delay=120"
+    )
     script = [f"write -P {n + 1} {n * 64}k 64k" for n in range(200)]
     commands = [word for line in script for word in ("-c", line, "-c", "sleep 5")]
     command = ["stdbuf", "-oL", "qemu-io", "--image-opts", options, *commands]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as qemu:
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as qemu:
         try:
             assert qemu.stdout and qemu.stdout.readline().startswith("wrote")
             cluster.kill("host0", number=number)

@@ -28,7 +28,10 @@ def test_round_trip(shared_cluster: Cluster, tmp_path: Path, format: str) -> Non
     cluster.cli("disk", "import", f"{format}-1", source)
     exported = tmp_path / f"exported.{format}"
     assert cluster.cli("disk", "export", f"{format}-1", exported).stdout == ""
-    assert json.loads(run("qemu-img", "info", "--output=json", exported).stdout)["format"] == qemu_format
+    assert (
+        json.loads(run("qemu-img", "info", "--output=json", exported).stdout)["format"]
+        == qemu_format
+    )
     assert exported.stat().st_blocks * 512 < 64 * MIB
     assert cluster.json("snapshot", "ls", f"{format}-1") == []
 
@@ -39,11 +42,21 @@ def test_round_trip(shared_cluster: Cluster, tmp_path: Path, format: str) -> Non
     run("qemu-img", "compare", "-f", "raw", "-F", "raw", source, cluster.uri(f"{format}-2"))
 
 
-@pytest.mark.parametrize("name", ["-x", "a b; $(c) 'd\".img", "nbd:e", "json:{}", "f,file=g", "ü\n"])
+@pytest.mark.parametrize(
+    "name", ["-x", "a b; $(c) 'd\".img", "nbd:e", "json:{}", "f,file=g", "ü\n"]
+)
 def test_a_file_name_is_only_text(shared_cluster: Cluster, tmp_path: Path, name: str) -> None:
     data, disk = os.urandom(4096), f"odd-{name.encode().hex()}"
     (tmp_path / name).write_bytes(data)
-    run(MILLPOND, "disk", "import", disk, f"./{name}" if name == "-x" else name, cwd=tmp_path, env=shared_cluster.env)
+    run(
+        MILLPOND,
+        "disk",
+        "import",
+        disk,
+        f"./{name}" if name == "-x" else name,
+        cwd=tmp_path,
+        env=shared_cluster.env,
+    )
     (tmp_path / name).unlink()
     run(MILLPOND, "disk", "export", "--", disk, name, cwd=tmp_path, env=shared_cluster.env)
     assert [(path.name, path.read_bytes()) for path in tmp_path.iterdir()] == [(name, data)]
@@ -83,7 +96,9 @@ def test_a_vmdk_in_two_files(shared_cluster: Cluster, tmp_path: Path) -> None:
     run("qemu-img", "convert", "-O", "vmdk", "-o", "subformat=monolithicFlat", source, vmdk)
     shared_cluster.cli("disk", "import", "flat", vmdk)
     run("qemu-img", "compare", "-f", "raw", "-F", "raw", source, shared_cluster.uri("flat"))
-    assert "vm-flat.vmdk" in shared_cluster.refused("disk", "import", "flat-2", vmdk.rename(tmp_path / "vm"))
+    assert "vm-flat.vmdk" in shared_cluster.refused(
+        "disk", "import", "flat-2", vmdk.rename(tmp_path / "vm")
+    )
 
 
 def test_refusals_change_nothing(shared_cluster: Cluster, tmp_path: Path) -> None:
@@ -112,10 +127,14 @@ def test_a_disk_in_use_is_exported_without_moving(shared_cluster: Cluster, tmp_p
     assert (tmp_path / "live").read_bytes() == b"a" * 4096
 
 
-def test_an_interrupted_import_leaves_no_disk(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_an_interrupted_import_leaves_no_disk(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = make_cluster(log_size="8M", destage_limit="4M")
     (tmp_path / "large").write_bytes(os.urandom(MIB) * 256)
-    with subprocess.Popen([MILLPOND, "disk", "import", "half", tmp_path / "large"], env=cluster.env) as work:
+    with subprocess.Popen(
+        [MILLPOND, "disk", "import", "half", tmp_path / "large"], env=cluster.env
+    ) as work:
         wait_until(lambda: any(disk["owner"] for disk in cluster.json("disk", "ls")), "the import")
         assert "half" not in [disk["name"] for disk in cluster.json("disk", "ls")]
         work.send_signal(signal.SIGTERM)

@@ -10,7 +10,9 @@ from cluster import MIB, Cluster, assert_same, wait_until
 from guest import advance, finish, start_guests
 
 
-@pytest.mark.parametrize("fault, cure", [(Cluster.kill, Cluster.start), (Cluster.freeze, Cluster.thaw)])
+@pytest.mark.parametrize(
+    "fault, cure", [(Cluster.kill, Cluster.start), (Cluster.freeze, Cluster.thaw)]
+)
 def test_each_node_in_turn_fails_no_request(
     make_cluster: Callable[..., Cluster], fault: Callable[..., None], cure: Callable[..., None]
 ) -> None:
@@ -39,7 +41,9 @@ def test_any_one_node_can_be_missing_from_a_cold_read(cluster: Cluster, node: st
     assert_same(cluster.read("cold", host="host1"), data)
 
 
-@pytest.mark.parametrize("fault, cure", [(Cluster.kill, Cluster.start), (Cluster.freeze, Cluster.thaw)])
+@pytest.mark.parametrize(
+    "fault, cure", [(Cluster.kill, Cluster.start), (Cluster.freeze, Cluster.thaw)]
+)
 def test_a_write_waits_for_a_second_node(
     cluster: Cluster, fault: Callable[..., None], cure: Callable[..., None]
 ) -> None:

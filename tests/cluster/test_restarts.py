@@ -7,7 +7,9 @@ from cluster import Cluster, assert_same
 from guest import Guest, advance, finish, start_guests
 
 
-def test_killing_everything_loses_no_write_or_snapshot(make_cluster: Callable[..., Cluster]) -> None:
+def test_killing_everything_loses_no_write_or_snapshot(
+    make_cluster: Callable[..., Cluster]
+) -> None:
     cluster = make_cluster(log_size="32M")
     guests = start_guests(cluster, 3) + start_guests(cluster, 3, "host1")
     snapshots: dict[str, bytes] = {}
@@ -32,7 +34,9 @@ def test_killing_everything_loses_no_write_or_snapshot(make_cluster: Callable[..
 
 def test_a_rolling_restart_costs_guests_no_error(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(etcd=3, managers=2, log_size="32M")
-    guests = start_guests(cluster, 2, reconnects=True) + start_guests(cluster, 2, "host1", reconnects=True)
+    guests = start_guests(cluster, 2, reconnects=True) + start_guests(
+        cluster, 2, "host1", reconnects=True
+    )
     for name in cluster.processes():
         cluster.kill(name, number=signal.SIGTERM)
         cluster.start(name)

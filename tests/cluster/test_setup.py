@@ -28,11 +28,20 @@ class Site:
     def __init__(self, root: Path) -> None:
         first = free_ports(4 * PORTS_A_MACHINE)
         self.machines = {name: Cluster(root / name) for name in "abcd"}
-        self.addresses = {name: f"127.0.0.1:{first + PORTS_A_MACHINE * i}" for i, name in enumerate("abcd")}
+        self.addresses = {
+            name: f"127.0.0.1:{first + PORTS_A_MACHINE * i}" for i, name in enumerate("abcd")
+        }
 
     def options(self, name: str) -> list[object]:
         home = self.machines[name].dir
-        return ["--data", home / "data", "--socket", home / "nbd.sock", "--log-size=16M", "--pool-size=1G"]
+        return [
+            "--data",
+            home / "data",
+            "--socket",
+            home / "nbd.sock",
+            "--log-size=16M",
+            "--pool-size=1G",
+        ]
 
     def init(self, status: int = 0) -> str:
         founders = [f"{name}={self.addresses[name]}" for name in "abc"]
@@ -73,7 +82,9 @@ def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
         b.create("disk", "1M")
         b.write("disk", 0, data, host="b")
 
-        assert "--now millpond-node millpond-host" in site.join("d", "--address", site.addresses["d"])
+        assert "--now millpond-node millpond-host" in site.join(
+            "d", "--address", site.addresses["d"]
+        )
         for role in ("node", "host"):
             processes.enter_context(site.running("d", role))
         wait_until(lambda: len(d.status()["nodes"]) == len(d.status()["hosts"]) == 4, "d joining")

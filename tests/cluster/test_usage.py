@@ -18,7 +18,15 @@ def commands(words: tuple[str, ...] = ()) -> list[tuple[str, ...]]:
 
 
 def test_every_command_has_an_example_and_a_place_in_the_manual() -> None:
-    manual = run("groff", "-man", "-ww", "-Tascii", "-P-cbou", "-rLL=200n", input=run(MILLPOND, "manual").stdout)
+    manual = run(
+        "groff",
+        "-man",
+        "-ww",
+        "-Tascii",
+        "-P-cbou",
+        "-rLL=200n",
+        input=run(MILLPOND, "manual").stdout,
+    )
     assert manual.stderr == ""
     found = commands()
     assert ("disk", "attach") in found
@@ -68,10 +76,17 @@ def test_the_configuration_is_found_and_its_mistakes_are_named(tmp_path: Path) -
 
 @pytest.mark.parametrize(
     "line, expected",
-    [("disk at", ["attach"]), ("snapshot ", ["create", "ls", "rm"]), ("--config x disk attach a --q", ["--qemu"]),
-     ("dev up ", []), ("disk export a --format ", [])],
+    [
+        ("disk at", ["attach"]),
+        ("snapshot ", ["create", "ls", "rm"]),
+        ("--config x disk attach a --q", ["--qemu"]),
+        ("dev up ", []),
+        ("disk export a --format ", []),
+    ],
 )
 def test_bash_completion(line: str, expected: list[str]) -> None:
     script = run(MILLPOND, "completion", "bash").stdout
-    script += 'COMP_LINE="millpond $1" COMP_POINT=$((${#1} + 9)); _millpond "$0"; echo "${COMPREPLY[@]}"'
+    script += (
+        'COMP_LINE="millpond $1" COMP_POINT=$((${#1} + 9)); _millpond "$0"; echo "${COMPREPLY[@]}"'
+    )
     assert run("bash", "-c", script, MILLPOND, line).stdout.split() == expected
