@@ -5,7 +5,7 @@
 #include <map>
 
 #include "admin/client.h"
-#include "bench/stream_link.h"
+#include "bench/nbd_link.h"
 #include "dev/processes.h"
 
 namespace millpond::bench {
@@ -67,7 +67,7 @@ class ClusterSite final : public Site {
   }
 
   Task<std::unique_ptr<Link>> connect(std::string address) override {
-    return connect_stream(network_.env(), std::move(address));
+    return connect_nbd(network_.env(), std::move(address));
   }
 
   // Only looks until the cluster has moved the disk by itself, which is what is being timed.
