@@ -68,7 +68,9 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
 }
 
 bool Appender::has_room() const {
-  return pending_bytes_ < kMostPendingBytes && pending_.size() < kMostPendingRecords;
+  uint64_t window = kMostPendingBytes;
+  for (const Member& member : members_) window = std::min(window, member.link->window());
+  return pending_bytes_ < window && pending_.size() < kMostPendingRecords;
 }
 
 Seq Appender::append(log::Record record) {
@@ -141,6 +143,9 @@ void Appender::launch(Pending& pending) {
 
 // Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
 void Appender::send_until(Pending& pending, size_t wanted) {
+  // A full log still takes the record that follows its own mark.
+  log::RecordHeader& header = pending.record.header;
+  if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
   const Time now = links_.env().now();
   for (const bool take_laggards : {false, true}) {
     for (size_t i = 0; i < members_.size() && pending.sent.count() < wanted; ++i) {
@@ -185,6 +190,9 @@ void Appender::advance() {
     pending_bytes_ -= record.data.size();
     ++acknowledged_;
     events_.acknowledged(std::move(record));
+  }
+  if (!pending_.empty() && pending_.front().sent.count() < copies_) {
+    send_until(pending_.front(), copies_);
   }
   // Withdraws the hedging timer, which would otherwise wake the host for nothing.
   if (pending_.empty()) busy_or_idle_.notify_all();

@@ -106,6 +106,7 @@ Task<> NodeLink::renew() {
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   accepting_ = reply.accepting();
+  if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
   shared_.credits.set_grant(node_, {.share = reply.share(), .burst = reply.burst()});
 

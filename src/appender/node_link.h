@@ -43,6 +43,8 @@ class NodeLink {
   // Empty until the node first answers.
   const BootId& boot() const { return boot_; }
 
+  // The most unacknowledged bytes that a disk should have in this log.
+  uint64_t window() const { return window_; }
   // The node has answered lately, and its log works.
   bool alive() const;
   // Too new to tell whether it is alive.
@@ -74,6 +76,7 @@ class NodeLink {
   const Time created_;
 
   BootId boot_;
+  uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
   bool tried_ = false;

@@ -46,7 +46,7 @@ Reclaimer::Watch& Reclaimer::watch(DiskId id, const Index::Disk& disk, Time now)
 }
 
 bool Reclaimer::is_overdue(DiskId id, const Index::Disk& disk) const {
-  if (disk.lost_records > 0 || !writer_.failure().empty()) return true;
+  if (disk.lost_records > 0 || !writer_.failure().empty() || space_.fill() >= 1) return true;
   constexpr uint64_t kSteps = 1024;
   const uint64_t step = mix(id, 0) % kSteps;
   const uint64_t point = kEarliestPercent * kSteps + (kLatestPercent - kEarliestPercent) * step;

@@ -125,11 +125,9 @@ void Service::State::append(const ConnectionPtr& from, const Bytes& message) {
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
     return;
   }
-  // The records after a gap cannot be acknowledged, and so not released, until it is filled.
-  const Index::Disk* disk = index_.find(header.disk);
-  const bool unblocks = header.recovery != 0 || (disk != nullptr && header.seq <= disk->last_seq);
+  const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
   writer_.submit({Listing::of(header), std::move(record.data),
-                  unblocks ? Claim::kRecovery : Claim::kOrdinary, peer});
+                  header.recovery != 0 ? Claim::kRecovery : claim, peer});
 }
 
 void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
@@ -171,6 +169,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
   reply.set_accepting(writer_.failure().empty());
+  reply.set_window(storage_->space.recovery_bytes() / 2);
   const admission::Grant granted = grant(now);
   reply.set_share(granted.share);
   reply.set_burst(granted.burst);

@@ -7,9 +7,13 @@ namespace millpond::logstore {
 Space::Space(const Layout& layout)
     : layout_(layout), chunks_(layout.chunks), obtainable_(layout.chunks) {}
 
+// The chunks that are kept for stronger claims.
 uint32_t Space::reserve(Claim claim) const {
-  if (claim == Claim::kCopy) return 0;
-  return claim == Claim::kRecovery ? 1 : 1 + std::max(1U, obtainable_ / 16);
+  uint32_t chunks = 0;
+  if (claim < Claim::kCopy) chunks += 1;
+  if (claim < Claim::kRecovery) chunks += std::max(obtainable_ < 12 ? 1U : 2U, obtainable_ / 16);
+  if (claim < Claim::kFront) chunks += std::max(1U, obtainable_ / 64);
+  return chunks;
 }
 
 uint64_t Space::ordinary_bytes() const {

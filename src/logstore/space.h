@@ -17,7 +17,10 @@ namespace millpond::logstore {
 // How far into the reserve an append may go.
 enum class Claim : uint8_t {
   kOrdinary,
-  kRecovery,  // records that must be stored before others can be released
+  // A disk's first unacknowledged record. Until it is stored, the later ones cannot be released;
+  // once it is, it can be released itself. So a log never fills with records that wait for others.
+  kFront,
+  kRecovery,  // a takeover's, without which a dead owner's records cannot be released
   kCopy,      // records on their way out of a chunk that will then be free
 };
 
@@ -39,6 +42,10 @@ class Space {
   uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
   // What ordinary appends can fill, not counting the head.
   uint64_t ordinary_bytes() const;
+  // What takeovers can append to a log that is otherwise full.
+  uint64_t recovery_bytes() const {
+    return uint64_t{layout_.chunk_bytes} * (reserve(Claim::kFront) - reserve(Claim::kRecovery));
+  }
   // The share of ordinary_bytes() that is pinned: at 1 the log is full.
   double fill() const;
   Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }

@@ -50,15 +50,19 @@ TEST_F(ReclaimTest, AReleaseKeepsExactlyWhatMayStillCount) {
                                                  {1, 3, later_term}}));
 }
 
-TEST_F(ReclaimTest, AFullLogKeepsRoomForTakeoversAndGaps) {
-  append({.disk = 2, .seq = 2});
+// A disk's first record follows its mark, and its third does not.
+TEST_F(ReclaimTest, AFullLogKeepsRoomForFrontRecordsAndThenForTakeovers) {
   const Seq last = fill(1);
   EXPECT_GT(report().used_bytes(), report().capacity_bytes() * 4 / 5);
-  EXPECT_EQ(append_record(make_record({.disk = 3}, log::kMaxRecordBytes, true)), Verdict::kDurable);
-  EXPECT_EQ(append({.disk = 2, .seq = 1}, log::kMaxRecordBytes), Verdict::kDurable);
-  EXPECT_EQ(append({.disk = 4}), Verdict::kFull);
+  EXPECT_EQ(append({.disk = 2, .seq = 3}, 100 * kKiB), Verdict::kFull);
+  DiskId disk = 2;
+  while (append({.disk = disk}, log::kMaxRecordBytes) == Verdict::kDurable) ++disk;
+  EXPECT_GT(disk, 2);
+  for (Seq seq = 1; (seq - 1) * log::kMaxRecordBytes < renew(1, 1).window(); ++seq) {
+    EXPECT_EQ(append_record(make_record({99, seq}, log::kMaxRecordBytes, true)), Verdict::kDurable);
+  }
   release(1, last);
-  EXPECT_EQ(append({.disk = 4}), Verdict::kDurable);
+  EXPECT_EQ(append({.disk = 2, .seq = 3}), Verdict::kDurable);
 }
 
 TEST_F(ReclaimTest, AStuckDiskCannotPinTheLog) {

@@ -219,11 +219,11 @@ TEST_F(DamageTest, AWipedLogAdmitsWhatItMayHaveHeld) {
 }
 
 TEST_F(DamageTest, ARestartReadsSummariesAndTheOpenChunkOnly) {
-  append_through(40, 64 * kKiB);
+  append_through(30, 64 * kKiB);
   const uint64_t read_before = drive().counts().bytes_read;
   restart();
   EXPECT_LT(drive().counts().bytes_read - read_before, kMiB);
-  EXPECT_EQ(names_in(survey(1)).size(), 40);
+  EXPECT_EQ(names_in(survey(1)).size(), 30);
 }
 
 TEST_F(DamageTest, AGuestCannotPassItsDataForABatch) {

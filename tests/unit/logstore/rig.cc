@@ -21,7 +21,7 @@ log::Record make_record(Name name, uint64_t bytes, bool recovery) {
   log::RecordHeader header{.disk = name.disk,
                            .epoch = name.epoch,
                            .seq = name.seq,
-                           .mark = name.seq - 1,
+                           .mark = name.seq / 2,
                            .offset = name.seq * kTiB,
                            .length = bytes == 0 ? 16 * kTiB : bytes,
                            .kind = bytes == 0 ? log::Kind::kZero : log::Kind::kWrite,
