@@ -78,22 +78,19 @@ Task<> send_copy(Peers& peers, Transfer transfer, const Rope& body) {
   }
 }
 
-Task<> send_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks) {
+// Whether all succeeded. A failure does not cancel the others, or deleting them could overtake
+// them.
+Task<bool> send_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks) {
   const auto encode = [transfer, blocks] { return seal_and_encode(transfer.address, *blocks); };
   const Rope body =
       blocks->size() < kOffloadBlocks ? encode() : co_await compute(peers.env(), encode);
-  std::vector<Task<>> copies;
+  std::vector<Task<Result<>>> copies;
   for (const NodeId node : nodes) {
     transfer.node = node;
-    copies.push_back(send_copy(peers, transfer, body));
+    copies.push_back(attempt(send_copy(peers, transfer, body)));
   }
-  co_await run_all(peers.env(), std::move(copies));
-}
-
-// The copies that were cancelled may still be on their way.
-Task<> erase_later(Env& env, Client& client, Address address) {
-  co_await env.sleep(2s);
-  co_await client.erase({{address.segment, address.group}});
+  co_return std::ranges::all_of(co_await gather(peers.env(), std::move(copies)),
+                                &Result<>::has_value);
 }
 
 }  // namespace
@@ -137,13 +134,13 @@ Task<Address> Writer::write(std::vector<Block> blocks) {
                             .count = count,
                             .group_version = placement.version,
                             .purpose = purpose_};
-    if (co_await attempt(send_copies(state.peers, placement.nodes, transfer, shared))) {
+    if (co_await send_copies(state.peers, placement.nodes, transfer, shared)) {
       Revision& oldest = groups_.try_emplace(placement.group, placement.revision).first->second;
       oldest = std::min(oldest, placement.revision);
       co_return address;
     }
     probe("pool.write_moved_on");
-    state.tidying.spawn(erase_later(state.peers.env(), client_, address));
+    state.tidying.spawn(client_.erase({{address.segment, address.group}}));
   }
 }
 

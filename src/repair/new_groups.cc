@@ -93,7 +93,10 @@ std::vector<NodeId> roomier_group(const Picture& picture) {
 std::vector<pb::Group> plan_new_groups(Picture picture) {
   const size_t existing = picture.groups.size();
   const uint64_t nodes = picture.nodes.size();
-  while (picture.groups.size() < std::min(existing + kMaxAtOnce, 2 * kGroupsPerNode * nodes)) {
+  // A node that replaces another is about to get groups anyway.
+  const bool moving = std::ranges::any_of(picture.groups, &GroupState::is_moving);
+  const size_t limit = moving ? 0 : std::min(existing + kMaxAtOnce, 2 * kGroupsPerNode * nodes);
+  while (picture.groups.size() < limit) {
     const NodeState* node = most_wanting(picture);
     const std::vector<NodeId> members =
         node == nullptr ? std::vector<NodeId>() : partners_for(picture, node->id);

@@ -26,6 +26,7 @@ class Rig {
     std::string domain;
     poolstore::Options options;
     NodeId id = 0;
+    BootId boot;
   };
 
   struct Written {
@@ -51,7 +52,10 @@ class Rig {
     start(nodes.back());
     return nodes.back();
   }
-  void start(Node& node) { node.process.spawn(run_node(node)); }
+  void start(Node& node) {
+    node.boot = fmt::format("{:016x}", world.random()());
+    node.process.spawn(run_node(node));
+  }
   void restart(Node& node) {
     node.process.kill();
     start(node);
@@ -164,7 +168,7 @@ class Rig {
   }
   void wait_until_whole() {
     world.run_for(kSilence + 300ms);
-    wait_until([this] { return assess().whole; });
+    wait_until([this] { return knows_every_boot() && assess().whole; });
   }
   repair::CheckReport check() {
     repair::CheckReport report;
@@ -189,6 +193,12 @@ class Rig {
   std::vector<Written> committed;
 
  private:
+  bool knows_every_boot() const {
+    return std::ranges::all_of(directory.view().nodes(), [this](const pb::NodeView& view) {
+      return std::ranges::count(nodes, view.node().boot(), &Node::boot) == 1;
+    });
+  }
+
   template <class Record>
   Task<> replace(Env& env, meta::Key<Record> key, std::optional<Record> record) {
     while (true) {
@@ -237,7 +247,7 @@ class Rig {
     cluster::Directory own_directory;
     pb::Node record;
     record.set_name(node.process.name());
-    record.set_boot(fmt::format("{:016x}", env.random()));
+    record.set_boot(node.boot);
     record.set_pool_address(record.name() + ":1");
     record.set_domain(node.domain);
     const auto service =

@@ -1,4 +1,6 @@
 // Repair under faults at random moments, with two managers that both believe that they lead.
+#include <spdlog/spdlog.h>
+
 #include <cstdlib>
 
 #include "unit/pool/rig.h"
@@ -53,7 +55,9 @@ class Chaos : public Rig {
     Node& node = nodes[index];
     sim::Process& manager = world.process(draw(2) == 0 ? "manager" : "rival");
     const Duration length = 1ms * draw(4000);
-    switch (draw(8)) {
+    const uint64_t fault = draw(8);
+    spdlog::info("fault {}, on node{} or {}", fault, index, manager.name());
+    switch (fault) {
       case 0:
         manager.kill();
         start_manager(manager.name());
@@ -90,11 +94,12 @@ class Chaos : public Rig {
   bool stopping_ = false;
 };
 
-// Set MILLPOND_SEEDS for a longer run.
+// MILLPOND_SEEDS=FIRST-LAST names other seeds.
 TEST(RepairChaos, EveryCommittedSegmentEndsWithAllItsCopies) {
   const char* wanted = std::getenv("MILLPOND_SEEDS");
-  const uint64_t seeds = wanted == nullptr ? 8 : std::stoull(wanted);
-  for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+  const std::string range = wanted == nullptr ? "1-8" : wanted;
+  const uint64_t last = std::stoull(range.substr(range.find('-') + 1));
+  for (uint64_t seed = std::stoull(range); seed <= last && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     EXPECT_NO_THROW(Chaos(seed).run());
   }

@@ -72,7 +72,7 @@ TEST_F(RepairTest, ANodeThatWasAwayCopiesNothing) {
   write_mebibytes(10);
   nodes[0].process.kill();
   write_mebibytes(2);
-  world.run_for(repair_delay / 2);
+
   const ProbeCount copied("poolstore.segment_copied");
   start(nodes[0]);
   wait_until_whole();
