@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/probe.h"
 #include "sim/cluster/campaign.h"
 #include "sim/cluster/scenario.h"
 
@@ -12,6 +13,9 @@ namespace {
 bool replay(uint64_t seed, const std::string& level) {
   setenv("MILLPOND_SIM_LOG", level.c_str(), 1);
   const millpond::sim::Verdict verdict = millpond::sim::run_scenario(seed);
+  for (const auto& [name, passes] : millpond::probe_counts()) {
+    fmt::print("probe {} {}\n", name, passes);
+  }
   fmt::print("seed {} {}\ntrace {:016x}, {} steps, {} requests\n", seed,
              verdict.failure.empty() ? "passed" : "failed: " + verdict.failure, verdict.trace,
              verdict.steps, verdict.requests);
