@@ -49,8 +49,7 @@ Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose pur
       request_mending(answers, address);
       co_return blocks;
     }
-    const bool absent = answers.damaged.empty() && answers.proved_absent;
-    if (!absent && !answers.all_answered) {
+    if (!answers.proved_absent && !answers.all_answered) {
       probe("pool.no_copy_in_reach");
       co_await peers_.env().sleep(pause);
       continue;
@@ -60,7 +59,8 @@ Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose pur
       probe("pool.group_moved");
       continue;
     }
-    if (answers.damaged.empty() && !nodes.empty()) {
+    // A bad copy may be all that a deletion has left, on a node that could not carry it out.
+    if (!answers.missing.empty()) {
       throw Error(Code::kStale, "{} is no longer in the pool", describe(address.segment));
     }
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));

@@ -93,6 +93,17 @@ TEST_F(ClientTest, ADeletedSegmentIsStaleEvenWhileACopyIsFrozen) {
   EXPECT_LT(world.now() - start, 100ms);
 }
 
+TEST_F(ClientTest, ADeletedSegmentIsStaleEvenIfABadCopyIsLeft) {
+  const Written written = write(8);
+  Node& faulty = *holders(written)[0];
+  corrupt(faulty, written, 0);
+  faulty.process.kill();
+  world.run(host, client.erase({{written.address.segment, written.address.group}}));
+  start(faulty);
+  world.run_for(50ms);
+  EXPECT_EQ(read(written).error().code(), Code::kStale);
+}
+
 TEST_F(ClientTest, AnOldDiskCannotSayThatASegmentIsGone) {
   const std::vector old{nodes[0].drive().save(), nodes[1].drive().save(), nodes[2].drive().save()};
   const Written written = write(8);
