@@ -75,6 +75,7 @@ def percentiles(latencies: Any, suffix: str = "") -> Metrics:
     return {
         f"{kind} {label}{suffix}, ms": latencies[f"{kind}s"][key]
         for kind in ("write", "read")
+        if latencies[f"{kind}s"]["count"] > 0
         for label, key in (("p50", "p50_ms"), ("p99", "p99_ms"), ("p99.9", "p999_ms"))
     }
 
@@ -214,15 +215,31 @@ def import_and_export(settings: Settings, store: Store) -> Metrics:
 # The floor and the raw disk
 
 
-def floor(
-    hosts: int, disks: int, rate: int, wanted: Sequence[str], settings: Settings, program: Path
-) -> Metrics:
+def floor(settings: Settings, program: Path, hosts: int, disks: int, rate: int) -> Metrics:
+    """The figures that it prints, each under the word before it."""
     output = run(program, settings.scratch, hosts, 3, disks, rate, settings.seconds)
     figures = output[output.index("done"):]
-    said = {word: float(number) for word, number in re.findall(r"(\S+) ([0-9.]+)", figures)}
-    metrics = {f"write {share}, ms": said[share] for share in ("p50", "p99", "p99.9")}
-    metrics |= {"writes/s": said["done"], "server CPU a write, us": said["nodes"] + said["hosts"]}
-    return {name: value for name, value in metrics.items() if name.startswith(tuple(wanted))}
+    return {word: float(number) for word, number in re.findall(r"(\S+) ([0-9.]+)", figures)}
+
+
+def floor_storm(desktops: int, settings: Settings, program: Path) -> Metrics:
+    hosts = -(-desktops // DESKTOPS_PER_HOST)
+    said = floor(settings, program, hosts, desktops, desktops * WRITES_PER_DESKTOP)
+    latencies = {f"write {share}, ms": said[share] for share in ("p50", "p99", "p99.9")}
+    return {**latencies, "writes/s": said["done"]}
+
+
+def floor_random_writes(settings: Settings, program: Path) -> Metrics:
+    # It has no closed loop, so it is offered more than it can take. Its queues then grow without
+    # bound, which costs CPU that no write needs: that is measured again, at a rate that it holds.
+    most = floor(settings, program, 12, DISKS, 300000)["done"]
+    said = floor(settings, program, 12, DISKS, int(most * 0.7))
+    return {"writes/s": most, "server CPU a write, us": said["nodes"] + said["hosts"]}
+
+
+def floor_single_writes(settings: Settings, program: Path) -> Metrics:
+    said = floor(settings, program, 1, 1, 1000)
+    return {"write p50, ms": said["p50"], "write p99, ms": said["p99"]}
 
 
 def raw_reads(settings: Settings) -> Metrics:
@@ -238,20 +255,15 @@ def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
     """A storm's row is named KIND:DESKTOPS."""
     rows = []
     for n in storm_sizes:
-        hosts = -(-n // DESKTOPS_PER_HOST)
-        its_writes = partial(floor, hosts, n, n * WRITES_PER_DESKTOP, ["write"])
         rows += [
-            Row(f"storm:{n}", partial(storm, n, False), its_writes),
+            Row(f"storm:{n}", partial(storm, n, False), partial(floor_storm, n)),
             Row(f"aged:{n}", partial(storm, n, True)),
             Row(f"faults:{n}", partial(storm_with_faults, n)),
             Row(f"time-to-desktop:{n}", partial(time_to_desktop, n)),
         ]
-    # The floor has no closed loop, so it is offered more than it can take.
-    flat_out = partial(floor, 12, DISKS, 300000, ["writes/", "server"])
-    unhurried = partial(floor, 1, 1, 1000, ["write p50", "write p99,"])
     return rows + [
-        Row("random-writes", random_writes, flat_out),
-        Row("single-writes", single_writes, unhurried),
+        Row("random-writes", random_writes, floor_random_writes),
+        Row("single-writes", single_writes, floor_single_writes),
         Row("odd-writes", odd_writes),
         Row("cached-reads", cached_reads),
         Row("uncached-reads", uncached_reads, disk=raw_reads),

@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint32_t kSiteClones = 2000;
 constexpr uint32_t kMaxDefaultSnapshots = 200;
-constexpr size_t kDesktopsPerThread = 150;
+constexpr size_t kDesktopsPerThread = 100;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
     snapshots = std::min<size_t>(snapshots, seats.size());
   }
   threads = options.threads.value_or(
-      std::min<size_t>(ceil_div(seats.size(), kDesktopsPerThread), ceil_div(usable_cores(), 3)));
+      std::min<size_t>(ceil_div(seats.size(), kDesktopsPerThread), ceil_div(usable_cores(), 2)));
 }
 
 std::string Plan::prefix_of(uint32_t shard) const {

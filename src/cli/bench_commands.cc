@@ -176,7 +176,7 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
           "Run part I of N, counting from 0")
       ->type_name("I/N")
       ->needs(start);
-  command.add_option("--threads", options.threads, "The client's; else one for 150 desktops")
+  command.add_option("--threads", options.threads, "The client's; else one for 100 desktops")
       ->check(CLI::Range(1U, 1024U));
   command
       .add_option_function<std::vector<std::string>>(

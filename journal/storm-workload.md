@@ -1,0 +1,52 @@
+# The storm's workload and its client
+
+The storm is both the benchmark and a test, so the risk is a workload that flatters the design or a
+check that cannot fail. We have no trace of a boot storm. The rates are the site's; the shape is our
+guess, and where we had to guess we took the side that costs Millpond more.
+
+## Choices that could have flattered us
+
+| Question | Easy choice | Chosen, and why |
+|---|---|---|
+| Which desktops share a host? | Clones of one image, so that 29 of 30 boot reads hit the host's cache | Chance. Thirty desktops then hold about 19 of 30 images (arithmetic), and most boot reads reach a node |
+| Cold caches | Write the images through any host | A spare host writes them. It needs no command to drop caches, and so no trust in one |
+| Boot reads | Random reads in a small image, which soon repeat | An order that reads no block twice, in an image sized so that the busiest desktop never finishes it |
+| Overwrites | A small hot set, which destage would mostly drop | Little: 3.6 GiB of writes became 7.7 GiB in two copies in the pool |
+| Reading back | On the same host, from its cache | After a detach, on another host |
+| Overload | Stop at the end, and forget what was never sent | Those requests count with the time that they waited |
+
+Two choices go the other way. The nodes' caches are not emptied. And 17% of writes cover part of a
+block, where a disk with a misaligned partition would have nearly all; `bench/compare` measures that
+case in a row of its own.
+
+## Checking reads that race with writes
+
+A copy of each disk is too large, and a copy of its state for each snapshot would stall the client
+that is being timed. So a desktop keeps only a list of its writes, and for each block the writes that
+touched it. A read and a snapshot are then the same thing, a window in that list, and one function
+judges both.
+
+That needs an order for each sector's writes, so overlapping writes are never in flight together.
+Making the second one wait would have put the client's queueing into the tail. It is aimed elsewhere
+instead.
+
+`tests/unit/bench` runs whole storms against storage that lies in six ways, down to one flipped bit
+and one dropped write, and each is caught.
+
+## libnbd, or a client of our own
+
+The client shares the machine, and libnbd makes several system calls for each request. We built a
+second client on the event loop's own io_uring streams (commit `6ca959c`) and alternated the two: 300
+desktops for 5 s, on a machine that was busy with other work (load 26 to 29), so only CPU time is
+given.
+
+| CPU for each request, µs | Client | Hosts |
+|---|---|---|
+| libnbd | 40.2, 40.0, 41.3 | 84.1, 90.4, 91.5 |
+| Our streams | 35.2, 29.8, 31.1 | 78.8, 76.5, 89.1 |
+
+It saved about a quarter of the client's time, less than we expected: in a profile of the libnbd
+client the two largest entries, 28% together, were waking the peer and being woken, which no client
+avoids. It also made the hosts look cheaper, probably because it sends a header with its payload, and
+several requests, in one call. A benchmark's client should not help the server, and one that shares
+the server's wire definitions checks less. We kept libnbd.
