@@ -19,7 +19,7 @@ constexpr Duration kRound = 1s;
 struct Policy {
   std::string_view name;
   Ranking ranking;
-  bool inherit_age = true;
+  bool cold_apart = true;  // blocks that survive twice are kept from those that survive once
 };
 
 // `hot_writes` of the writes go to the first `hot_blocks` of a disk, and so on within those.
@@ -47,7 +47,7 @@ class Model {
     for (uint64_t disk = 0; disk < disks; ++disk) {
       std::vector<uint32_t> all(disk_blocks_);
       std::iota(all.begin(), all.end(), disk * disk_blocks_);
-      write(disk, all, now_);
+      write(disk, all, false);
     }
   }
 
@@ -67,7 +67,8 @@ class Model {
         std::ranges::sort(blocks);
         blocks.erase(std::ranges::unique(blocks).begin(), blocks.end());
         destaged += blocks.size();
-        write(disk, blocks, now_);
+        write(disk, blocks, false);
+        ++written_;  // a page of the map
       }
       clean();
     }
@@ -79,14 +80,14 @@ class Model {
     std::vector<uint32_t> blocks;
     uint32_t live = 0;
     Duration born;
+    bool survivors = false;
   };
 
-  void write(uint64_t disk, std::span<const uint32_t> blocks, Duration born) {
-    ++written_;  // a page of the map
+  void write(uint64_t disk, std::span<const uint32_t> blocks, bool survivors) {
     while (!blocks.empty()) {
       const auto count = std::min<uint32_t>(blocks.size(), pool::kMaxSegmentBlocks);
       const auto id = static_cast<uint32_t>(segments_.size());
-      segments_.push_back({{blocks.begin(), blocks.begin() + count}, count, born});
+      segments_.push_back({{blocks.begin(), blocks.begin() + count}, count, now_, survivors});
       disks_[disk].push_back(id);
       for (const uint32_t block : blocks.first(count))
         --segments_[std::exchange(homes_[block], id)].live;
@@ -104,8 +105,10 @@ class Model {
       for (const uint32_t id : disks_[disk]) {
         const Segment& segment = segments_[id];
         const auto blocks = static_cast<uint32_t>(segment.blocks.size());
-        holdings.back().segments.push_back(
-            {{.id = {.counter = id}, .blocks = blocks}, segment.live, now_ - segment.born});
+        holdings.back().segments.push_back({{.id = {.counter = id}, .blocks = blocks},
+                                            segment.live,
+                                            now_ - segment.born,
+                                            segment.survivors});
         used += footprint(blocks);
       }
     }
@@ -116,16 +119,15 @@ class Model {
                                 .room = limit - std::min(limit, used),
                                 .inflow = kCapacityBlocks / kRoundsPerCapacity * 3 / 2});
     for (const Holding& victims : choose_victims(std::move(holdings), goal, policy_.ranking)) {
-      std::vector<uint32_t> survivors;
-      Duration ages{};
+      std::array<std::vector<uint32_t>, 2> survivors;
       for (const Candidate& victim : victims.segments) {
         const uint32_t id = victim.segment.id.counter;
-        std::ranges::copy_if(std::exchange(segments_[id].blocks, {}), back_inserter(survivors),
+        std::ranges::copy_if(std::exchange(segments_[id].blocks, {}),
+                             back_inserter(survivors.at(policy_.cold_apart && victim.survivors)),
                              [&](uint32_t block) { return homes_[block] == id; });
-        ages += victim.age * victim.live;
       }
-      write(victims.layer, survivors,
-            policy_.inherit_age ? now_ - ages / std::ssize(survivors) : now_);
+      for (const std::vector<uint32_t>& blocks : survivors) write(victims.layer, blocks, true);
+      ++written_;
     }
   }
 
@@ -145,13 +147,19 @@ Ranking age_to_the(double power) {
   };
 }
 
+// What is best if a segment's blocks go on dying at the rate that they have so far.
+double exponential_decay(const Candidate& candidate) {
+  const double use = std::clamp(candidate.use(), 0.01, 0.999);
+  const double rate = -std::log(use) / std::chrono::duration<double>(candidate.age + 1s).count();
+  return (1 - use + use * std::log(use)) / (use * rate);
+}
+
 void compare(uint64_t disks, uint64_t batch) {
   const std::vector<Policy> policies{{"as built", benefit_for_cost},
-                                     {"as built, survivors count as new", benefit_for_cost, false},
+                                     {"as built, one class of survivors", benefit_for_cost, false},
                                      {"emptiest first", age_to_the(0)},
-                                     {"(1-u)/u * age^0.25", age_to_the(0.25)},
                                      {"(1-u)/u * age^0.5", age_to_the(0.5)},
-                                     {"(1-u)/u * age", age_to_the(1)},
+                                     {"exponential decay", exponential_decay},
                                      {"(1-u)/(1+u) * age", [](const Candidate& c) {
                                         return (1 - c.use()) / (1 + c.use()) *
                                                std::chrono::duration<double>(c.age + 1ms).count();
@@ -159,7 +167,8 @@ void compare(uint64_t disks, uint64_t batch) {
   const std::vector<Skew> skews{{"uniform", 0.5, 0.5, false},
                                 {"80/20", 0.8, 0.2, false},
                                 {"80/20 nested", 0.8, 0.2, true},
-                                {"90/10", 0.9, 0.1, false}};
+                                {"90/10", 0.9, 0.1, false},
+                                {"95/5", 0.95, 0.05, false}};
   for (const double fill : {0.6, 0.8}) {
     fmt::print("\n{:34}", fmt::format("live data {}% of the pool", 100 * fill));
     for (const Skew& skew : skews) fmt::print("{:>14}", skew.name);

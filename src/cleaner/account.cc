@@ -3,14 +3,14 @@
 namespace millpond::cleaner {
 
 uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time now) {
-  absl::btree_map<pool::StoredSegment, Time> born;
+  absl::btree_map<pool::StoredSegment, Origin> stock;
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
-    const auto known = born_.find(segment);
-    if (known == born_.end()) fresh += segment.blocks;
-    born.emplace_hint(born.end(), segment, known == born_.end() ? now : known->second);
+    const auto known = stock_.find(segment);
+    if (known == stock_.end()) fresh += segment.blocks;
+    stock.emplace_hint(stock.end(), segment, known == stock_.end() ? Origin{now} : known->second);
   }
-  born_ = std::move(born);
+  stock_ = std::move(stock);
   return fresh;
 }
 
@@ -23,7 +23,7 @@ uint32_t Account::live_in(const pool::StoredSegment& segment) const {
 std::optional<uint64_t> Account::drift(const Census::Layer& layer) const {
   if (scan_ && scan_->revision == layer.revision) return std::nullopt;
   uint64_t believed = 0;
-  for (const auto& [segment, born] : born_) {
+  for (const auto& [segment, origin] : stock_) {
     if (is_settled(layer.record, segment.id)) believed += live_in(segment);
   }
   return believed - std::min(believed, layer.record.data_blocks() + page_blocks());
@@ -35,13 +35,13 @@ void Account::record_scan(const Census::Layer& layer, Tally tally) {
 
 std::vector<pool::StoredSegment> Account::take_dead() {
   std::vector<pool::StoredSegment> dead;
-  for (const auto& [segment, born] : born_) {
+  for (const auto& [segment, origin] : stock_) {
     if (scan_ && is_settled(scan_->record, segment.id) &&
         !scan_->tally.segments.contains(segment.id)) {
       dead.push_back(segment);
     }
   }
-  for (const pool::StoredSegment& segment : dead) born_.erase(segment);
+  for (const pool::StoredSegment& segment : dead) stock_.erase(segment);
   return dead;
 }
 
@@ -56,26 +56,27 @@ std::vector<LayerId> Account::spent_layers(const Census::Layer& layer) const {
 }
 
 bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
-  return std::ranges::any_of(born_, [&](const auto& entry) {
+  return std::ranges::any_of(stock_, [&](const auto& entry) {
     // No order can settle a segment of a later term, which only a restored record could face.
-    return entry.second < time && entry.first.id.term == layer.record.term() &&
+    return entry.second.time < time && entry.first.id.term == layer.record.term() &&
            !is_settled(layer.record, entry.first.id);
   });
 }
 
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
-  for (const auto& [segment, born] : born_) {
+  for (const auto& [segment, origin] : stock_) {
     if (is_settled(layer.record, segment.id)) {
-      holding.segments.push_back({segment, live_in(segment), now - born});
+      holding.segments.push_back({segment, live_in(segment), now - origin.time, origin.survivors});
     }
   }
   return holding;
 }
 
-void Account::record_cleaning(const pb::Cleaned& cleaned, Time born) {
-  for (const pb::Segment& segment : cleaned.emptied()) born_.erase(from_message(segment));
-  for (const pb::Segment& segment : cleaned.survivors()) born_[from_message(segment)] = born;
+void Account::record_cleaning(const pb::Cleaned& cleaned, Time now) {
+  for (const pb::Segment& segment : cleaned.emptied()) stock_.erase(from_message(segment));
+  for (const pb::Segment& segment : cleaned.survivors())
+    stock_[from_message(segment)] = {now, true};
 }
 
 }  // namespace millpond::cleaner

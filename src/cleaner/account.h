@@ -31,12 +31,15 @@ class Account {
   Holding holding(const Census::Layer& layer, Time now) const;
   uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
 
-  // The survivors inherit `born`.
-  void record_cleaning(const pb::Cleaned& cleaned, Time born);
+  void record_cleaning(const pb::Cleaned& cleaned, Time now);
 
   Time rest_until{};  // after a failure
 
  private:
+  struct Origin {
+    Time time;  // when it was first seen
+    bool survivors = false;
+  };
   struct Scan {
     pb::Layer record;
     Revision revision = 0;
@@ -45,7 +48,7 @@ class Account {
 
   uint32_t live_in(const pool::StoredSegment& segment) const;
 
-  absl::btree_map<pool::StoredSegment, Time> born_;
+  absl::btree_map<pool::StoredSegment, Origin> stock_;
   std::optional<Scan> scan_;
 };
 

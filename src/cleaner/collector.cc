@@ -51,6 +51,21 @@ std::vector<Candidate> crowding_segments(const Holding& holding) {
   return crowding;
 }
 
+// Moves one order's worth from the front of `victims`, and at least one. Returns how many.
+int take_victims(std::span<const Candidate>& victims, uint64_t most_live, pb::Cleaning& order) {
+  int count = 0;
+  for (uint64_t live = 0, read = 0; !victims.empty() && count < kMaxOrderVictims; ++count) {
+    const Candidate& victim = victims.front();
+    live += victim.live;
+    read += victim.segment.blocks;
+    if (count > 0 && (live > most_live || read > 2 * kMaxOrderBlocks)) break;
+    *(victim.survivors ? order.add_cold_victims() : order.add_victims()) =
+        to_message(victim.segment);
+    victims = victims.subspan(1);
+  }
+  return count;
+}
+
 }  // namespace
 
 std::optional<uint64_t> guest_room(const pb::ClusterView& view) {
@@ -226,32 +241,22 @@ Task<> Collector::clean_layers(Round& round) {
 Task<> Collector::clean(Round& round, Holding victims) {
   Env& env = tools_.meta.env;
   const Census::Layer& layer = *round.census.find(victims.layer);
-  auto next = victims.segments.begin();
+  std::span<const Candidate> rest_of_victims = victims.segments;
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
     for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
-    uint64_t live = 0;
-    uint64_t read = 0;
-    Duration age{};
-    while (next != victims.segments.end() && order.victims_size() < kMaxOrderVictims &&
-           (read == 0 || (live + next->live <= round.order_blocks && read < 2 * kMaxOrderBlocks))) {
-      *order.add_victims() = to_message(next->segment);
-      live += next->live;
-      read += next->segment.blocks;
-      age += (next->age - age) / static_cast<int64_t>(live + 1) * next->live;
-      ++next;
-    }
+    const int count = take_victims(rest_of_victims, round.order_blocks, order);
 
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
     if (!cleaned) co_return rest(victims.layer, cleaned.error());
     round.changed = true;
-    accounts_[victims.layer].record_cleaning(*cleaned, env.now() - age);
+    accounts_[victims.layer].record_cleaning(*cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();
-    if (cleaned->emptied_size() < order.victims_size()) {
+    if (cleaned->emptied_size() < count) {
       co_return rest(victims.layer, Error(Code::kDamaged, "a victim cannot be read"));
     }
-    if (next == victims.segments.end()) break;
+    if (rest_of_victims.empty()) break;
   }
 }
 

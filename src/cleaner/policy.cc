@@ -13,7 +13,7 @@ constexpr double kMostUseWhenFull = 0.97;
 // A rewrite leaves a page or two of garbage itself: one that frees no more would never end.
 constexpr uint64_t kLeastGain = 6;
 // An order costs a commit and a page, so a chosen layer also gives up segments nearly as good.
-constexpr double kNearlyAsGood = 0.8;
+constexpr double kNearlyAsGood = 0.64;
 
 constexpr uint32_t kSmallBlocks = 128;
 // Merging copies data once more, so a busy pool waits until it has stopped being overwritten.
@@ -64,9 +64,10 @@ Goal set_goal(const Space& space) {
   return goal;
 }
 
+// Blocks freed for each one copied, times age: in a young segment, waiting frees more for nothing.
 double benefit_for_cost(const Candidate& candidate) {
-  const double seconds = std::chrono::duration<double>(candidate.age + 1ms).count();
-  return (1 - candidate.use()) / (candidate.use() + 0.01) * std::sqrt(seconds);
+  const double age = std::chrono::duration<double>(candidate.age + 1ms).count();
+  return (1 - candidate.use()) / (candidate.use() + 0.01) * age;
 }
 
 std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& goal,

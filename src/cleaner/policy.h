@@ -15,7 +15,8 @@ inline uint64_t footprint(uint32_t blocks) { return blocks + (blocks > 1 ? 1 : 0
 struct Candidate {
   pool::StoredSegment segment;
   uint32_t live = 0;  // or fewer
-  Duration age{};     // of its data, which moving does not reset
+  Duration age{};
+  bool survivors = false;  // the cleaner wrote it
 
   uint64_t gain() const { return footprint(segment.blocks) - live; }
   double use() const {
@@ -52,7 +53,7 @@ struct Holding {
 };
 
 // The victims that meet the goal, and small segments that are due to be merged. The best layers
-// come first, and within one the oldest data, so that survivors end up with others of their age.
+// come first, and within one the oldest segments.
 std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& goal,
                                     const Ranking& ranking = benefit_for_cost);
 

@@ -13,6 +13,9 @@ constexpr uint32_t kReadBlocks = 128;
 constexpr size_t kLookupsInFlight = 16;
 // Merging a child's entries into its parent in batches of this many bounds the memory.
 constexpr size_t kMergeExtents = 65536;
+constexpr size_t kLeastApartBlocks = 16;
+
+using Victims = google::protobuf::RepeatedPtrField<pb::Segment>;
 
 class CountingSink : public pool::SegmentSink {
  public:
@@ -68,6 +71,23 @@ class Mover {
   Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pb::Cleaned& cleaned)
       : tools_(tools), map_(std::move(map)), sink_(sink), cleaned_(cleaned) {}
 
+  // Their survivors share segments with no others, unless they are too few to be worth one.
+  Task<> empty(const Victims& victims) {
+    if (survivors_.size() >= kLeastApartBlocks) co_await write_survivors();
+    for (const pb::Segment& victim : victims) co_await empty(from_message(victim));
+  }
+
+  Task<map::LayerMap> finish() {
+    co_await write_survivors();
+    std::ranges::sort(moves_, {}, [](const map::Extent& move) { return move.blocks.first; });
+    map::Extents changes;
+    for (const map::Extent& move : moves_) map::append(changes, move);
+    const map::LayerMap moved = co_await map_.apply(std::move(changes), sink_);
+    if (with_pages_.empty()) co_return moved;
+    co_return co_await moved.move_pages(with_pages_, sink_);
+  }
+
+ private:
   Task<> empty(pool::StoredSegment victim) {
     for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
       const pool::Address first{victim.id, victim.group, slot};
@@ -82,17 +102,6 @@ class Mover {
     *cleaned_.add_emptied() = to_message(victim);
   }
 
-  Task<map::LayerMap> finish() {
-    co_await write_survivors();
-    std::ranges::sort(moves_, {}, [](const map::Extent& move) { return move.blocks.first; });
-    map::Extents changes;
-    for (const map::Extent& move : moves_) map::append(changes, move);
-    const map::LayerMap moved = co_await map_.apply(std::move(changes), sink_);
-    if (with_pages_.empty()) co_return moved;
-    co_return co_await moved.move_pages(with_pages_, sink_);
-  }
-
- private:
   Task<> keep_live(pool::Address first, std::vector<pool::Block> blocks) {
     std::vector<uint8_t> live(blocks.size());
     std::vector<Task<>> lookups;
@@ -158,7 +167,9 @@ void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
     throw Error(Code::kInvalid, "a disk reads all of the layer that it fills");
   }
   std::set<pool::SegmentId> seen;
-  for (const pb::Segment& victim : order.victims()) {
+  Victims victims = order.victims();
+  victims.MergeFrom(order.cold_victims());
+  for (const pb::Segment& victim : victims) {
     const pool::SegmentId id = from_message(victim).id;
     if (!seen.insert(id).second || victim.blocks() == 0) {
       throw Error(Code::kInvalid, "an order names a victim twice, or an empty one");
@@ -180,7 +191,8 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
 
   const map::LayerMap map(tools.pages, layer);
   Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
-  for (const pb::Segment& victim : order.victims()) co_await mover.empty(from_message(victim));
+  co_await mover.empty(order.victims());
+  co_await mover.empty(order.cold_victims());
   (co_await mover.finish()).store_in(layer);
 
   const std::set<LayerId> forgotten(order.forget().begin(), order.forget().end());

@@ -1,0 +1,1 @@
+millpond_test(cleaner cleaner poolstore repair sim_world)

@@ -1,0 +1,239 @@
+#include "cleaner/census.h"
+#include "site.h"
+
+namespace millpond::cleaner {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr Duration kToSettle = 40s;
+
+pool::StoredSegment write_uncommitted(Site& site, pool::SegmentId name) {
+  pool::Writer writer(site.client, name, pool::Purpose::kDestage);
+  const pool::Address address = site.run(writer.write(pool::blocks_of(1, 4)));
+  return {address.segment, address.group, 4};
+}
+
+void make_image(Site& site, uint64_t blocks) {
+  site.create("image");
+  site.write("image", blocks_between(0, blocks));
+  site.snapshot("image", "golden");
+}
+
+// One operation of an operator or a guest.
+void act_at_random(Site& site, int step) {
+  const auto pick = [&](uint64_t limit) { return site.world.random()() % limit; };
+  const auto [name, reader] =
+      *std::next(site.readers.begin(), static_cast<ptrdiff_t>(pick(site.readers.size())));
+  const uint64_t choice = pick(10);
+  if (choice < 2 && site.readers.size() > 3) {
+    site.remove(name);
+  } else if (reader.disk == 0) {
+    if (site.readers.size() < 10) site.create(fmt::format("d{}", step), name);
+  } else if (choice < 4) {
+    site.snapshot(name, fmt::format("s{}", step));
+  } else {
+    site.write(name, some_blocks(site, 1 << pick(10), 400), choice == 4);
+  }
+}
+
+TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    site.start_cleaner("a");
+    site.start_cleaner("b");
+    make_image(site, 400);
+    for (int step = 0; step < 80; ++step) {
+      act_at_random(site, step);
+      // A reader that goes on with an old chain gets the right bytes, or is told that it is stale.
+      const auto [name, reader] = *site.readers.begin();
+      const map::Chain chain = site.chain_of(name);
+      site.world.run_for(1ms * (site.world.random()() % (step % 20 == 19 ? 15'000 : 500)));
+      const Result<Contents> old = site.run(attempt(site.read(chain)));
+      ASSERT_TRUE(old ? *old == reader.contents : old.error().code() == Code::kStale);
+      if (step % 7 == 6) {
+        site.world.process("a").kill();
+        site.start_cleaner("a");
+        ASSERT_THAT(site.run(site.adviser.check_maps()).problems, IsEmpty());
+      }
+    }
+    site.expect_contents();
+    site.world.run_for(kToSettle);
+    site.expect_contents();
+    EXPECT_LE(site.stored_blocks(), site.live_blocks() * 12 / 10);
+
+    while (!site.readers.empty()) site.remove(site.readers.begin()->first);
+    site.world.run_for(10s);
+    EXPECT_THAT(site.segments(), IsEmpty());
+    EXPECT_EQ(site.layer_count(), 0U);
+  }
+}
+
+TEST(Cleaner, DropsWhatEveryCloneHidesAndMovesTheRestWithoutTouchingThem) {
+  Site site;
+  make_image(site, 1000);
+  for (const char* clone : {"a", "b", "c"}) {
+    site.create(clone, "golden");
+    site.write(clone, blocks_between(0, 1000, 2), true);
+  }
+  site.snapshot("c", "c@early");
+  site.write("a", blocks_between(1, 1000, 4), true);
+  site.write("b", blocks_between(1, 1000, 4), true);
+  site.write("c", blocks_between(1, 1000, 4), true);
+  site.start_cleaner();
+  site.remove("image");
+  site.world.run_for(kToSettle);
+  EXPECT_GE(site.stored_blocks(), 1000U);
+
+  const std::string clones_map = site.layer_of("a").map();
+  site.remove("golden");
+  site.world.run_for(kToSettle);
+  EXPECT_NEAR(site.stored_blocks(), 500, 20);
+  site.expect_contents();
+
+  site.remove("c@early");
+  site.world.run_for(kToSettle);
+  EXPECT_NEAR(site.stored_blocks(), 250, 20);
+  EXPECT_EQ(site.layer_of("a").map(), clones_map);
+  site.expect_contents();
+}
+
+TEST(Cleaner, SparesWhatAnOwnerMayStillCommit) {
+  Site site;
+  site.create("a");
+  pb::Disk disk = site.get(meta::disks() / site.readers["a"].disk)->record;
+  disk.set_owner("a host that is out of reach");
+  site.put(meta::disks() / disk.id(), disk);
+  pb::Layer layer = site.layer_of("a");
+  layer.set_term(5);
+  layer.set_floor(10);
+  site.put(meta::layers() / layer.id(), layer);
+
+  write_uncommitted(site, {layer.id(), 4, 99});
+  write_uncommitted(site, {layer.id(), 5, 9});
+  const pool::StoredSegment at_floor = write_uncommitted(site, {layer.id(), 5, 10});
+  const pool::StoredSegment later_term = write_uncommitted(site, {layer.id(), 6, 0});
+  write_uncommitted(site, {layer.id() + 1, 1, 0});
+  site.start_cleaner();
+  site.world.run_for(2min);
+  EXPECT_THAT(site.segments(), ElementsAre(at_floor, later_term));
+
+  disk.clear_owner();
+  site.put(meta::disks() / disk.id(), disk);
+  site.world.run_for(kToSettle);
+  EXPECT_THAT(site.segments(), Not(Contains(at_floor)));
+}
+
+TEST(Cleaner, SparesTheSegmentsOfALayerThatIsNewerThanItsCensus) {
+  Site site;
+  site.start_cleaner();
+  // Each disk appears while the cleaner stands still, at another point of a round.
+  sim::Process& cleaner = site.world.process("cleaner");
+  for (int i = 0; i < 60; ++i) {
+    site.world.run_for(300us * i);
+    cleaner.pause();
+    site.create(std::to_string(i));
+    site.write(std::to_string(i), {1});
+    cleaner.resume();
+    site.world.run_for(50ms);
+    cleaner.kill();
+    site.start_cleaner();
+  }
+  site.world.run_for(kToSettle);
+  site.expect_contents();
+}
+
+TEST(Cleaner, DeletesNothingOnceDeletionIsStopped) {
+  Site site;
+  make_image(site, 100);
+  site.remove("golden");
+  site.remove("image");
+  pb::Cluster cluster = site.get(meta::cluster_key())->record;
+  cluster.set_deletion_stopped(true);
+  site.put(meta::cluster_key(), cluster);
+  site.start_cleaner();
+  site.world.run_for(2min);
+  EXPECT_EQ(site.stored_blocks(), 100U);
+  EXPECT_EQ(site.layer_count(), 2U);
+}
+
+TEST(Cleaner, MergesSmallSegmentsAndKeepsTheRecordOfALongLineSmall) {
+  Site site;
+  site.create("a");
+  for (uint64_t i = 0; i < 100; ++i) {
+    site.write("a", blocks_between(i * 10, i * 10 + 10));
+    site.snapshot("a", std::to_string(i));
+  }
+  for (uint64_t i = 0; i < 100; ++i) site.remove(std::to_string(i));
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  EXPECT_EQ(site.layer_count(), 1U);
+  EXPECT_LT(site.segments().size(), 16U);
+  EXPECT_LT(site.layer_of("a").absorbed_size(), 8);
+  site.expect_contents();
+
+  const Revision settled = site.store.revision();
+  site.world.run_for(10min);
+  EXPECT_EQ(site.store.revision(), settled);
+}
+
+TEST(Cleaner, ForetellsWhatEachRemovalFrees) {
+  Site site(3);
+  make_image(site, 400);
+  for (int step = 0; step < 60; ++step) {
+    act_at_random(site, step);
+    for (const auto& [name, reader] : std::map(site.readers)) {
+      const uint64_t before = site.live_blocks();
+      auto node = site.readers.extract(name);
+      const uint64_t freed = before - site.live_blocks();
+      site.readers.insert(std::move(node));
+      ASSERT_THAT(site.run(site.adviser.exclusive_bytes({reader.layer})),
+                  ElementsAre(freed * kBlockBytes));
+    }
+  }
+}
+
+TEST(Cleaner, CheckFindsAMissingSegmentAndAMissingPage) {
+  Site site;
+  site.create("a");
+  site.write("a", blocks_between(0, 200, 2));
+  const std::vector<pool::StoredSegment> segments = site.segments();
+  ASSERT_EQ(segments.size(), 2U);
+  EXPECT_THAT(site.run(site.adviser.check_maps()).problems, IsEmpty());
+  site.run(site.client.erase({segments[0]}));
+  EXPECT_THAT(site.run(site.adviser.check_maps()).problems, ElementsAre(HasSubstr("is missing")));
+  site.run(site.client.erase({segments[1]}));
+  EXPECT_THAT(site.run(site.adviser.check_maps()).problems,
+              ElementsAre(HasSubstr("cannot be read")));
+}
+
+TEST(Rewrite, RefusesAnOrderThatDoesNotFitItsLayer) {
+  Site site;
+  make_image(site, 10);
+  const pb::Layer layer = site.layer_of("image");
+  const auto refusal = [&](const std::function<void(pb::Cleaning&)>& change) {
+    pb::Cleaning order;
+    order.set_layer(layer.id());
+    change(order);
+    pool::SegmentId next{layer.id(), layer.term(), layer.floor()};
+    pool::Writer writer(site.client, next, pool::Purpose::kUpkeep);
+    meta::Transaction transaction(site.meta);
+    return site.run(attempt(rewrite(site.tools, layer, order, writer, transaction))).error().code();
+  };
+  const pb::Segment parents = to_message(site.segments().front());
+  const pb::Segment unsettled = to_message(write_uncommitted(site, {layer.id(), layer.term(), 7}));
+  EXPECT_EQ(refusal([](pb::Cleaning& order) { order.set_layer(1); }), Code::kStale);
+  EXPECT_EQ(refusal([](pb::Cleaning& order) { order.set_absorb(1); }), Code::kStale);
+  EXPECT_EQ(refusal([&](pb::Cleaning& order) { *order.add_victims() = parents; }), Code::kStale);
+  EXPECT_EQ(refusal([&](pb::Cleaning& order) { *order.add_cold_victims() = unsettled; }),
+            Code::kStale);
+  EXPECT_EQ(refusal([](pb::Cleaning& order) { order.add_unread()->set_count(1); }), Code::kInvalid);
+}
+
+}  // namespace
+}  // namespace millpond::cleaner

@@ -1,0 +1,192 @@
+#include "site.h"
+
+#include "cleaner/census.h"
+
+namespace millpond::cleaner {
+namespace {
+
+Bytes data_of(uint64_t seed) {
+  Bytes data = Bytes::allocate(kBlockBytes);
+  std::memset(data.mutable_data(), 0, kBlockBytes);
+  std::memcpy(data.mutable_data(), &seed, sizeof seed);
+  return data;
+}
+
+Task<> copy_views(Env& env, const cluster::Directory& from, cluster::Directory& to) {
+  for (;; co_await env.sleep(200ms)) to.update(from.view());
+}
+
+}  // namespace
+
+Task<> Site::run_cleaner(Env& env) {
+  rpc::Network own_network(env, handshake);
+  cluster::Directory own_directory;
+  own_directory.update(directory.view());
+  Cleaner cleaner(own_network, own_directory, {env, store},
+                  {.is_mine = [](LayerId) { return true; }, .page_cache_bytes = 64 * kKiB});
+  TaskGroup tasks(env);
+  tasks.spawn(copy_views(env, directory, own_directory));
+  co_await cleaner.run();
+}
+
+void Site::create(const std::string& name, const std::string& origin) {
+  pb::Disk disk;
+  disk.set_id(meta::new_id(host.env()));
+  const pb::Layer parent = origin.empty() ? pb::Layer() : layer_of(origin);
+  const pb::Layer layer =
+      meta::new_layer(host.env(), disk.id(), origin.empty() ? nullptr : &parent);
+  disk.set_layer(layer.id());
+  meta::Transaction transaction(meta);
+  put(transaction, meta::disks() / disk.id(), disk);
+  put(transaction, meta::layers() / layer.id(), layer);
+  ASSERT_TRUE(run(transaction.commit()));
+  readers[name] = {layer.id(), origin.empty() ? Contents() : readers.at(origin).contents,
+                   disk.id()};
+}
+
+Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
+  const auto key = meta::layers() / id;
+  meta::Reader reader(meta);
+  auto [layer, revision] = *co_await reader.get(key);
+  meta::next_term(layer);
+  meta::Transaction attach(meta);
+  attach.expect(key, revision);
+  attach.put(key, layer);
+  const std::optional<Revision> attached = co_await attach.commit();
+  if (!attached) co_return false;
+
+  pool::SegmentId next{id, layer.term(), 0};
+  pool::Writer writer(client, next, pool::Purpose::kDestage);
+  map::Extents changes = std::move(zeros);
+  for (auto entry = data.begin(); entry != data.end();) {
+    std::vector<pool::Block> blocks;
+    for (; entry != data.end() && blocks.size() < 256; ++entry) {
+      blocks.push_back({entry->first, data_of(entry->second)});
+    }
+    const pool::Address first = co_await writer.write(blocks);
+    for (size_t i = 0; i < blocks.size(); ++i)
+      map::append(changes, {{blocks[i].tag, 1}, first + i});
+  }
+  (co_await map::LayerMap(pages, layer).apply(std::move(changes), writer)).store_in(layer);
+  meta::Transaction destage(meta);
+  writer.prepare_commit(destage, layer);
+  destage.expect(key, *attached);
+  destage.put(key, layer);
+  co_return (co_await destage.commit()).has_value();
+}
+
+void Site::write(const std::string& name, const std::set<uint64_t>& blocks, bool zeros) {
+  Reader& disk = readers.at(name);
+  Contents data;
+  map::Extents holes;
+  for (const uint64_t block : blocks) {
+    if (zeros) {
+      map::append(holes, {{block, 1}, std::nullopt});
+      disk.contents.erase(block);
+    } else {
+      disk.contents[block] = data[block] = world.random()();
+    }
+  }
+  for (int tries = 0; !run(attempt(try_write(disk.layer, data, holes))).value_or(false); ++tries) {
+    ASSERT_LT(tries, 100);
+  }
+}
+
+void Site::snapshot(const std::string& disk_name, const std::string& name) {
+  Reader& source = readers.at(disk_name);
+  readers[name] = {source.layer, source.contents};
+  while (source.layer == readers[name].layer) {
+    pb::Disk disk = get(meta::disks() / source.disk)->record;
+    auto [top, revision] = *get(meta::layers() / source.layer);
+    top.set_disk(0);
+    meta::next_term(top);
+    meta::Transaction transaction(meta);
+    meta::add_snapshot(host.env(), transaction, disk, top, name);
+    transaction.expect(meta::layers() / top.id(), revision);
+    transaction.put(meta::layers() / top.id(), top);
+    put(transaction, meta::disks() / disk.id(), disk);
+    if (run(transaction.commit())) source.layer = disk.layer();
+  }
+}
+
+void Site::remove(const std::string& name) {
+  meta::Transaction transaction(meta);
+  const auto erase = [&](const auto& key) {
+    transaction.expect(key, get(key)->revision);
+    transaction.erase(key);
+  };
+  if (readers.at(name).disk != 0) erase(meta::disks() / readers.at(name).disk);
+  meta::Reader reader(meta);
+  for (const auto& snapshot : run(reader.list(meta::all_snapshots()))) {
+    if (snapshot.record.name() == name) erase(meta::snapshots(snapshot.record.disk()) / name);
+  }
+  run(attempt(transaction.commit()));
+  readers.erase(name);
+}
+
+map::Chain Site::chain_of(const std::string& name) {
+  meta::Reader reader(meta);
+  meta::Versioned<pb::Layer> top = *run(reader.get(meta::layers() / readers.at(name).layer));
+  if (top.record.disk() == 0) return run(chains.load(reader, top.record.id()));
+  // A writable layer gains entries, so it must share no views with its other versions.
+  top.record.set_disk(0);
+  top.record.set_id(meta::new_id(host.env()));
+  return chains.extend(run(chains.load(reader, top.record.parent())), top);
+}
+
+Task<Contents> Site::read(map::Chain chain) {
+  Contents contents;
+  for (const auto& [blocks, address] : co_await chain.lookup({0, 4096})) {
+    if (!address) continue;
+    uint64_t block = blocks.first;
+    for (const Bytes& data :
+         co_await client.read(*address, blocks.count, blocks.first, pool::Purpose::kPage)) {
+      contents[block++] = load<uint64_t>(data);
+    }
+  }
+  co_return contents;
+}
+
+void Site::expect_contents() {
+  for (const auto& [name, reader] : readers) {
+    Result<Contents> found = run(attempt(read(chain_of(name))));
+    for (int tries = 0; !found && found.error().code() == Code::kStale && tries < 10; ++tries) {
+      found = run(attempt(read(chain_of(name))));
+    }
+    EXPECT_TRUE(unwrap(found) == reader.contents) << name;
+  }
+}
+
+std::vector<pool::StoredSegment> Site::segments() {
+  return run(take_inventory(tools, directory)).segments;
+}
+
+uint64_t Site::stored_blocks() {
+  uint64_t blocks = 0;
+  for (const pool::StoredSegment& segment : segments()) blocks += segment.blocks;
+  return blocks;
+}
+
+uint64_t Site::live_blocks() const {
+  std::set<uint64_t> seeds;
+  for (const auto& [name, reader] : readers) {
+    for (const auto& [block, seed] : reader.contents) seeds.insert(seed);
+  }
+  return seeds.size();
+}
+
+size_t Site::layer_count() { return run(take_census(meta)).layers.size(); }
+
+std::set<uint64_t> some_blocks(Site& site, size_t count, uint64_t limit) {
+  std::set<uint64_t> blocks;
+  for (size_t i = 0; i < count; ++i) blocks.insert(site.world.random()() % limit);
+  return blocks;
+}
+
+std::set<uint64_t> blocks_between(uint64_t first, uint64_t end, uint64_t step) {
+  std::set<uint64_t> blocks;
+  for (uint64_t block = first; block < end; block += step) blocks.insert(block);
+  return blocks;
+}
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,93 @@
+// Real pools and cleaners in the simulator, with the test playing hosts and operators.
+#pragma once
+
+#include "cleaner/cleaner.h"
+#include "cleaner/rewrite.h"
+#include "map/chain.h"
+#include "meta/catalog.h"
+#include "unit/pool/rig.h"
+
+namespace millpond::cleaner {
+
+// What a disk or snapshot should read: the seed of each block that is not zeros.
+using Contents = std::map<uint64_t, uint64_t>;
+
+class Site : public pool::Rig {
+ public:
+  struct Reader {
+    LayerId layer = 0;
+    Contents contents;
+    DiskId disk = 0;  // zero for a snapshot
+  };
+
+  explicit Site(uint64_t seed = 1) : Rig(2, seed) { start_cluster(3); }
+  ~Site() { world.shut_down(); }
+
+  template <class T>
+  T run(Task<T> task) {
+    return world.run(host, std::move(task));
+  }
+
+  sim::Process& start_cleaner(const std::string& name = "cleaner") {
+    sim::Process& process = world.process(name);
+    process.spawn(run_cleaner(process.env()));
+    return process;
+  }
+
+  template <class Record>
+  std::optional<meta::Versioned<Record>> get(meta::Key<Record> key) {
+    meta::Reader reader(meta);
+    return run(reader.get(key));
+  }
+  template <class Record>
+  void put(meta::Transaction& transaction, const meta::Key<Record>& key, const Record& record) {
+    const auto old = get(key);
+    transaction.expect(key, old ? old->revision : 0);
+    transaction.put(key, record);
+  }
+  template <class Record>
+  void put(const meta::Key<Record>& key, const Record& record) {
+    meta::Transaction transaction(meta);
+    put(transaction, key, record);
+    ASSERT_TRUE(run(transaction.commit()));
+  }
+  pb::Layer layer_of(const std::string& name) {
+    return get(meta::layers() / readers.at(name).layer)->record;
+  }
+
+  // A detached disk: empty, or a clone of the snapshot `origin`.
+  void create(const std::string& name, const std::string& origin = {});
+  // Gives the blocks new data, or zeros, as an attach, a destage and a detach do.
+  void write(const std::string& name, const std::set<uint64_t>& blocks, bool zeros = false);
+  void snapshot(const std::string& disk, const std::string& name);
+  void remove(const std::string& name);
+
+  map::Chain chain_of(const std::string& name);
+  // Everything that the chain reads. Throws kStale if cleaning has moved some of it.
+  Task<Contents> read(map::Chain chain);
+  void expect_contents();
+
+  std::vector<pool::StoredSegment> segments();
+  uint64_t stored_blocks();
+  // The distinct blocks that some disk or snapshot reads.
+  uint64_t live_blocks() const;
+  size_t layer_count();
+
+  meta::Client meta{host.env(), store};
+  map::PageCache pages{host.env(), client, 0};
+  map::Chains chains{pages};
+  Tools tools{client, pages, meta};
+  // For asking, as `check` and `disk info` do. It does not run.
+  Cleaner adviser{network, directory, meta, {.is_mine = [](LayerId) { return false; }}};
+  std::map<std::string, Reader> readers;
+
+ private:
+  Task<> run_cleaner(Env& env);
+  Task<bool> try_write(LayerId id, Contents data, map::Extents zeros);
+};
+
+// `count` of the first `limit` blocks, or a few less.
+std::set<uint64_t> some_blocks(Site& site, size_t count, uint64_t limit);
+std::set<uint64_t> blocks_between(uint64_t first, uint64_t end, uint64_t step = 1);
+
+}  // namespace millpond::cleaner
