@@ -37,6 +37,10 @@ std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
     const Endpoint far = Endpoint::far_end(fd.get());
     is_local = far.is_loopback() || far.host() == near.host();
     set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    // Nothing on one machine is congested, and where BBR is the default it would pace our bursts.
+    constexpr std::string_view kUnpaced = "reno";
+    if (is_local)
+      setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
     // Frees the connections of a machine that vanished. Noticing failures is not left to this.
     set_option(fd.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(fd.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);

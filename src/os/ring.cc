@@ -125,18 +125,9 @@ void Ring::enter(std::optional<Duration> timeout) {
     auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(completion));
     if (operation == nullptr) continue;
     if ((completion->flags & IORING_CQE_F_MORE) == 0) --in_flight_;
-    if (std::exchange(operation->presumed, -1) >= 0) std::erase(quiet_, operation);
     operation->complete(completion->res, completion->flags);
   }
   io_uring_cq_advance(&ring_, count);
-  if (!quiet_.empty() && (io_uring_cq_has_overflow(&ring_) || io_uring_sq_ready(&ring_) > 0)) {
-    return enter(0ns);
-  }
-  for (Operation* operation : quiet_) {
-    --in_flight_;
-    operation->complete(std::exchange(operation->presumed, -1), 0);
-  }
-  quiet_.clear();
 }
 
 }  // namespace millpond::os

@@ -21,7 +21,6 @@ class Ring {
   class Operation {
    public:
     virtual void complete(int result, uint32_t flags) = 0;
-    int presumed = -1;
 
    protected:
     ~Operation() = default;
@@ -40,16 +39,6 @@ class Ring {
     prepare(entry);
     io_uring_sqe_set_data(entry, &operation);
     ++in_flight_;
-  }
-  // For an operation that ends during submission. Its success does not end the wait.
-  template <class Prepare>
-  void start_quietly(Operation& operation, int success, Prepare prepare) {
-    start(operation, [&](io_uring_sqe* entry) {
-      prepare(entry);
-      entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-    });
-    operation.presumed = success;
-    quiet_.push_back(&operation);
   }
   void cancel(Operation& operation);
 
@@ -74,7 +63,6 @@ class Ring {
   std::unique_ptr<uint8_t, Unmap> memory_;  // the list of buffers, then the buffers
   io_uring ring_{};
   std::vector<uint16_t> borrowed_;
-  std::vector<Operation*> quiet_;
   size_t in_flight_ = 0;
 };
 

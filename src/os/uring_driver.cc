@@ -10,17 +10,6 @@ namespace millpond::os {
 
 namespace {
 
-// Alternatives under measurement, named in $MILLPOND_TRY.
-bool trying(std::string_view name) {
-  const char* setting = std::getenv("MILLPOND_TRY");
-  return setting != nullptr && std::string_view(setting).contains(name);
-}
-const bool kAlwaysOnce = trying("once");
-const bool kAlwaysStanding = trying("standing");
-const bool kQuietSends = trying("quiet");
-const bool kPlainSends = trying("plain");
-const bool kAsyncFiles = trying("async");
-
 // Small messages arrive through one standing (multishot) receive, into the ring's buffers. A large
 // read withdraws it, so that the kernel fills the reader's own buffer; so does a full inbox.
 class UringSocket final : public Socket, public std::enable_shared_from_this<UringSocket> {
@@ -46,8 +35,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
 
   void serve() override {
     if (wants_to_send() && !sender_.socket) start_send();
-    if (receive_ == Receive::kStanding &&
-        (!wants_to_receive() || (!kAlwaysStanding && inbox_.wants_bulk()))) {
+    if (receive_ == Receive::kStanding && (!wants_to_receive() || inbox_.wants_bulk())) {
       receive_ = Receive::kWithdrawing;
       ring_.cancel(receiver_);
     }
@@ -55,41 +43,22 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
   }
 
   void start_send() {
-    const msghdr& message = outbox_.offer();
-    const bool small = outbox_.size() == outbox_.offered() && outbox_.size() <= 64 * kKiB &&
-                       !is_awaited_to_drain() && !std::exchange(congested_, false);
-    if (kPlainSends && small) {
-      const ssize_t result = sendmsg(fd(), &message, MSG_NOSIGNAL);
-      on_sent(result < 0 ? -errno : result);
-      if (wants_to_send()) {
-        congested_ = true;
-        start_send();
-      }
-      return;
-    }
     sender_.socket = shared_from_this();
-    if (kQuietSends && small) {
-      ring_.start_quietly(sender_, static_cast<int>(outbox_.size()), [&](io_uring_sqe* entry) {
-        io_uring_prep_sendmsg(entry, fd(), &message, MSG_NOSIGNAL | MSG_DONTWAIT | MSG_WAITALL);
-      });
-      return;
-    }
-    ring_.start(sender_, [&](io_uring_sqe* entry) {
-      io_uring_prep_sendmsg(entry, fd(), &message, MSG_NOSIGNAL);
+    ring_.start(sender_, [this](io_uring_sqe* entry) {
+      io_uring_prep_sendmsg(entry, fd(), &outbox_.offer(), MSG_NOSIGNAL);
     });
   }
 
   void start_receive() {
     receiver_.socket = shared_from_this();
     ring_.start(receiver_, [this](io_uring_sqe* entry) {
-      if ((!kAlwaysStanding && inbox_.wants_bulk())) {
+      if (inbox_.wants_bulk()) {
         receive_ = Receive::kDirect;
         unsettled_ = kSmallReadsToSettle;
         const std::span<uint8_t> gap = inbox_.open_gap();
         io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
         return;
       }
-      if (kAlwaysOnce) unsettled_ = 1;
       if (unsettled_ > 0) {
         receive_ = Receive::kOnce;
         --unsettled_;
@@ -102,10 +71,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
     });
   }
 
-  void finish_send(int result, uint32_t /*flags*/) {
-    congested_ = result < static_cast<int>(outbox_.offered());
-    on_sent(result);
-  }
+  void finish_send(int result, uint32_t /*flags*/) { on_sent(result); }
 
   void finish_receive(int result, uint32_t flags) {
     if (receive_ == Receive::kDirect) inbox_.close_gap(std::max(result, 0));
@@ -119,7 +85,6 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
   Slot<&UringSocket::finish_receive> receiver_;
   Receive receive_ = Receive::kNone;
   uint8_t unsettled_ = 0;
-  bool congested_ = false;
 };
 
 // An operation that a coroutine waits for. It keeps itself alive until the kernel is done with it.
@@ -160,7 +125,7 @@ void prepare_file_call(io_uring_sqe* entry, FileCall& call) {
       io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
       break;
   }
-  if (size > kMaxInlineBytes || kAsyncFiles) entry->flags |= IOSQE_ASYNC;
+  if (size > kMaxInlineBytes) entry->flags |= IOSQE_ASYNC;
 }
 
 class UringDriver final : public Driver {
