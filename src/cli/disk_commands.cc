@@ -104,6 +104,10 @@ void attach(Context& context, const AttachArguments& arguments) {
     if (!context.json) fmt::print("{}\n", text);
   }
   if (context.json) print_json(json);
+  if (arguments.libvirt && libvirt_ignores_reconnect()) {
+    complain("warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
+             "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead");
+  }
 }
 
 void add_attach(CLI::App& family, Context& context) {

@@ -1,7 +1,7 @@
 #include "cli/roles.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+
 #include <poll.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
@@ -28,21 +28,11 @@ namespace fs = std::filesystem;
 template <class Options>
 const Options& assume(const config::Config& config, const std::vector<Options>& listed,
                       std::string_view role, const std::string& name) {
-  const std::string wanted = !name.empty()        ? name
-                             : listed.size() == 1 ? listed.front().name
-                                                  : config.machine;
-  const auto found = std::ranges::find(listed, wanted, &Options::name);
-  if (found == listed.end()) {
-    std::vector<std::string> names(listed.size());
-    std::ranges::transform(listed, names.begin(), &Options::name);
-    throw Error(
-        Code::kNotFound, "{} has no [{}.{}]{}", config.file.string(), role, wanted,
-        names.empty() ? "" : fmt::format(": give --name, one of {}", fmt::join(names, ", ")));
-  }
+  const Options& own = config::find_own(config, listed, role, name);
   spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
-  spdlog::info("starting {} {}, millpond " MILLPOND_VERSION, role, wanted);
-  return *found;
+  spdlog::info("starting {} {}, millpond " MILLPOND_VERSION, role, own.name);
+  return own;
 }
 
 void make_parent(const fs::path& path) {

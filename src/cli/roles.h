@@ -7,7 +7,7 @@
 
 namespace millpond::cli {
 
-// An empty `name` stands for the only one of that role, or else the one named as this machine is.
+// `name` may be empty: see config::find_own.
 void run_node(Context& context, const std::string& name);
 void run_host(Context& context, const std::string& name);
 void run_manager(Context& context, const std::string& name);

@@ -8,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "config/secrets.h"
+#include "setup/backup.h"
 #include "setup/setup.h"
 
 namespace millpond::cli {
@@ -155,12 +156,34 @@ void add_join(CLI::App& app, Context& context) {
   });
 }
 
+void add_backups(CLI::App& app, Context& context) {
+  CLI::App& family = add_family(app, "metadata", "Back up and restore what etcd holds");
+  auto& file = context.make<std::string>();
+  CLI::App& backup = add_command(family, "backup", "Write the metadata, as of one instant, to a file",
+                                 {"metadata backup /var/backups/millpond.db"});
+  add_operand(backup, "FILE", file, "A new file");
+  backup.callback([&] { setup::back_up(context.config().etcd, file); });
+
+  auto& name = context.make<std::string>();
+  CLI::App& restore = add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
+                                  {"metadata restore /var/backups/millpond.db"});
+  add_operand(restore, "FILE", file, "The backup; give every member the same one");
+  restore.add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")->type_name("NAME");
+  restore.callback([&] {
+    const config::Config& config = context.config();
+    const std::string former = setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
+    if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
+    fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
+  });
+}
+
 }  // namespace
 
 void add_setup_commands(CLI::App& app, Context& context) {
   add_init(app, context);
   add_invite(app, context);
   add_join(app, context);
+add_backups(app, context);
 }
 
 }  // namespace millpond::cli

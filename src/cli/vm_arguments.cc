@@ -5,6 +5,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <sstream>
+
+#include "base/error.h"
+#include "process/spawn.h"
 
 namespace millpond::cli {
 namespace {
@@ -57,6 +61,18 @@ std::string libvirt_xml(const Attachment& disk, size_t index) {
 </disk>)",
                      xml_text(disk.name), xml_text(disk.socket), kReconnectSeconds,
                      drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
+}
+
+bool libvirt_ignores_reconnect() {
+  std::istringstream text;
+  try {
+    text.str(process::output_of({"virsh", "--version"}));
+  } catch (const Error&) {
+    return false;
+  }
+  std::pair<int, int> version;
+  char dot = 0;
+  return text >> version.first >> dot >> version.second && version < std::pair(9, 2);
 }
 
 std::string nbd_uri(const Attachment& disk) {

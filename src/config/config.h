@@ -45,6 +45,21 @@ Config load(const std::filesystem::path& file);
 // As if `file` held `text`.
 Config parse(std::string_view text, const std::filesystem::path& file);
 
+// The one of `listed` that has `name`. An empty name stands for the only one, or else the one that
+// is named as the machine is. Throws kNotFound.
+template <class Options>
+const Options& find_own(const Config& config, const std::vector<Options>& listed,
+                        std::string_view role, const std::string& name) {
+  if (name.empty() && listed.size() == 1) return listed.front();
+  const std::string& wanted = name.empty() ? config.machine : name;
+  std::string names;
+  for (const Options& each : listed) {
+    if (each.name == wanted) return each;
+    names += (names.empty() ? ": give --name, one of " : ", ") + each.name;
+  }
+  throw Error(Code::kNotFound, "{} has no [{}.{}]{}", config.file.string(), role, wanted, names);
+}
+
 // Reads the cluster's key, to make an rpc::Network with.
 tls::Handshake handshake(const Config& config);
 

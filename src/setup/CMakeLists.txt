@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-millpond_library(setup config os nlohmann_json::nlohmann_json)
+millpond_library(setup config os process nlohmann_json::nlohmann_json)

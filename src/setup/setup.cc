@@ -1,15 +1,14 @@
 #include "setup/setup.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
+
 
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "config/secrets.h"
 #include "meta/catalog.h"
-#include "os/descriptor.h"
 #include "os/files.h"
+#include "setup/ownership.h"
 
 namespace millpond::setup {
 namespace {
@@ -59,19 +58,10 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
   return files;
 }
 
-// The services run as the folder's owner, and set-up usually as root.
 void give_to_folder_owner(const config::Config& config) {
-  const fs::path folder = config.file.parent_path();
-  struct stat status {};
-  os::must(stat(folder.c_str(), &status), "examine", folder.string());
-  if (geteuid() != 0 || status.st_uid == 0) return;
-  std::vector<fs::path> paths{config.file, config.key_file};
-  if (const fs::path certs = fs::path(config.etcd.credentials.authority).parent_path(); fs::exists(certs)) {
-    paths.push_back(certs);
-    paths.insert(paths.end(), fs::directory_iterator(certs), fs::directory_iterator());
-  }
-  for (const fs::path& path : paths) {
-    os::must(lchown(path.c_str(), status.st_uid, status.st_gid), "change the owner of", path.string());
+  const fs::path certificates = fs::path(config.etcd.credentials.authority).parent_path();
+  for (const fs::path& tree : {config.file, fs::path(config.key_file), certificates}) {
+    give_tree_to_owner_of(config.file.parent_path(), tree);
   }
 }
 

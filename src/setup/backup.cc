@@ -1,0 +1,108 @@
+#include "setup/backup.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "base/checksum.h"
+#include "config/secrets.h"
+#include "os/descriptor.h"
+#include "os/files.h"
+#include "os/os.h"
+#include "process/spawn.h"
+#include "setup/ownership.h"
+
+namespace millpond::setup {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcdctl logs its steps before it says what went wrong.
+void etcdctl(process::Command arguments) {
+  arguments.insert(arguments.begin(), "etcdctl");
+  try {
+    process::output_of(arguments);
+  } catch (const Error& error) {
+    const std::string_view text = error.what();
+    throw Error(error.code(), "{}", text.substr(text.rfind('\n') + 1));
+  }
+}
+
+// A backup ends with a hash of all that comes before.
+uint32_t fingerprint(const fs::path& file) {
+  std::array<char, 32> hash{};
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream.seekg(-std::ssize(hash), std::ios::end).read(hash.data(), hash.size())) {
+    throw Error(Code::kInvalid, "cannot read a backup from {}", file.string());
+  }
+  return checksum(bytes_of(hash));
+}
+
+Task<> require_stopped(Env& env, etcd::MemberAddress self) {
+  if (co_await attempt(env.connect(self.peer))) {
+    throw Error(Code::kBusy, "{} is running: first stop every member of etcd", self.name);
+  }
+}
+
+}  // namespace
+
+void back_up(const etcd::Options& etcd, const fs::path& file) {
+  if (fs::exists(file)) throw Error(Code::kExists, "{} exists: choose another name", file.string());
+  std::vector<std::string> failures;
+  for (const std::string& endpoint : etcd.endpoints) {
+    try {
+      // A transfer is given long, so first see that the member answers at all.
+      const auto ask = [&](process::Command arguments) {
+        arguments.insert(arguments.end(), {"--endpoints=https://" + endpoint, "--cacert=" + etcd.credentials.authority,
+                          "--cert=" + etcd.credentials.certificate, "--key=" + etcd.credentials.key});
+        etcdctl(std::move(arguments));
+      };
+      ask({"endpoint", "status", "--command-timeout=2s"});
+      ask({"snapshot", "save", fs::absolute(file), "--command-timeout=10m"});
+      return os::sync_parent(fs::absolute(file));
+    } catch (const Error& error) {
+      if (error.code() == Code::kNotFound) throw;
+      failures.push_back(fmt::format("\n  {}: {}", endpoint, error.what()));
+    }
+  }
+  throw Error(Code::kUnavailable, "no member of etcd gave a backup. Run this on a manager's machine.{}",
+              absl::StrJoin(failures, ""));
+}
+
+fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
+  const auto& self = *std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
+  os::run([&](Env& env) { return require_stopped(env, self); });
+  const fs::path directory = member.directory;
+  if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+  const fs::path unfinished = directory / ("restoring-" + config::random_word());
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(unfinished, ignored);
+  };
+  const auto describe = [](std::string* to, const etcd::MemberAddress& each) {
+    *to += each.name + "=https://" + each.peer;
+  };
+  etcdctl({"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
+           "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
+           "--initial-cluster=" + absl::StrJoin(member.members, ",", describe),
+           fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))});
+  // The member runs as whoever can read its key.
+  give_tree_to_owner_of(member.credentials.key, directory);
+  const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  os::must(syncfs(folder.get()), "sync", directory.string());
+
+  fs::path former;
+  if (fs::exists(directory / "member")) {
+    former = directory / ("before-restore-" + config::random_word());
+    fs::rename(directory / "member", former);
+  }
+  fs::rename(unfinished / "member", directory / "member");
+  os::sync_parent(directory / "member");
+  return former;
+}
+
+}  // namespace millpond::setup

@@ -1,0 +1,11 @@
+// The roles run as a user of their own, and set-up usually as root.
+#pragma once
+
+#include <filesystem>
+
+namespace millpond::setup {
+
+// As root, gives `tree` and all that is in it to the owner of `model`. Follows no links.
+void give_tree_to_owner_of(const std::filesystem::path& model, const std::filesystem::path& tree);
+
+}  // namespace millpond::setup
