@@ -23,6 +23,8 @@ class Loader {
  public:
   Config load(const Section& root, const fs::path& file) {
     root.allow({"cluster", "etcd", "manager", "node", "host"});
+    if (root.empty())
+      root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
     cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
                    "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});

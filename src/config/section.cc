@@ -1,5 +1,6 @@
 #include "config/section.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -103,11 +104,11 @@ bool Section::flag(std::string_view key, bool fallback) const {
 int64_t Section::integer(std::string_view key, int64_t fallback, int64_t least,
                          int64_t most) const {
   if (!has(key)) return fallback;
-  const auto value = table_->get(key)->value_exact<int64_t>();
-  if (!value || *value < least || *value > most) {
-    refuse(key, fmt::format("expected a number from {} to {}, without quotes", least, most));
+  int64_t value = 0;
+  if (!absl::SimpleAtoi(quantity(key), &value) || value < least || value > most) {
+    refuse(key, fmt::format("expected a number from {} to {}", least, most));
   }
-  return *value;
+  return value;
 }
 
 std::string Section::quantity(std::string_view key) const {

@@ -24,6 +24,7 @@ class Section {
 
   // Refuses any other key. Call it first, so that a misspelt key is not reported as a missing one.
   void allow(std::initializer_list<std::string_view> keys) const;
+  bool empty() const { return table_->empty(); }
   bool has(std::string_view key) const { return table_->contains(key); }
 
   // An absent table reads as an empty one.

@@ -75,7 +75,10 @@ TEST(Config, ReadsWhatWindowsSaves) {
   EXPECT_EQ(parse(text, kFile).nodes.at(0).log_bytes, 4 * kGiB);
 }
 
+TEST(Config, TakesANumberInQuotes) { EXPECT_EQ(mistake("copies = 3", "copies = '3'"), "accepted"); }
+
 TEST(Config, NamesTheLineOfAMistake) {
+  EXPECT_THAT(mistake(std::string(kSample), ""), HasSubstr("the file sets nothing"));
   EXPECT_THAT(mistake("copies = 3", "copies = "), HasSubstr("/nowhere/millpond.toml, line 3"));
   EXPECT_THAT(mistake("copies = 3", "copies = 1"), HasSubstr("line 3: [cluster] copies: expected"));
   EXPECT_THAT(mistake("log_address", "log_adress"),
