@@ -90,6 +90,10 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path) {
     throw Error(Code::kInvalid, "{} has pool format {}, and this program reads format {}", path,
                 superblock.version, kFormatVersion);
   }
+  if (superblock.index_pages == 0 || superblock.index_pages > superblock.blocks / kEntriesPerPage ||
+      superblock.blocks >= kMaxPoolBlocks) {
+    throw Error(Code::kDamaged, "the superblock of the pool in {} makes no sense", path);
+  }
   if (superblock.blocks > file.size() / kBlockBytes) {
     throw Error(Code::kInvalid, "{} is shorter than the pool of {} MiB that it held", path,
                 superblock.blocks * kBlockBytes / kMiB);

@@ -1,0 +1,5 @@
+find_package(GTest REQUIRED)
+add_executable(pool_bench main.cc)
+set_target_properties(pool_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_include_directories(pool_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(pool_bench PRIVATE poolstore bench GTest::gtest)
