@@ -116,8 +116,8 @@ Task<> measure_transfers(Env& env) {
     return measure(env, std::move(name), workers, count * kBlockBytes,
                    [&node, some, count, purpose] { return node.read(some, count, purpose); });
   };
-  for (size_t i = 0; i < 8; ++i)
-    co_await node.client.read(large.at(i), 1024, 0, pool::Purpose::kGuest);
+  for (size_t i = 0; i < 16; ++i)
+    co_await node.client.read(large.at(i / 2), 1024, 0, pool::Purpose::kGuest);
   co_await reads("read 4 KiB, in the host's cache", 8, 1, 1, pool::Purpose::kGuest);
   co_await reads("read 4 KiB, in the node's, 1 at once", 8, 1, 1, pool::Purpose::kPage);
   co_await reads("read 4 KiB, in the node's, 32 at once", 8, 32, 1, pool::Purpose::kPage);

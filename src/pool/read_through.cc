@@ -4,6 +4,12 @@
 
 namespace millpond::pool {
 
+namespace {
+
+constexpr uint32_t kLongReadBlocks = 64;
+
+}  // namespace
+
 // Owned by the callers that wait for it, so it is cancelled when the last of them is.
 struct ReadThrough::Load : std::enable_shared_from_this<Load> {
   Load(ReadThrough& from, Address address) : owner(from), first(address), task(from.scheduler_) {
@@ -19,10 +25,25 @@ struct ReadThrough::Load : std::enable_shared_from_this<Load> {
   ReadThrough& owner;
   Address first;
   uint32_t count = 1;  // may grow until its creator suspends
+  bool worth_caching = true;
   std::optional<Result<SealedBlocks>> result;
   Condition finished;
   TaskGroup task;
 };
+
+ReadThrough::ReadThrough(Scheduler& scheduler, uint64_t capacity_bytes, Loader loader)
+    : scheduler_(scheduler),
+      cache_(capacity_bytes),
+      loader_(std::move(loader)),
+      remembered_reads_(1 + capacity_bytes / (kLongReadBlocks * kBlockBytes)) {}
+
+bool ReadThrough::starts_scan(Address address, uint32_t count) {
+  if (count < kLongReadBlocks || cache_.find(address) != nullptr) return false;
+  long_reads_.resize(remembered_reads_);
+  const uint64_t hash = hash_of(address);
+  const auto fingerprint = static_cast<uint32_t>(hash);
+  return std::exchange(long_reads_[(hash >> 32) % long_reads_.size()], fingerprint) != fingerprint;
+}
 
 std::shared_ptr<ReadThrough::Load> ReadThrough::load_covering(Address address) const {
   const auto after = loads_.upper_bound(address);
@@ -34,7 +55,7 @@ std::shared_ptr<ReadThrough::Load> ReadThrough::load_covering(Address address) c
 Task<> ReadThrough::run(Load& load) {
   load.result = co_await attempt(loader_(load.first, load.count));
   loads_.erase(load.first);
-  if (*load.result) {
+  if (*load.result && load.worth_caching) {
     Address address = load.first;
     for (const SealedBlock& block : **load.result) {
       if (!block.data.empty()) cache_.insert(address, {block.seal, Bytes::copy(block.data)});
@@ -47,17 +68,20 @@ Task<> ReadThrough::run(Load& load) {
 Task<SealedBlocks> ReadThrough::read(Address address, uint32_t count) {
   SealedBlocks blocks(count);
   absl::InlinedVector<std::shared_ptr<Load>, 2> awaited;
+  const bool scan = starts_scan(address, count);
   Load* growing = nullptr;
   for (uint32_t i = 0; i < count; ++i) {
     const Address at = address + i;
-    if (const SealedBlock* cached = cache_.find(at)) {
+    if (const SealedBlock* cached = scan ? nullptr : cache_.find(at)) {
       blocks[i] = *cached;
     } else if (std::shared_ptr<Load> load = load_covering(at)) {
+      load->worth_caching = true;
       if (awaited.empty() || awaited.back() != load) awaited.push_back(std::move(load));
     } else if (growing != nullptr && growing->end() == at.slot) {
       ++growing->count;
     } else {
       growing = awaited.emplace_back(std::make_shared<Load>(*this, at)).get();
+      growing->worth_caching = !scan;
     }
   }
   for (const std::shared_ptr<Load>& load : awaited) {

@@ -105,6 +105,17 @@ TEST_F(ReadThroughTest, ALoadEndsWithItsLastCaller) {
   world.run(process, read(0, 2));
 }
 
+TEST_F(ReadThroughTest, ALongReadIsCachedOnceItIsRepeatedOrShared) {
+  for (int i = 0; i < 3; ++i) world.run(process, read(0, 64));
+  EXPECT_EQ(loads.size(), 2);
+  TaskGroup readers(process.env());
+  readers.spawn(read(64, 64));
+  readers.spawn(read(100, 1));
+  world.run(process, readers.join());
+  world.run(process, read(64, 64));
+  EXPECT_EQ(loads.size(), 3);
+}
+
 TEST_F(ReadThroughTest, AFailureIsNotRemembered) {
   failing = true;
   EXPECT_THROW(world.run(process, read(0, 1)), Error);
