@@ -7,6 +7,8 @@
 #include "base/probe.h"
 #include "host/host.h"
 #include "manager/manager.h"
+#include "meta/keys.h"
+#include "meta/value.h"
 #include "node/node.h"
 
 namespace millpond::sim {
@@ -18,6 +20,27 @@ constexpr Duration kRestartDelay = 500ms;
 std::string member_name(Role role, size_t index) {
   constexpr std::array kRoles{"node", "host", "manager"};
   return fmt::format("{}{}", kRoles[std::to_underlying(role)], index);
+}
+
+template <class Record>
+void log_put(const pb::Entry& put, const meta::Prefix<Record>& prefix) {
+  if (!put.key().starts_with(prefix.text)) return;
+  Record record;
+  meta::decode_value(put, record);
+  if constexpr (std::same_as<Record, pb::Layer>) record.clear_map();
+  spdlog::debug("  {} = {}", put.key(), record.ShortDebugString());
+}
+
+void log_commit(Revision revision, const pb::CommitRequest& commit) {
+  spdlog::debug("etcd is at revision {}", revision);
+  for (const std::string& key : commit.erases()) spdlog::debug("  {} is erased", key);
+  for (const pb::Entry& put : commit.puts()) {
+    log_put(put, meta::disks());
+    log_put(put, meta::layers());
+    log_put(put, meta::all_snapshots());
+    log_put(put, meta::groups());
+    log_put(put, meta::nodes());
+  }
 }
 
 // The store as one manager sees it, across a network that may be cut.
@@ -53,7 +76,10 @@ class RemoteStore final : public meta::Store {
 }  // namespace
 
 Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
-  store_.on_commit = [this](const pb::CommitRequest&) { committed_.notify_all(); };
+  store_.on_commit = [this](const pb::CommitRequest& commit) {
+    if (spdlog::should_log(spdlog::level::debug)) log_commit(store_.revision(), commit);
+    committed_.notify_all();
+  };
   for (int i = 0; i < plan.managers; ++i) add(Role::kManager);
   for (int i = 0; i < plan.nodes; ++i) add(Role::kNode);
   for (int i = 0; i < plan.hosts; ++i) add(Role::kHost);

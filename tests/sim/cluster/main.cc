@@ -44,7 +44,7 @@ int main(int argc, char** argv) try {
   std::string level = "info";
   CLI::App* again = app.add_subcommand("replay", "Run one seed, with its log");
   again->add_option("seed", seed)->required();
-  again->add_option("--log", level, "`trace` also shows every request of the guests")
+  again->add_option("--log", level, "`debug` adds the commits, and `trace` the guests' requests")
       ->check(CLI::IsMember({"off", "warn", "info", "debug", "trace"}))
       ->capture_default_str();
 

@@ -122,6 +122,7 @@ Task<> Nemesis::fill_file_system() {
   if (node == nullptr) co_return;
   spdlog::warn("fault: the file system of {} is full", node->name());
   node->log().full = node->pool().full = true;
+  stage_.history.pool_may_fill = true;
   co_await hold();
   spdlog::warn("fault over: the file system of {} has room", node->name());
   node->log().full = node->pool().full = false;
