@@ -22,6 +22,7 @@ class Disk {
 
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }
+  bool has_lease() const { return appender_->has_lease(); }
   bool has_ended() const { return tenure_.has_ended(); }
   Task<Error> ended() { return tenure_.ended(); }
 

@@ -14,6 +14,7 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
   // An address that is stale this often, in views that are each up to date, names data that is
   // gone.
   constexpr int kMostReloads = 10;
+  bool retried = false;
   for (int reloads = 0;;) {
     const std::shared_ptr<const LayerView> view = source.view();
     try {
@@ -23,7 +24,8 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
       if (reloads == kMostReloads) throw Error(Code::kDamaged, "data is missing: {}", error.what());
     }
     probe("disk.stale_view");
-    if (source.view() != view) continue;
+    // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
+    if (source.view() != view && !std::exchange(retried, true)) continue;
     if (reloads > 0) co_await env.sleep(reloads * 10ms);
     ++reloads;
     co_await source.reload(view);

@@ -13,6 +13,7 @@ namespace millpond::disk {
 struct LayerView {
   std::optional<map::LayerMap> top;
   map::Chain below;
+  uint64_t loads = 0;  // how often its owner had read the chain from the metadata
 
   // Where the data in `range` is. Everything else reads as zeros.
   Task<map::Extents> locate(map::BlockRange range) const;

@@ -11,7 +11,7 @@ Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers
 
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   const Tenure::Lock lock = co_await tenure_.lock();
-  if (view_ == stale) co_await load(lock);
+  if (!stale || view_->loads == stale->loads) co_await load(lock);
 }
 
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
@@ -19,6 +19,7 @@ Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
 Task<> Stack::load(const Tenure::Lock& lock) {
   map::Chain chain = co_await load_chain(context_, filling().record.parent(),
                                          [&] { return tenure_.refresh(lock); });
+  ++loads_;
   set_view({context_.pages, filling().record}, std::move(chain));
 }
 
@@ -47,7 +48,7 @@ void Stack::finish(const VersionedLayer& layer) {
 }
 
 void Stack::set_view(map::LayerMap top, map::Chain below) {
-  view_ = std::make_shared<const LayerView>(std::move(top), std::move(below));
+  view_ = std::make_shared<const LayerView>(std::move(top), std::move(below), loads_);
 }
 
 // Nobody has written a segment in this term: a claim raises the term of the layer that is filling,

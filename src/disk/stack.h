@@ -26,7 +26,7 @@ class Stack {
   // Everything that has been destaged. Null until the first reload.
   const std::shared_ptr<const LayerView>& view() const { return view_; }
 
-  // Loads the chain again, unless the view is no longer `stale`.
+  // Loads the chain again, unless that has been done since `stale` was the view.
   Task<> reload(std::shared_ptr<const LayerView> stale);
 
   // Makes `layer` the filling layer's record, if `transaction` commits.
@@ -53,6 +53,7 @@ class Stack {
   std::deque<VersionedLayer> layers_;
   pool::SegmentId next_segment_;
   std::shared_ptr<const LayerView> view_;
+  uint64_t loads_ = 0;
 };
 
 // The chain from `layer` down, at the revision of a reader from `begin_reading`. Waits for layers

@@ -66,7 +66,9 @@ Task<meta::Versioned<pb::Disk>> Exports::find_disk(std::string name) {
   auto found =
       co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
   if (!found && found.error().code() == Code::kUnavailable) {
-    if (const std::shared_ptr<Attachment> here = attachments_.find(name)) {
+    // Only the lease shows that nobody has taken the disk, and barred this host, meanwhile.
+    const std::shared_ptr<Attachment> here = attachments_.find(name);
+    if (here && here->disk->has_lease()) {
       probe("host.opened_without_metadata");
       co_return {here->disk->record(), here->disk->revision()};
     }
