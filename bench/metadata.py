@@ -46,10 +46,8 @@ class Site:
         self.cli("dev", "up", self.dir, *flags)
         self.processes = self.json("dev", "ps", self.dir)
 
-    def kill(self, wanted: Callable[[Any], bool]) -> None:
-        for process in self.json("dev", "ps", self.dir):
-            if process["pid"] and wanted(process):
-                os.kill(process["pid"], signal.SIGKILL)
+    def running(self) -> list[int]:
+        return [process["pid"] for process in self.json("dev", "ps", self.dir) if process["pid"]]
 
     def usage(self) -> tuple[Counter[str], Counter[str]]:
         """CPU ticks and resident pages, by role."""
@@ -117,14 +115,18 @@ def measure_failures(site: Site, attached: int) -> None:
     def served() -> int:
         return sum(host["disks"] for host in site.json("status")["hosts"] if host["up"])
 
-    stranded = [disk["name"] for disk in site.json("disk", "ls") if disk["owner"] == "host0"]
-    logs = site.dir / "logs"
-    with site.timed(f"takeover of {len(stranded)} disks"):
-        site.kill(lambda process: process["name"] == "host0")
-        wait_until(lambda: any("host0 is silent" in log.read_text() for log in logs.glob("manager*")))
-        site.cli("disk", "attach", *stranded)  # returns once they serve where they were sent
-    site.kill(lambda process: True)
-    wait_until(lambda: not any(process["pid"] for process in site.json("dev", "ps", site.dir)))
+    def takeovers() -> int:
+        return sum(log.read_text().count("took over disk") for log in site.dir.glob("logs/host*"))
+
+    stranded = next(host["disks"] for host in site.json("status")["hosts"] if host["name"] == "host0")
+    victim = next(process["pid"] for process in site.processes if process["name"] == "host0")
+    expected = takeovers() + stranded
+    with site.timed(f"takeover of {stranded} disks"):
+        os.kill(victim, signal.SIGKILL)
+        wait_until(lambda: takeovers() >= expected)
+    for pid in site.running():
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not site.running())
     site.processes = []
     with site.timed(f"cold start, until {attached} disks serve"):
         site.up()

@@ -39,6 +39,11 @@ Task<Census::Count> Census::take() {
   Count count;
   meta::Reader reader(context_.meta);
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    std::set<NodeId> members;
+    for (const pb::Epoch& epoch : disk.epochs()) {
+      for (const pb::Member& member : epoch.members()) members.insert(member.node());
+    }
+    for (const NodeId node : members) ++count.log_disks[node];
     if (!disk.loss().empty()) {
       count.lost.add(disk);
       if (count.lost.example == disk.name()) count.loss = disk.loss();
@@ -50,7 +55,8 @@ Task<Census::Count> Census::take() {
 
   const Duration took = context_.env().now() - began;
   // Trouble is expected to pass, and somebody is waiting to hear that it has.
-  const bool calm = count.exposed.disks + count.stranded.disks + count.lost.disks == 0;
+  const bool calm = count.exposed.disks + count.stranded.disks + count.lost.disks == 0 &&
+                    std::ranges::none_of(context_.roster.records().nodes, &pb::Node::draining);
   good_until_ = took < kWorthReusing ? began : began + took * (calm ? kReuseFactor : 2);
   counted_among_ = std::move(now_living);
   co_return count_ = count;

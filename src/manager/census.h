@@ -1,6 +1,7 @@
 // What the records of all disks say about the cluster's health.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,6 +27,7 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
+    std::map<NodeId, uint32_t> log_disks;  // how many disks have an epoch that names each node
   };
 
   explicit Census(Context& context) : context_(context) {}

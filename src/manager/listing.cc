@@ -8,29 +8,51 @@
 namespace millpond::manager {
 namespace {
 
-using Snapshots = std::vector<meta::Versioned<pb::Snapshot>>;
-using LayerBytes = absl::flat_hash_map<LayerId, uint64_t>;
+// How much of the pool counts as each disk's and each snapshot's.
+class Usage {
+ public:
+  static Task<Usage> read(meta::Reader& reader) {
+    Usage usage;
+    co_await reader.scan<pb::Layer>(meta::layers(), [&](const pb::Layer& record) {
+      ++usage.layers_[record.parent()].children;
+      Layer& layer = usage.layers_[record.id()];
+      layer.parent = record.parent();
+      layer.bytes = record.data_blocks() * kBlockBytes;
+    });
+    co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+      usage.layers_[snapshot.layer()].named = true;
+      usage.snapshots_[snapshot.disk()].push_back(snapshot.layer());
+    });
+    co_return usage;
+  }
 
-// Below this many, reading records by key beats listing all of their kind.
-constexpr size_t kFewRecords = 2000;
+  // With the nameless ancestors that are going to be merged into it.
+  uint64_t bytes_of(LayerId id) const {
+    uint64_t bytes = 0;
+    for (auto at = layers_.find(id); at != layers_.end() && at->first != 0;) {
+      bytes += at->second.bytes;
+      at = layers_.find(at->second.parent);
+      if (at != layers_.end() && (at->second.named || at->second.children != 1)) break;
+    }
+    return bytes;
+  }
 
-Task<LayerBytes> measure(meta::Reader& reader, std::vector<LayerId> ids) {
-  LayerBytes bytes;
-  const auto note = [&](const pb::Layer& layer) {
-    bytes[layer.id()] = layer.data_blocks() * kBlockBytes;
+  std::span<const LayerId> snapshots_of(DiskId disk) const {
+    const auto found = snapshots_.find(disk);
+    return found == snapshots_.end() ? std::span<const LayerId>() : found->second;
+  }
+
+ private:
+  struct Layer {
+    LayerId parent = 0;
+    uint64_t bytes = 0;
+    uint32_t children = 0;
+    bool named = false;
   };
-  if (ids.size() > kFewRecords) {
-    co_await reader.scan<pb::Layer>(meta::layers(), note);
-    co_return bytes;
-  }
-  std::vector<meta::Key<pb::Layer>> keys;
-  keys.reserve(ids.size());
-  for (const LayerId id : ids) keys.push_back(meta::layers() / id);
-  for (const auto& layer : co_await reader.get_all(std::move(keys))) {
-    if (layer) note(layer->record);
-  }
-  co_return bytes;
-}
+
+  absl::flat_hash_map<LayerId, Layer> layers_;
+  absl::flat_hash_map<DiskId, std::vector<LayerId>> snapshots_;
+};
 
 // What removing each would free. Maps are read for it, so while nodes are down it stays unknown.
 Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
@@ -40,7 +62,7 @@ Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
   co_return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
 }
 
-pb::DiskInfo describe(const pb::Disk& disk) {
+pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage) {
   pb::DiskInfo info;
   info.set_name(disk.name());
   info.set_id(disk.id());
@@ -51,60 +73,32 @@ pb::DiskInfo describe(const pb::Disk& disk) {
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
   *info.mutable_barred() = disk.barred();
+  uint64_t used = usage.bytes_of(disk.layer());
+  for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
+  info.set_used_bytes(used);
+  info.set_snapshots(usage.snapshots_of(disk.id()).size());
   return info;
-}
-
-// Disks, and the layers whose bytes count as theirs.
-struct Listing {
-  pb::DiskList list;
-  std::vector<LayerId> layers;  // the disks' own in their order, then their snapshots'
-
-  void add(const pb::Disk& disk) {
-    *list.add_disks() = describe(disk);
-    layers.push_back(disk.layer());
-  }
-};
-
-Task<pb::DiskList> finish(meta::Reader& reader, Listing listing, meta::Prefix<pb::Snapshot> among) {
-  auto& disks = *listing.list.mutable_disks();
-  absl::flat_hash_map<DiskId, pb::DiskInfo*> by_id;
-  std::vector<pb::DiskInfo*> holders;
-  for (pb::DiskInfo& disk : disks) holders.push_back(by_id[disk.id()] = &disk);
-  co_await reader.scan<pb::Snapshot>(std::move(among), [&](const pb::Snapshot& snapshot) {
-    const auto disk = by_id.find(snapshot.disk());
-    if (disk == by_id.end()) return;
-    disk->second->set_snapshots(disk->second->snapshots() + 1);
-    holders.push_back(disk->second);
-    listing.layers.push_back(snapshot.layer());
-  });
-  LayerBytes bytes = co_await measure(reader, listing.layers);
-  for (size_t i = 0; i < holders.size(); ++i) {
-    holders[i]->set_used_bytes(holders[i]->used_bytes() + bytes[listing.layers[i]]);
-  }
-  std::sort(disks.pointer_begin(), disks.pointer_end(),
-            [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
-  co_return std::move(listing.list);
 }
 
 }  // namespace
 
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   meta::Reader reader(context.meta);
-  Listing listing;
+  const Usage usage = co_await Usage::read(reader);
+  pb::DiskList list;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.name().starts_with(request.prefix())) listing.add(disk);
+    if (disk.name().starts_with(request.prefix())) *list.add_disks() = describe(disk, usage);
   });
-  co_return co_await finish(reader, std::move(listing), meta::all_snapshots());
+  std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
+            [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
+  co_return list;
 }
 
 Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
-  Listing listing;
-  listing.add(disk);
-  pb::DiskInfo info =
-      (co_await finish(reader, std::move(listing), meta::snapshots(disk.id()))).disks(0);
+  pb::DiskInfo info = describe(disk, co_await Usage::read(reader));
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()});
     if (freed) info.set_exclusive_bytes(freed->front());
@@ -116,13 +110,14 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
   meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
-  Snapshots snapshots = co_await reader.list(meta::snapshots(disk.id()));
+  auto snapshots = co_await reader.list(meta::snapshots(disk.id()));
   if (snapshots.empty()) co_return {};
   std::ranges::sort(snapshots, {}, &meta::Versioned<pb::Snapshot>::revision);
 
   std::vector<LayerId> layers;
+  layers.reserve(snapshots.size());
   for (const auto& snapshot : snapshots) layers.push_back(snapshot.record.layer());
-  LayerBytes bytes = co_await measure(reader, layers);
+  const Usage usage = co_await Usage::read(reader);
   const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
   absl::flat_hash_map<LayerId, uint32_t> clones;
   co_await reader.scan<pb::Disk>(meta::disks(),
@@ -134,7 +129,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
     info.set_name(snapshot.name());
     info.set_size(snapshot.size());
     info.set_created(snapshot.created());
-    info.set_used_bytes(bytes[snapshot.layer()]);
+    info.set_used_bytes(usage.bytes_of(snapshot.layer()));
     info.set_clones(clones[snapshot.layer()]);
     if (freed) info.set_exclusive_bytes((*freed)[list.snapshots_size() - 1]);
   }

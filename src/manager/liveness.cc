@@ -35,7 +35,9 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
   if (heartbeat.has_log()) {
     const BootId boot = heartbeat.log().boot();
     for (const pb::Renewal& renewal : heartbeat.log().renewals()) {
-      renewals_[renewal.session()][boot] = now - renewal.age_ms() * Duration(1ms);
+      Renewals& known =
+          renewals_.try_emplace(renewal.session(), Renewals{.first = now}).first->second;
+      known.last[boot] = now - renewal.age_ms() * Duration(1ms);
     }
     note(logs_, boot, std::move(*heartbeat.mutable_log()), now);
   }
@@ -59,10 +61,10 @@ void Liveness::forget_others(const std::set<BootId>& boots, const std::set<Sessi
   std::erase_if(hosts_, [&](const auto& each) {
     return each.second.last < horizon && !sessions.contains(each.first);
   });
-  for (auto& [session, times] : renewals_) {
-    std::erase_if(times, [&](const auto& each) { return each.second < horizon; });
+  for (auto& [session, renewals] : renewals_) {
+    std::erase_if(renewals.last, [&](const auto& each) { return each.second < horizon; });
   }
-  std::erase_if(renewals_, [](const auto& each) { return each.second.empty(); });
+  std::erase_if(renewals_, [](const auto& each) { return each.second.last.empty(); });
 }
 
 const Heard<pb::LogReport>* Liveness::log(const BootId& boot) const { return find_in(logs_, boot); }
@@ -105,7 +107,7 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration wi
   Time attested = Time::min();  // the latest report of a steady node that has known the host
   size_t hearers = 0;
   bool reports_due = false;  // from a node that may have heard it since
-  for (const auto& [boot, renewed] : *renewals) {
+  for (const auto& [boot, renewed] : renewals->last) {
     last_renewal = std::max(last_renewal, renewed);
     if (clock_.now() - renewed < kFaintness) ++hearers;
     const Heard<pb::LogReport>* node = log(boot);
@@ -119,7 +121,8 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration wi
                                                                         : Voice::kUnheard;
   }
   if (attested - last_renewal >= kSilence && !reports_due) return Voice::kSilent;
-  return hearers < copies && witnessed >= kFaintness ? Voice::kFaint : Voice::kHeard;
+  const Duration watched = std::min(witnessed, clock_.now() - renewals->first);
+  return hearers < copies && watched >= kFaintness ? Voice::kFaint : Voice::kHeard;
 }
 
 }  // namespace millpond::manager

@@ -57,6 +57,11 @@ class Liveness {
   Voice voice_of(SessionId session, size_t copies, Duration witnessed) const;
 
  private:
+  struct Renewals {
+    Time first;  // when any log first told us of this host
+    std::map<BootId, Time> last;
+  };
+
   template <class Report>
   bool fresh(const Heard<Report>* heard) const {
     return heard != nullptr && clock_.now() - heard->last < kSilence;
@@ -69,7 +74,7 @@ class Liveness {
   std::map<BootId, Heard<pb::PoolReport>> pools_;
   std::map<SessionId, Heard<pb::HostReport>> hosts_;
   std::map<NodeId, pb::PoolReport> last_pool_reports_;
-  std::map<SessionId, std::map<BootId, Time>> renewals_;  // when each log last heard each host
+  std::map<SessionId, Renewals> renewals_;
 };
 
 }  // namespace millpond::manager

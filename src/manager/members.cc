@@ -51,6 +51,30 @@ void check_removable(const Context& context, const pb::Node& node, bool force) {
   }
 }
 
+// An epoch may hold records on any of its members. A node that is up is waited for. One that is
+// down may go if it leaves the others whole, since a takeover can be waiting for just that.
+Task<> check_log_is_spare(const Context& context, meta::Reader& reader, pb::Node node) {
+  std::set<NodeId> up;
+  for (const pb::Node& each : context.roster.records().nodes) {
+    if (context.liveness.node_up(each.boot())) up.insert(each.id());
+  }
+  const auto needs_it = [&](const pb::Epoch& epoch) {
+    const auto other_is_down = [&](NodeId id) { return id != node.id() && !up.contains(id); };
+    return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) != 0 &&
+           (up.contains(node.id()) ||
+            std::ranges::any_of(epoch.members(), other_is_down, &pb::Member::node));
+  };
+  size_t disks = 0;
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (std::ranges::any_of(disk.epochs(), needs_it)) ++disks;
+  });
+  if (disks == 0) co_return;
+  throw Error(Code::kBusy, "{} disks may have writes in the log of node {}; {}", disks, node.name(),
+              up.contains(node.id())
+                  ? "wait for their hosts to destage them"
+                  : "bring it or its partners back, or give those up with --force");
+}
+
 Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   const meta::Key<pb::Node> key = meta::nodes() / seen.name();
   meta::Reader reader(context.meta);
@@ -58,6 +82,7 @@ Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   if (!node || node->record.id() != seen.id()) co_return true;
   co_await context.roster.refresh(kOperatorPatience);
   check_removable(context, node->record, force);
+  if (!force) co_await check_log_is_spare(context, reader, node->record);
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.erase(key);

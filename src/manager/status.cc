@@ -119,9 +119,11 @@ Task<pb::ClusterStatus> Status::report() {
   co_await await_heartbeats(asked);
 
   pb::ClusterStatus status;
-  if (!outage) {
-    const Result<Census::Count> count = co_await attempt(census_.take());
-    count ? judge_disks(status, *count) : void(outage = count.error().what());
+  std::optional<Census::Count> count;
+  try {
+    if (!outage) judge_disks(status, count.emplace(co_await census_.take()));
+  } catch (const Error& error) {
+    outage = error.what();
   }
   const pb::ClusterView view = context_.overview.plain_view();
   if (outage) {
@@ -130,7 +132,7 @@ Task<pb::ClusterStatus> Status::report() {
         *outage, "start a majority of etcd's members");
   }
   status.set_copies(view.copies());
-  add_nodes(status, view);
+  add_nodes(status, view, count);
   add_hosts(status);
   add_managers(status);
   if (view.copies() != 0) {
@@ -172,7 +174,8 @@ Task<> Status::await_heartbeats(Time asked) {
   }
 }
 
-void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) const {
+void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
+                       const std::optional<Census::Count>& count) const {
   const repair::Reports& reports = context_.liveness.last_pool_reports();
   uint64_t share = UINT64_MAX;
   for (const pb::NodeView& each : view.nodes()) {
@@ -186,6 +189,9 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) c
     node.set_pool_address(record.pool_address());
     const repair::Holdings holdings = repair::holdings_of(record.id(), view, reports);
     node.set_groups(holdings.groups);
+    if (count && count->log_disks.contains(record.id())) {
+      node.set_log_disks(count->log_disks.at(record.id()));
+    }
 
     std::string failure;
     if (const auto* log = context_.liveness.log(record.boot())) {
@@ -204,7 +210,7 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) c
           failure.empty() ? "it sends no heartbeats" : failure,
           fmt::format("{} it, or `millpond node remove {}`",
                       failure.empty() ? "start" : "mend its device and restart", record.name()));
-    } else if (record.draining() && holdings.groups == 0) {
+    } else if (record.draining() && holdings.groups == 0 && count && node.log_disks() == 0) {
       add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }

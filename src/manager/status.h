@@ -17,7 +17,8 @@ class Status {
 
  private:
   Task<> await_heartbeats(Time asked);
-  void add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view) const;
+  void add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
+                 const std::optional<Census::Count>& count) const;
   void add_hosts(pb::ClusterStatus& status) const;
   void add_managers(pb::ClusterStatus& status) const;
 

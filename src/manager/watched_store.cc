@@ -69,6 +69,7 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
 
 void WatchedStore::suspect(std::string_view evidence) {
   trusted_.reset();
+  mirror_.clear();
   if (std::exchange(went_back_, true)) return;
   probe("manager.metadata_went_back");
   spdlog::error("etcd has gone back in time ({}): stopping all deletion", evidence);
@@ -102,6 +103,7 @@ Task<> WatchedStore::settle_cluster() {
     if (revision != 0 && !same_store) suspect("it was restored from a backup");
     if (revision != 0 && same_store && (cluster.deletion_stopped() || !went_back_)) {
       if (!trusted_) trusted_ = cluster.deletion_stopped() ? revision : 0;
+      if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
       went_back_ = false;
       cluster_ = std::move(cluster);
       co_return;

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "io/env.h"
+#include "meta/mirror.h"
 #include "meta/records.pb.h"
 #include "meta/store.h"
 
@@ -19,7 +20,7 @@ namespace millpond::manager {
 class WatchedStore : public meta::Store {
  public:
   WatchedStore(Env& env, meta::Store& store, uint32_t copies)
-      : env_(env), store_(store), copies_(copies) {}
+      : env_(env), store_(store), copies_(copies), mirror_(env) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -29,6 +30,9 @@ class WatchedStore : public meta::Store {
   Task<> inspect();
   // Another process has seen the store at this revision.
   void hear_of(Revision revision);
+
+  // Emptied whenever the store turns out to have gone back.
+  meta::Mirror& mirror() { return mirror_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
   std::optional<std::string> outage() const;
@@ -44,13 +48,14 @@ class WatchedStore : public meta::Store {
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
+  meta::Mirror mirror_;
 
-  pb::Cluster cluster_;                // as last inspected
-  Revision highest_ = 0;               // that the store is known to have reached
-  bool went_back_ = false;             // and the record does not say so yet
-  bool store_noticed_ = false;         // ReadReply.went_back, which stays set, has been acted on
-  std::optional<Revision> trusted_;    // reads from here on see the flag if it is due
-  Time last_read_ = Time::min();  // with success
+  pb::Cluster cluster_;              // as last inspected
+  Revision highest_ = 0;             // that the store is known to have reached
+  bool went_back_ = false;           // and the record does not say so yet
+  bool store_noticed_ = false;       // ReadReply.went_back, which stays set, has been acted on
+  std::optional<Revision> trusted_;  // reads from here on see the flag if it is due
+  Time last_read_ = Time::min();     // with success
   std::string last_failure_ = "it has not answered yet";
 };
 

@@ -22,11 +22,15 @@ struct Versioned {
   Revision revision = 0;
 };
 
+class Mirror;
+
 struct Client {
   Env& env;
   Store& store;
   // If set, a call throws kUnavailable once it has been failing for this long.
   std::optional<Duration> patience = std::nullopt;
+  // If set, long listings fetch only what has changed since the last.
+  Mirror* mirror = nullptr;
 };
 
 // The range that holds every key which starts with `prefix`.
@@ -62,21 +66,23 @@ class Reader {
   template <class Record>
   Task<std::vector<Versioned<Record>>> list(Prefix<Record> prefix) {
     std::vector<Versioned<Record>> records;
-    co_await scan_entries(std::move(prefix.text),
-                          [&](pb::Entry& entry) { records.push_back(decode<Record>(entry)); });
+    co_await scan_entries(std::move(prefix.text), [&](const pb::Entry& entry) {
+      records.push_back(decode<Record>(entry));
+    });
     co_return records;
   }
 
   // As list, holding only a page of them at a time.
   template <class Record>
   Task<> scan(Prefix<Record> prefix, std::function<void(const Record&)> visit) {
-    return scan_entries(std::move(prefix.text), [visit = std::move(visit)](pb::Entry& entry) {
+    return scan_entries(std::move(prefix.text), [visit = std::move(visit)](const pb::Entry& entry) {
       visit(decode<Record>(entry).record);
     });
   }
 
   Task<std::vector<std::optional<pb::Entry>>> get_entries(std::vector<std::string> keys);
   Task<std::vector<pb::Entry>> list_entries(std::string prefix);
+  Task<pb::ReadReply> read(pb::ReadRequest request);
 
  private:
   template <class Record>
@@ -86,8 +92,7 @@ class Reader {
     return versioned;
   }
 
-  Task<pb::ReadReply> read(pb::ReadRequest request);
-  Task<> scan_entries(std::string prefix, std::function<void(pb::Entry&)> visit);
+  Task<> scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit);
 
   Client client_;
   Urgency urgency_;

@@ -1,11 +1,11 @@
 #include "io/task_group.h"
 #include "meta/client.h"
+#include "meta/mirror.h"
 #include "meta/retry.h"
 
 namespace millpond::meta {
 namespace {
 
-constexpr uint32_t kPageEntries = 2000;
 constexpr size_t kParallelReads = 8;
 
 }  // namespace
@@ -58,20 +58,17 @@ Task<std::vector<std::optional<pb::Entry>>> Reader::get_entries(std::vector<std:
 Task<std::vector<pb::Entry>> Reader::list_entries(std::string prefix) {
   std::vector<pb::Entry> entries;
   co_await scan_entries(std::move(prefix),
-                        [&](pb::Entry& entry) { entries.push_back(std::move(entry)); });
+                        [&](const pb::Entry& entry) { entries.push_back(entry); });
   co_return entries;
 }
 
-Task<> Reader::scan_entries(std::string prefix, std::function<void(pb::Entry&)> visit) {
-  pb::ReadRequest request;
-  pb::KeyRange& range = *request.add_ranges() = prefix_range(std::move(prefix));
-  range.set_limit(kPageEntries);
-  for (bool more = true; more;) {
-    pb::ReadReply reply = co_await read(request);
-    pb::RangeResult& page = *reply.mutable_results(0);
-    more = page.more() && !page.entries().empty();
-    if (more) range.set_begin(page.entries().rbegin()->key() + '\0');
-    for (pb::Entry& entry : *page.mutable_entries()) visit(entry);
+Task<> Reader::scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit) {
+  if (client_.mirror != nullptr && Mirror::keeps(prefix)) {
+    co_return co_await client_.mirror->scan(*this, std::move(prefix), visit);
+  }
+  for (pb::KeyRange rest = prefix_range(std::move(prefix)); rest.begin() != rest.end();) {
+    const Page page = co_await read_page(*this, rest);
+    for (const pb::Entry& entry : page.entries) visit(entry);
   }
 }
 

@@ -22,6 +22,25 @@ class Commands : public Site {
     const auto found = records(meta::Prefix<pb::Layer>{(meta::layers() / id).text});
     return found.empty() ? pb::Layer() : found.front();
   }
+  void set_epoch(const std::string& name, const std::vector<pb::Node>& members) {
+    pb::Disk record = disk(name);
+    record.clear_epochs();
+    pb::Epoch& epoch = *record.add_epochs();
+    for (const pb::Node& node : members) {
+      pb::Member& member = *epoch.add_members();
+      member.set_node(node.id());
+      member.set_boot(node.boot());
+    }
+    put(meta::disks() / record.id(), record);
+  }
+  template <class Record>
+  void put(const meta::Key<Record>& key, const Record& record) {
+    pb::CommitRequest commit;
+    pb::Entry& entry = *commit.add_puts();
+    entry.set_key(key.text);
+    entry.set_value(meta::encode_value(1, record));
+    store.commit_now(commit);
+  }
   static pb::CloneRequest clones(const std::string& name, uint32_t count) {
     auto request = about<pb::CloneRequest>(name);
     request.set_snapshot("golden@v1");
@@ -42,6 +61,17 @@ TEST_F(Commands, ClonesShareTheSnapshotsLayerAndListInOrder) {
   EXPECT_EQ(image.disk(), 0U);
   const auto snapshots = ask(admin::kListSnapshots, about<pb::DiskInfoRequest>("golden"));
   EXPECT_EQ(snapshots.snapshots(0).clones(), 2000U);
+}
+
+TEST_F(Commands, ADisksBytesStayItsOwnWhenASnapshotIsRemoved) {
+  create("a");
+  pb::Layer written = layer(disk("a").layer());
+  written.set_data_blocks(5);
+  put(meta::layers() / written.id(), written);
+  snapshot("a@s");
+  EXPECT_EQ(ask(admin::kListDisks).disks(0).used_bytes(), 5 * kBlockBytes);
+  ask(admin::kRemoveSnapshots, about<pb::RemoveRequest>("a@s"));
+  EXPECT_EQ(ask(admin::kListDisks).disks(0).used_bytes(), 5 * kBlockBytes);
 }
 
 TEST_F(Commands, OneTakenNameRefusesAllTheClones) {
@@ -219,16 +249,32 @@ TEST_F(Commands, StatusIsNeverOkOnTheWordOfANodeThatHasJustDied) {
 
 TEST_F(Commands, StatusIsDegradedWhileAnEpochNamesADeadBoot) {
   create("a");
-  pb::Disk record = disk("a");
-  record.add_epochs()->add_members()->set_boot("an earlier boot");
-  pb::CommitRequest commit;
-  pb::Entry& put = *commit.add_puts();
-  put.set_key((meta::disks() / record.id()).text);
-  put.set_value(meta::encode_value(1, record));
-  store.commit_now(commit);
+  std::vector<pb::Node> members = records(meta::nodes());
+  members[0].set_boot("an earlier boot");
+  set_epoch("a", members);
   const pb::ClusterStatus status = ask(admin::kStatus);
   EXPECT_EQ(status.health(), "degraded");
   EXPECT_THAT(status.problems(0).what(), HasSubstr("lack a copy on disk a"));
+}
+
+TEST_F(Commands, ADrainedNodeStaysWhileAnEpochNamesIt) {
+  pb::Node drained;
+  drained.set_name("n3");
+  drained.set_id(4);
+  drained.set_draining(true);
+  put(meta::nodes() / "n3", drained);
+  start_node("n3", "n3", 4);
+  world.run_for(3s);
+  const auto n3 = about<pb::MemberRequest>("n3");
+  create("a");
+  std::vector<pb::Node> members = records(meta::nodes());
+  set_epoch("a", members);
+  ASSERT_EQ(ask(admin::kStatus).nodes(3).groups(), 0U);
+  EXPECT_EQ(ask(admin::kStatus).nodes(3).log_disks(), 1U);
+  EXPECT_EQ(refusal(admin::kRemoveNode, n3), Code::kBusy);
+  members.pop_back();
+  set_epoch("a", members);
+  ask(admin::kRemoveNode, n3);
 }
 
 TEST_F(Commands, OnlyMembersThatAreNotNeededCanBeRemoved) {

@@ -152,6 +152,18 @@ TEST_F(Failover, MovesTheDisksOfAHostThatTooFewNodesHear) {
   EXPECT_TRUE(moves_within(2s));
 }
 
+TEST_F(Failover, DoesNotCallANewHostFaintBeforeEveryNodeHasMetIt) {
+  world.run_for(10s);
+  for (const char* node : {"n0", "n1"}) world.wires().cut(process("h4"), process(node));
+  start_host("h4", "h4");
+  world.run_for(500ms);
+  admin::require_success(attach({"golden"}, "h4"));
+  world.run_for(1s);
+  world.wires().heal_all();
+  world.run_for(10s);
+  EXPECT_EQ(orders(), 0U);
+}
+
 TEST_F(Failover, LeavesAHostThatOnlyTheManagersHaveLost) {
   for (const char* name : {"m0", "m1", "m2"}) world.wires().cut(process("h0"), process(name));
   world.run_for(1min);
