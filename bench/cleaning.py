@@ -202,6 +202,7 @@ def latency(cluster: Cluster, options: Any) -> None:
         cleaned = cluster.status()["totals"]["cleaned_bytes"]
         report = cluster.json("bench", "storm", "--desktops", 30 * HOSTS, "--seconds", 10,
                               "--images", 1, "--clones", 0, "--snapshots", 0)
+        report = report["tally"]["latencies"]
         cleaned = cluster.status()["totals"]["cleaned_bytes"] - cleaned
         print(f"{label:9} {cleaned // MIB:5} MiB cleaned, p99: "
               f"writes {report['writes']['p99_ms']:.2f} ms, reads {report['reads']['p99_ms']:.2f} ms")

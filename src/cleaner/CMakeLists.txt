@@ -1,1 +1,1 @@
-millpond_library(cleaner map)
+millpond_library(cleaner admission map)

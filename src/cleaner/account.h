@@ -29,6 +29,7 @@ class Account {
 
   // The settled segments. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;
+  size_t size() const { return stock_.size(); }
   uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
 
   void record_cleaning(const pb::Cleaned& cleaned, Time now);

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admission/pool_guard.h"
 #include "base/probe.h"
 #include "io/task_group.h"
-#include "pool/space.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -69,11 +69,9 @@ int take_victims(std::span<const Candidate>& victims, uint64_t most_live, pb::Cl
 }  // namespace
 
 std::optional<uint64_t> guest_room(const pb::ClusterView& view) {
-  const std::optional<uint64_t> room = pool::destage_room(view);
-  if (!room) return std::nullopt;
-  uint64_t logged = 0;
-  for (const pb::NodeView& node : view.nodes()) logged += node.up() ? node.log_used_bytes() : 0;
-  return (*room - std::min(*room, logged / view.copies())) / kBlockBytes;
+  return admission::pool_slack(view).transform([](int64_t slack) {
+    return static_cast<uint64_t>(std::max<int64_t>(slack, 0)) / kBlockBytes;
+  });
 }
 
 struct Collector::Round {
@@ -83,26 +81,26 @@ struct Collector::Round {
   Space space;
   uint64_t own_garbage = 0;
   uint64_t order_blocks = 0;
-  bool changed = false;
+  bool more = false;  // another round should follow soon
 };
 
 Task<bool> Collector::collect(const Inventory& inventory, const Census& census, Duration slice) {
   Round round{.census = census, .slice = slice};
   const std::optional<uint64_t> room = guest_room(directory_.view());
   round.space.room = room.value_or(0);
-  std::vector<pool::StoredSegment> dead = restock(inventory, round);
+  std::vector<pool::StoredSegment> dead = co_await restock(inventory, round);
   if (!dead.empty()) probe("cleaner.swept");
-  round.changed = !dead.empty();
   co_await executor_.erase(std::move(dead));
 
   co_await scan_layers(round);
   if (room) co_await clean_layers(round);
-  co_return round.changed;
+  co_return round.more;
 }
 
 // Hands each segment to the account of its layer, following merges, and sizes up the pool. Returns
 // the segments whose layer is gone.
-std::vector<pool::StoredSegment> Collector::restock(const Inventory& inventory, Round& round) {
+Task<std::vector<pool::StoredSegment>> Collector::restock(const Inventory& inventory,
+                                                          Round& round) {
   absl::flat_hash_map<LayerId, LayerId> heirs;
   for (const auto& [id, layer] : round.census.layers) {
     heirs[id] = id;
@@ -116,6 +114,7 @@ std::vector<pool::StoredSegment> Collector::restock(const Inventory& inventory, 
     } else if (is_mine_(segment.id.layer)) {
       orphans.push_back(segment);
     }
+    if (tools_.pages.tired(1)) co_await tools_.pages.rest();
   }
 
   std::map<LayerId, Account> accounts;
@@ -133,10 +132,11 @@ std::vector<pool::StoredSegment> Collector::restock(const Inventory& inventory, 
     }
     round.space.live += live;
     round.space.garbage += stored - std::min(stored, live);
+    if (tools_.pages.tired(8 + 2 * stock[id].size())) co_await tools_.pages.rest();
   }
   accounts_ = std::move(accounts);
   watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
-  return orphans;
+  co_return orphans;
 }
 
 void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
@@ -159,6 +159,7 @@ Task<> Collector::scan_layers(Round& round) {
   std::vector<std::pair<uint64_t, const Census::Layer*>> due;
   for (const auto& [id, account] : accounts_) {
     const Census::Layer& layer = *round.census.find(id);
+    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
     const std::optional<uint64_t> drift = account.drift(layer);
     if (!drift || env.now() < account.rest_until) continue;
     if (round.space.idle || *drift > layer.record.data_blocks() / divisor ||
@@ -174,20 +175,25 @@ Task<> Collector::scan_layers(Round& round) {
   co_await run_all(env, std::move(scans), kScansInFlight);
 
   std::vector<pool::StoredSegment> dead;
-  for (auto& [id, account] : accounts_) std::ranges::copy(account.take_dead(), back_inserter(dead));
+  for (auto& [id, account] : accounts_) {
+    std::ranges::copy(account.take_dead(), back_inserter(dead));
+    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
+  }
   uint64_t freed = 0;
   for (const pool::StoredSegment& segment : dead) freed += footprint(segment.blocks);
   freed = std::min(freed, round.own_garbage);
   round.own_garbage -= freed;
   round.space.garbage -= freed;
   round.space.room += freed;
-  round.changed |= !dead.empty();
   co_await executor_.erase(std::move(dead));
 }
 
 Task<> Collector::scan(Round& round, const Census::Layer& layer) {
   Env& env = tools_.meta.env;
-  if (env.now() > round.deadline) co_return;
+  if (env.now() > round.deadline) {
+    round.more = true;
+    co_return;
+  }
   Result<Tally> tally =
       co_await attempt(with_timeout(env, kWorkTimeout, take_tally(tools_.pages, layer.record)));
   if (tally) {
@@ -211,6 +217,7 @@ Task<> Collector::clean_layers(Round& round) {
   for (const auto& [id, account] : accounts_) {
     const Census::Layer& layer = *round.census.find(id);
     if (!layer.can_clean || env.now() < account.rest_until) continue;
+    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
     Holding holding = account.holding(layer, env.now());
     std::vector<Candidate> crowding = crowding_segments(holding);
     if (!crowding.empty() || account.has_unsettled(layer, env.now() - kAbandonedAfter) ||
@@ -249,7 +256,7 @@ Task<> Collector::clean(Round& round, Holding victims) {
 
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
     if (!cleaned) co_return rest(victims.layer, cleaned.error());
-    round.changed = true;
+    round.more = true;
     accounts_[victims.layer].record_cleaning(*cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();

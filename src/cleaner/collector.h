@@ -17,13 +17,13 @@ class Collector {
 
   // One round. The inventory must be older than the census: only then is a layer that the census
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
-  // Returns whether it changed anything.
+  // Returns whether more work may be waiting.
   Task<bool> collect(const Inventory& inventory, const Census& census, Duration slice);
 
  private:
   struct Round;
 
-  std::vector<pool::StoredSegment> restock(const Inventory& inventory, Round& round);
+  Task<std::vector<pool::StoredSegment>> restock(const Inventory& inventory, Round& round);
   void watch_inflow(uint64_t fresh_blocks, Round& round);
   Task<> scan_layers(Round& round);
   Task<> scan(Round& round, const Census::Layer& layer);

@@ -3,6 +3,9 @@
 namespace millpond::cleaner {
 namespace {
 
+// Descendants may cut a few long extents into one for each block.
+constexpr uint64_t kBlocksPerWalk = 32768;
+
 // The parts of `extents` that `map` has no entry for. Only the ranges near them are looked up.
 Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents) {
   map::Extents exposed;
@@ -19,6 +22,35 @@ Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents) {
     while (!rest.empty() && rest.front().blocks.end() <= block) rest = rest.subspan(1);
   }
   co_return exposed;
+}
+
+// Walks down from `layer`, and takes out of `unread` what each reader sees of it.
+Task<map::Extents> keep_unread(map::PageCache& pages, const Census& census, LayerId layer,
+                               map::Extents unread, LayerId without) {
+  // Depth first, with the blocks that the layers in between hide. Most blocks are read by one of
+  // the first few clones, and the rest of the walk is then about ever fewer.
+  struct Visit {
+    LayerId layer;
+    std::shared_ptr<const map::Extents> hidden;
+  };
+  std::vector<Visit> stack{{layer, std::make_shared<const map::Extents>()}};
+  while (!stack.empty() && !unread.empty()) {
+    const Visit visit = std::move(stack.back());
+    stack.pop_back();
+    const Census::Layer& at = *census.find(visit.layer);
+    map::Extents exposed = map::subtract(unread, *visit.hidden);
+    if (visit.layer != layer) {
+      exposed = co_await exposed_by(map::LayerMap(pages, at.record), std::move(exposed));
+    }
+    if (at.readers > (visit.layer == without ? 1 : 0)) {
+      unread = map::subtract(unread, exposed);
+    } else if (!exposed.empty()) {
+      const auto hidden = std::make_shared<const map::Extents>(map::subtract(unread, exposed));
+      for (const LayerId child : at.children) stack.push_back({child, hidden});
+    }
+    if (pages.tired(64 + unread.size())) co_await pages.rest();
+  }
+  co_return unread;
 }
 
 }  // namespace
@@ -53,31 +85,17 @@ Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
 
 Task<map::Extents> find_unread(map::PageCache& pages, const Census& census, LayerId layer,
                                map::BlockRange range, LayerId without) {
-  map::Extents unread = co_await map::LayerMap(pages, census.find(layer)->record).lookup(range);
-  std::erase_if(unread, [](const map::Extent& extent) { return !extent.address; });
-
-  // Depth first, with the blocks that the layers in between hide. Most blocks are read by one of
-  // the first few clones, and the rest of the walk is then about ever fewer.
-  struct Visit {
-    LayerId layer;
-    std::shared_ptr<const map::Extents> hidden;
-  };
-  std::vector<Visit> stack{{layer, std::make_shared<const map::Extents>()}};
-  while (!stack.empty() && !unread.empty()) {
-    const Visit visit = std::move(stack.back());
-    stack.pop_back();
-    const Census::Layer& at = *census.find(visit.layer);
-    map::Extents exposed = map::subtract(unread, *visit.hidden);
-    if (visit.layer != layer) {
-      exposed = co_await exposed_by(map::LayerMap(pages, at.record), std::move(exposed));
+  const map::Extents all = co_await map::LayerMap(pages, census.find(layer)->record).lookup(range);
+  map::Extents unread;
+  for (auto next = all.begin(); next != all.end();) {
+    map::Extents data;
+    for (uint64_t blocks = 0; next != all.end() && blocks < kBlocksPerWalk; ++next) {
+      if (!next->address) continue;
+      data.push_back(*next);
+      blocks += next->blocks.count;
     }
-    if (at.readers > (visit.layer == without ? 1 : 0)) {
-      unread = map::subtract(unread, exposed);
-    } else if (!exposed.empty()) {
-      const auto hidden = std::make_shared<const map::Extents>(map::subtract(unread, exposed));
-      for (const LayerId child : at.children) stack.push_back({child, hidden});
-    }
-    if (pages.tired(64 + unread.size())) co_await pages.rest();
+    std::ranges::copy(co_await keep_unread(pages, census, layer, std::move(data), without),
+                      back_inserter(unread));
   }
   co_return unread;
 }

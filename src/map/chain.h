@@ -17,9 +17,7 @@ class Chain {
 
  private:
   friend class Chains;
-  struct Link;
-
-  static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
+  class Link;
 
   std::shared_ptr<const Link> top_;
 };
@@ -39,7 +37,7 @@ class Chains {
   Chain extend(Chain below, const meta::Versioned<pb::Layer>& layer);
 
  private:
-  friend struct Chain::Link;
+  friend class Chain::Link;
   struct Registry;
 
   std::shared_ptr<Registry> registry_;  // links keep it alive
