@@ -85,6 +85,7 @@ json with_key(const std::string& prefix, const std::string& key) {
 
 void decode_range(const json& range, size_t prefix_size, pb::RangeResult& result) {
   result.set_more(range.value("more", false));
+  if (range.contains("count")) result.set_count(number_in<uint64_t>(range, "count"));
   if (!range.contains("kvs")) return;
   for (const json& pair : range["kvs"]) {
     pb::Entry& entry = *result.add_entries();
@@ -136,6 +137,9 @@ std::string ReadBatch::encode(const std::string& prefix) const {
       json body = with_key(prefix, range.begin());
       if (!range.end().empty()) body["range_end"] = absl::Base64Escape(prefix + range.end());
       if (range.limit() != 0) body["limit"] = std::to_string(range.limit());
+      if (range.changed_after() != 0) {
+        body["min_mod_revision"] = std::to_string(range.changed_after() + 1);
+      }
       if (request.revision() != 0) body["revision"] = std::to_string(request.revision());
       operations.push_back(operation("request_range", std::move(body)));
     };

@@ -135,6 +135,8 @@ class SocketListener final : public Listener {
   }
 
   Task<std::unique_ptr<Stream>> accept() override {
+    // One a turn, so that the handshakes of a crowd do not hold up those who are connected.
+    co_await loop_.sleep(0ns);
     while (true) {
       Descriptor fd(accept4(socket_.get(), nullptr, nullptr, kSocketFlags));
       const int error = errno;

@@ -44,6 +44,8 @@ Context::Context(Key key, std::string identity)
   CHECK(context != nullptr);
   CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  // As strong as the cipher. P-384, which some systems put first, takes twenty times as long.
+  CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_psk_use_session_callback(context, Callbacks::offer);
   SSL_CTX_set_psk_find_session_callback(context, Callbacks::find);

@@ -23,6 +23,11 @@ Task<> check_reads_and_commits(meta::Store& store) {
   pb::ReadRequest range = lookup("a/");
   range.mutable_ranges(0)->set_end("a0");
   EXPECT_EQ((co_await store.read(range)).results(0).entries(1).revision(), last.revision());
+  pb::ReadRequest recent = range;
+  recent.mutable_ranges(0)->set_changed_after(last.revision() - 1);
+  const pb::RangeResult changed = (co_await store.read(recent)).results(0);
+  EXPECT_EQ(changed.entries_size(), 1);
+  EXPECT_EQ(changed.count(), 2);
   range.mutable_ranges(0)->set_limit(1);
   const pb::ReadReply page = co_await store.read(range);
   EXPECT_TRUE(page.results(0).more());
