@@ -83,6 +83,8 @@ pb::ReadReply MemoryStore::read_now(const pb::ReadRequest& request) const {
     for (auto it = keys_.lower_bound(range.begin()); it != keys_.end() && it->first < end; ++it) {
       const Version* version = version_at(it->second, revision);
       if (version == nullptr) continue;
+      if (range.changed_after() != 0) result.set_count(result.count() + 1);
+      if (version->revision <= range.changed_after()) continue;
       if (range.limit() != 0 && std::cmp_equal(result.entries_size(), range.limit())) {
         result.set_more(true);
         break;
