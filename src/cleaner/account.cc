@@ -8,7 +8,8 @@ uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time no
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
     if (known == stock_.end()) fresh += segment.blocks;
-    stock.emplace_hint(stock.end(), segment, known == stock_.end() ? Origin{now} : known->second);
+    stock.emplace_hint(stock.end(), segment,
+                       known == stock_.end() ? Origin{.time = now} : known->second);
   }
   stock_ = std::move(stock);
   return fresh;
@@ -66,17 +67,19 @@ bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
   for (const auto& [segment, origin] : stock_) {
-    if (is_settled(layer.record, segment.id)) {
+    if (is_settled(layer.record, segment.id) && now >= origin.spared_until) {
       holding.segments.push_back({segment, live_in(segment), now - origin.time, origin.survivors});
     }
   }
   return holding;
 }
 
-void Account::record_cleaning(const pb::Cleaned& cleaned, Time now) {
+void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
+                              Time now) {
+  for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
   for (const pb::Segment& segment : cleaned.emptied()) stock_.erase(from_message(segment));
   for (const pb::Segment& segment : cleaned.survivors())
-    stock_[from_message(segment)] = {now, true};
+    stock_[from_message(segment)] = {.time = now, .survivors = true};
 }
 
 }  // namespace millpond::cleaner

@@ -27,12 +27,12 @@ class Account {
   // Whether a segment has been waiting for its commit since before `time`.
   bool has_unsettled(const Census::Layer& layer, Time time) const;
 
-  // The settled segments. One that has not been scanned counts as all live.
+  // The settled segments that can be moved. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;
   size_t size() const { return stock_.size(); }
   uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
 
-  void record_cleaning(const pb::Cleaned& cleaned, Time now);
+  void record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned, Time now);
 
   Time rest_until{};  // after a failure
 
@@ -40,6 +40,7 @@ class Account {
   struct Origin {
     Time time;  // when it was first seen
     bool survivors = false;
+    Time spared_until{};  // after a live block of it could not be read
   };
   struct Scan {
     pb::Layer record;

@@ -23,6 +23,7 @@ constexpr uint64_t kScanDivisorWhenShort = 64;
 constexpr size_t kScansInFlight = 4;
 
 constexpr Duration kRestAfterFailure = 2s;
+constexpr Duration kRestAfterDamage = 1min;
 // A segment that has waited this long for its commit will not get one.
 constexpr Duration kAbandonedAfter = 15s;
 // Beyond this many absorbed layers, the smallest are emptied, to keep the layer's record small.
@@ -30,7 +31,7 @@ constexpr size_t kMaxAbsorbed = 64;
 
 // An owner does not destage while it carries out an order.
 constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
-constexpr int kMaxOrderVictims = 256;
+constexpr size_t kMaxOrderVictims = 256;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -51,17 +52,16 @@ std::vector<Candidate> crowding_segments(const Holding& holding) {
   return crowding;
 }
 
-// Moves one order's worth from the front of `victims`, and at least one. Returns how many.
-int take_victims(std::span<const Candidate>& victims, uint64_t most_live, pb::Cleaning& order) {
-  int count = 0;
-  for (uint64_t live = 0, read = 0; !victims.empty() && count < kMaxOrderVictims; ++count) {
-    const Candidate& victim = victims.front();
+// Adds one order's worth from the front of `victims`, and at least one. Returns how many.
+size_t add_victims(std::span<const Candidate> victims, uint64_t most_live, pb::Cleaning& order) {
+  size_t count = 0;
+  for (uint64_t live = 0, read = 0; count < std::min(victims.size(), kMaxOrderVictims); ++count) {
+    const Candidate& victim = victims[count];
     live += victim.live;
     read += victim.segment.blocks;
     if (count > 0 && (live > most_live || read > 2 * kMaxOrderBlocks)) break;
     *(victim.survivors ? order.add_cold_victims() : order.add_victims()) =
         to_message(victim.segment);
-    victims = victims.subspan(1);
   }
   return count;
 }
@@ -248,22 +248,24 @@ Task<> Collector::clean_layers(Round& round) {
 Task<> Collector::clean(Round& round, Holding victims) {
   Env& env = tools_.meta.env;
   const Census::Layer& layer = *round.census.find(victims.layer);
-  std::span<const Candidate> rest_of_victims = victims.segments;
+  std::span<const Candidate> waiting = victims.segments;
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
     for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
-    const int count = take_victims(rest_of_victims, round.order_blocks, order);
+    const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
+    waiting = waiting.subspan(taken.size());
 
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
     if (!cleaned) co_return rest(victims.layer, cleaned.error());
     round.more = true;
-    accounts_[victims.layer].record_cleaning(*cleaned, env.now());
+    accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();
-    if (cleaned->emptied_size() < count) {
-      co_return rest(victims.layer, Error(Code::kDamaged, "a victim cannot be read"));
+    if (std::cmp_less(cleaned->emptied_size(), taken.size())) {
+      spdlog::warn("layer {:016x} has a block with no good copy: run `millpond check`",
+                   victims.layer);
     }
-    if (rest_of_victims.empty()) break;
+    if (waiting.empty()) break;
   }
 }
 
@@ -273,7 +275,8 @@ void Collector::rest(LayerId layer, const Error& error) {
               "cannot clean layer {:016x} now: {}", layer, error.what());
   // After kStale, the next round's census is all that is needed.
   if (error.code() == Code::kStale) return;
-  accounts_[layer].rest_until = tools_.meta.env.now() + (damaged ? 10min : kRestAfterFailure);
+  accounts_[layer].rest_until =
+      tools_.meta.env.now() + (damaged ? kRestAfterDamage : kRestAfterFailure);
 }
 
 }  // namespace millpond::cleaner

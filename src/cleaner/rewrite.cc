@@ -1,21 +1,13 @@
 #include "cleaner/rewrite.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/probe.h"
-#include "io/task_group.h"
+#include "cleaner/mover.h"
 
 namespace millpond::cleaner {
 namespace {
 
-// One read of a victim. Longer ones would hold up the guests' reads behind them.
-constexpr uint32_t kReadBlocks = 128;
-constexpr size_t kLookupsInFlight = 16;
 // Merging a child's entries into its parent in batches of this many bounds the memory.
 constexpr size_t kMergeExtents = 65536;
-constexpr size_t kLeastApartBlocks = 16;
-
-using Victims = google::protobuf::RepeatedPtrField<pb::Segment>;
 
 class CountingSink : public pool::SegmentSink {
  public:
@@ -64,85 +56,6 @@ Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
   transaction.erase(key);
   probe("cleaner.absorbed");
 }
-
-// Finds what is live by looking up each block's tag, so its cost does not depend on the map's size.
-class Mover {
- public:
-  Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pb::Cleaned& cleaned)
-      : tools_(tools), map_(std::move(map)), sink_(sink), cleaned_(cleaned) {}
-
-  // Their survivors share segments with no others, unless they are too few to be worth one.
-  Task<> empty(const Victims& victims) {
-    if (survivors_.size() >= kLeastApartBlocks) co_await write_survivors();
-    for (const pb::Segment& victim : victims) co_await empty(from_message(victim));
-  }
-
-  Task<map::LayerMap> finish() {
-    co_await write_survivors();
-    std::ranges::sort(moves_, {}, [](const map::Extent& move) { return move.blocks.first; });
-    map::Extents changes;
-    for (const map::Extent& move : moves_) map::append(changes, move);
-    const map::LayerMap moved = co_await map_.apply(std::move(changes), sink_);
-    if (with_pages_.empty()) co_return moved;
-    co_return co_await moved.move_pages(with_pages_, sink_);
-  }
-
- private:
-  Task<> empty(pool::StoredSegment victim) {
-    for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
-      const pool::Address first{victim.id, victim.group, slot};
-      Result<std::vector<pool::Block>> blocks = co_await attempt(
-          tools_.pool.read_blocks(first, std::min(kReadBlocks, victim.blocks - slot)));
-      if (!blocks && blocks.error().code() == Code::kDamaged) {
-        spdlog::warn("cannot clean a segment: {}", blocks.error().what());
-        co_return;
-      }
-      co_await keep_live(first, unwrap(std::move(blocks)));
-    }
-    *cleaned_.add_emptied() = to_message(victim);
-  }
-
-  Task<> keep_live(pool::Address first, std::vector<pool::Block> blocks) {
-    std::vector<uint8_t> live(blocks.size());
-    std::vector<Task<>> lookups;
-    for (size_t i = 0; i < blocks.size(); ++i) {
-      if (blocks[i].tag >= pool::kPageTag) {
-        with_pages_.insert(first.segment);
-      } else {
-        lookups.push_back(find_out(blocks[i].tag, first + i, live[i]));
-      }
-    }
-    co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
-    for (size_t i = 0; i < blocks.size(); ++i) {
-      if (live[i] == 0) continue;
-      survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data)});
-      if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_survivors();
-    }
-  }
-
-  Task<> find_out(uint64_t block, pool::Address address, uint8_t& live) {
-    const map::Extents found = co_await map_.lookup({block, 1});
-    live = !found.empty() && found.front().address == address ? 1 : 0;
-  }
-
-  Task<> write_survivors() {
-    if (survivors_.empty()) co_return;
-    std::vector<pool::Block> blocks = std::exchange(survivors_, {});
-    std::ranges::sort(blocks, {}, &pool::Block::tag);
-    const pool::Address first = co_await sink_.write(blocks);
-    for (size_t i = 0; i < blocks.size(); ++i) map::append(moves_, {{blocks[i].tag, 1}, first + i});
-    *cleaned_.add_survivors() =
-        to_message({first.segment, first.group, static_cast<uint32_t>(blocks.size())});
-  }
-
-  Tools tools_;
-  map::LayerMap map_;
-  pool::SegmentSink& sink_;
-  pb::Cleaned& cleaned_;
-  std::vector<pool::Block> survivors_;
-  std::vector<map::Extent> moves_;  // in the order of writing
-  std::set<pool::SegmentId> with_pages_;
-};
 
 // They become zeros, not gaps: views rely on a layer keeping an entry for every block that had one.
 map::Extents zeros_for_unread(const pb::Cleaning& order) {

@@ -148,6 +148,35 @@ TEST(Cleaner, SparesTheSegmentsOfALayerThatIsNewerThanItsCensus) {
   site.expect_contents();
 }
 
+TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
+  Site site;
+  site.create("a");
+  site.write("a", blocks_between(0, 768));
+  const auto ruin = [&](uint64_t block) {
+    const uint64_t seed = site.readers["a"].contents[block];
+    for (pool::Rig::Node& node : site.nodes) {
+      const Bytes all = node.drive().peek(0, node.options.size_if_new);
+      const size_t at = all.text().find(Bytes::copy(bytes_of(seed)).text());
+      if (at != std::string_view::npos) node.drive().flip_bit(at + 100);
+      site.restart(node);
+    }
+  };
+  ruin(10);
+  ruin(301);
+  site.wait_until_whole();
+  const std::vector<pool::StoredSegment> before = site.segments();
+  site.write("a", blocks_between(0, 768, 2), true);
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  const std::vector<pool::StoredSegment> after = site.segments();
+  EXPECT_THAT(after, Not(Contains(before[0])));
+  EXPECT_THAT(after, Contains(before[1]));
+  EXPECT_THAT(after, Not(Contains(before[2])));
+
+  site.write("a", {301});
+  site.expect_contents();
+}
+
 TEST(Cleaner, DeletesNothingOnceDeletionIsStopped) {
   Site site;
   make_image(site, 100);
