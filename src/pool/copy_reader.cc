@@ -18,7 +18,10 @@ constexpr uint32_t kMaxHints = 16;
 }  // namespace
 
 struct CopyReader::Round {
-  bool is_small() const { return purpose != Purpose::kUpkeep && blocks.size() <= kSmallBlocks; }
+  Lane lane() const {
+    if (purpose == Purpose::kUpkeep) return Lane::kBackground;
+    return blocks.size() <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
+  }
 
   Address address;
   SealedBlocks& blocks;
@@ -125,13 +128,13 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
                                   .address = round.address,
                                   .count = static_cast<uint32_t>(round.blocks.size()),
                                   .purpose = round.purpose})};
-    rpc::Caller& caller = peers_.caller(node, round.is_small() ? Lane::kSmall : Lane::kBulkRead);
+    rpc::Caller& caller = peers_.caller(node, round.lane());
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
     ++round.answered;
     health.late_reads = 0;
     health.reads.succeeded();
-    if (round.is_small()) {
+    if (round.lane() == Lane::kSmall) {
       health.read_latency += (peers_.env().now() - start - health.read_latency) / 16;
     }
   } catch (const Error&) {

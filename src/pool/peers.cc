@@ -26,7 +26,7 @@ Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uin
   *request.mutable_from() = name_of(from);
   request.set_limit(limit);
   const pb::InventoryReply reply =
-      co_await caller(node, Lane::kBulkRead).call(kInventory, std::move(request), 10s);
+      co_await caller(node, Lane::kBackground).call(kInventory, std::move(request), 10s);
   co_return Inventory{reply.boot(), decode_segments(reply.segments())};
 }
 

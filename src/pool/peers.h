@@ -12,7 +12,7 @@ namespace millpond::pool {
 using Nodes = absl::InlinedVector<NodeId, 3>;
 
 // Separate connections, so that a guest's read never queues behind megabytes.
-enum class Lane : uint8_t { kSmall, kBulkRead, kBulkWrite };
+enum class Lane : uint8_t { kSmall, kLongRead, kBackground };
 
 // Avoids a node after it fails, for longer each time that it fails again.
 class Standing {

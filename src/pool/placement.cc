@@ -6,6 +6,9 @@ namespace millpond::pool {
 
 namespace {
 
+// A large cluster is sampled, so that choosing costs the same at any size.
+constexpr size_t kMaxCandidates = 128;
+
 // A group is as fit as its worst node.
 enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kGood };
 
@@ -71,8 +74,12 @@ std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, 
   }
   Fitness best = Fitness::kOutOfReach;
   std::vector<const pb::GroupView*> candidates;
-  for (const pb::GroupView& listed : peers.directory().view().groups()) {
-    const pb::GroupView* view = groups.find(listed.group().id());
+  const auto& listed = peers.directory().view().groups();
+  const uint64_t start = peers.env().random() >> 1;
+  for (int i = 0; i < listed.size(); ++i) {
+    if (best == Fitness::kGood && candidates.size() == kMaxCandidates) break;
+    const pb::GroupView* view =
+        groups.find(listed[static_cast<int>((start + i) % listed.size())].group().id());
     const Fitness fitness = fitness_of(peers, view->group(), bytes, purpose);
     if (fitness > best) candidates.clear();
     best = std::max(best, fitness);

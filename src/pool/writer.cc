@@ -41,7 +41,7 @@ Task<bool> ping(Peers& peers, NodeId node) {
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, Transfer transfer, const Rope& body) {
   Rope message{encode_transfer(transfer)};
   message.insert(message.end(), body.begin(), body.end());
-  rpc::Caller& caller = peers.caller(transfer.node, Lane::kBulkWrite);
+  rpc::Caller& caller = peers.caller(transfer.node, Lane::kBackground);
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kPieceBlocks = 64;
 constexpr uint64_t kPiecesInFlight = 2;
+constexpr uint64_t kGentleBytesPerSecond = 256 * kMiB;
+constexpr Duration kBacklogTime = 15ms;
 constexpr Duration kStall = 2s;
 
 // Fills `out` with the segment's stored bytes from `position` on.
@@ -36,7 +38,8 @@ Device::Device(Env& env, File& file, uint64_t write_limit)
       file_(file),
       write_limit_(write_limit),
       window_(kPieceBlocks * kPiecesInFlight),
-      pacer_(env) {}
+      limiter_(env, 20ms),
+      smoother_(env, 250us) {}
 
 Task<> Device::watch(Task<> operation) {
   if (watched_++ == 0) last_progress_ = env_.now();
@@ -55,13 +58,17 @@ Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
 
 Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks) {
   const uint64_t size = run.count * kBlockBytes;
-  co_await pacer_.pass(size, write_limit_);
+  co_await limiter_.pass(size, write_limit_);
+  co_await smoother_.pass(size,
+                          std::max(kGentleBytesPerSecond, backlog_bytes_ * (1s / kBacklogTime)));
+  backlog_bytes_ -= size;
   Bytes piece = Bytes::allocate_aligned(size);
   lay_out(blocks, position, {piece.mutable_data(), size});
   co_await write_blocks(run.first, std::move(piece));
 }
 
 Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
+  for (const Run& run : runs) backlog_bytes_ += run.count * kBlockBytes;
   const Semaphore::Permit turn = co_await window_.acquire(blocks.size());
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
   std::vector<Task<Result<>>> pieces;

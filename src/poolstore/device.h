@@ -1,7 +1,8 @@
 // A segment's bytes on the pool's device, for one thread.
 //
 // The log usually shares the device, and each of its syncs waits for whatever was written before.
-// So segments go out one after another, in modest pieces, with few in flight.
+// So segments go out one after another, in modest pieces, and with gaps between them that close
+// only as a backlog builds up.
 #pragma once
 
 #include "io/env.h"
@@ -51,7 +52,9 @@ class Device {
   File& file_;
   uint64_t write_limit_;
   Semaphore window_;
-  Pacer pacer_;
+  Pacer limiter_;
+  Pacer smoother_;
+  uint64_t backlog_bytes_ = 0;
   uint64_t bytes_written_ = 0;
   uint32_t watched_ = 0;
   Time last_progress_;

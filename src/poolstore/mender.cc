@@ -37,7 +37,7 @@ Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta)
       peers_(peers),
       groups_(peers.directory(), meta),
       copies_(peers, groups_),
-      pacer_(peers.env()),
+      pacer_(peers.env(), 1ms),
       counting_since_(peers.env().now()),
       tasks_(peers.env()) {
   tasks_.spawn(mend_suspects());
@@ -229,7 +229,7 @@ Task<> Mender::mend_suspects() {
 
 Task<> Mender::scrub(Duration period) {
   Env& env = peers_.env();
-  Pacer pacer(env);
+  Pacer pacer(env, 0ms);
   co_await env.sleep(std::min<Duration>(period / 2, 10min));
   while (true) {
     const Time start = env.now();

@@ -9,22 +9,21 @@ namespace millpond::poolstore {
 
 class Pacer {
  public:
-  explicit Pacer(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // Time that went unused is made up in a burst, to the extent of `slack`.
+  Pacer(Scheduler& scheduler, Duration slack) : scheduler_(scheduler), slack_(slack) {}
 
   // Waits until the bytes of earlier calls have had their time. A rate of zero is no limit.
   Task<> pass(uint64_t bytes, uint64_t bytes_per_second) {
     if (bytes_per_second == 0) co_return;
     const Time now = scheduler_.now();
-    const Time start = std::max(next_, now - kSlack);
+    const Time start = std::max(next_, now - slack_);
     next_ = start + Duration(bytes * (1s / 1ns) / bytes_per_second);
     if (start > now) co_await scheduler_.sleep_until(start);
   }
 
  private:
-  // Time lost to a late wake-up or a sync is made up, to this extent.
-  static constexpr Duration kSlack = 20ms;
-
   Scheduler& scheduler_;
+  Duration slack_;
   Time next_ = Time::min();
 };
 

@@ -86,10 +86,16 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
       })) {
     return;
   }
+  const NodeState* fullest = nullptr;
+  for (const auto& [id, node] : picture.nodes) {
+    if (node.takes_groups() && (fullest == nullptr || node.fill() > fullest->fill()))
+      fullest = &node;
+  }
   for (const auto& [id, node] : picture.nodes) {
     if (!node.takes_groups()) continue;
     // One that is still copying keeps the imbalance in view, so that the next move need not wait.
-    plan.uneven |= node.incoming > 0 || even_out(picture, node, plan);
+    plan.uneven |=
+        node.incoming > 0 || (is_much_fuller(*fullest, node) && even_out(picture, node, plan));
   }
   if (!act) plan.changes.clear();
 }

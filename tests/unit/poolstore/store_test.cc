@@ -183,6 +183,7 @@ TEST_F(StoreTest, ReusesDeletedSpaceAndLaterGivesItBack) {
     run(store->erase({name_of(i)}));
   }
   EXPECT_THAT(drive.allocated_bytes(), testing::AllOf(testing::Gt(kMiB), testing::Lt(2 * kMiB)));
+  drive.full = true;  // otherwise the simulated drive may ignore a discard
   world.run_for(70s);
   EXPECT_LT(drive.allocated_bytes(), 100 * kKiB);
 }
