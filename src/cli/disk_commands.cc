@@ -86,7 +86,13 @@ struct AttachArguments {
   bool libvirt = false;
 };
 
-void attach(Context& context, const AttachArguments& arguments) {
+void attach(Context& context, AttachArguments& arguments) {
+  // A unix socket is of use only on its own machine.
+  const config::Config& config = context.config();
+  if (arguments.request.host().empty() &&
+      std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
+    arguments.request.set_host(config.machine);
+  }
   const pb::Outcomes outcomes =
       call_for_each(context, admin::kAttach, arguments.request, arguments.names, "Attaching");
   Json json = Json::array();
@@ -105,8 +111,9 @@ void attach(Context& context, const AttachArguments& arguments) {
   }
   if (context.json) print_json(json);
   if (arguments.libvirt && libvirt_ignores_reconnect()) {
-    complain("warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
-             "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead");
+    complain(
+        "warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
+        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead");
   }
 }
 
@@ -118,8 +125,9 @@ void add_attach(CLI::App& family, Context& context) {
                    "disk attach alice --libvirt"});
   add_operands(command, "NAME", arguments.names, "The disks, or NAME@SNAP to read a snapshot");
   command
-      .add_option("--host", *arguments.request.mutable_host(),
-                  "By default where the disk is, or else the least loaded")
+      .add_option(
+          "--host", *arguments.request.mutable_host(),
+          "By default the one named as this machine is; else the disk's owner, or the least loaded")
       ->type_name("HOST");
   add_force(command, arguments.request, "Take a disk that is in use, and cut off its client");
   CLI::Option* qemu =

@@ -33,7 +33,7 @@ std::string severity_text(const pb::Problem& problem) {
 }
 
 std::string node_state(const pb::NodeStatus& node) {
-  const std::string state = node.up() ? "up" : "down";
+  std::string state = node.up() ? "up" : "down";
   if (!node.draining()) return state;
   return node.groups() == 0
              ? state + ", drained"

@@ -1,7 +1,5 @@
 #include "setup/setup.h"
 
-
-
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -24,7 +22,8 @@ struct Founder {
 
 std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
   if (texts.size() % 2 == 0) {
-    throw Error(Code::kInvalid, "list 1, 3 or 5 machines here, since etcd needs a majority of them. "
+    throw Error(Code::kInvalid,
+                "list 1, 3 or 5 machines here, since etcd needs a majority of them. "
                 "Any others then join with `millpond join`");
   }
   std::vector<Founder> founders;
@@ -51,7 +50,8 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
     files[role + "_certificate"] = credentials.certificate;
     files[role + "_key"] = credentials.key;
   };
-  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) add("client", config.etcd.credentials);
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0)
+    add("client", config.etcd.credentials);
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == name) add("member", member.credentials);
   }
@@ -68,11 +68,13 @@ void give_to_folder_owner(const config::Config& config) {
 nlohmann::json parse_invitation(const std::string& text) {
   nlohmann::json invitation = nlohmann::json::parse(text, nullptr, false);
   if (!invitation.is_object() || !invitation.contains("millpond_invitation")) {
-    throw Error(Code::kInvalid, "that is not an invitation: `millpond invite NAME` prints one, on the "
+    throw Error(Code::kInvalid,
+                "that is not an invitation: `millpond invite NAME` prints one, on the "
                 "machine where `millpond init` ran");
   }
   if (invitation["millpond_invitation"] != kInvitationVersion) {
-    throw Error(Code::kInvalid, "the invitation is from a later version of millpond: upgrade this machine");
+    throw Error(Code::kInvalid,
+                "the invitation is from a later version of millpond: upgrade this machine");
   }
   return invitation;
 }
@@ -89,25 +91,30 @@ void write_secret(const fs::path& path, const std::string& contents) {
     if (config::read_text(path) == contents) return;
     throw Error(Code::kExists, "{} belongs to another cluster: move it away first", path.string());
   }
-  if (fs::create_directories(path.parent_path())) fs::permissions(path.parent_path(), fs::perms::owner_all);
+  if (fs::create_directories(path.parent_path()))
+    fs::permissions(path.parent_path(), fs::perms::owner_all);
   os::write_private_file(path, contents);
 }
 
 Error already_set_up(const fs::path& file) {
-  return {Code::kExists, "this machine is already set up, in {}: edit that, or name another file with --config",
+  return {Code::kExists,
+          "this machine is already set up, in {}: edit that, or name another file with --config",
           file.string()};
 }
 
 }  // namespace
 
-config::Config init(const fs::path& file, const std::vector<std::string>& founder_texts, int copies,
+config::Config init(const fs::path& file, const std::vector<std::string>& machines, int copies,
                     const Machine& machine) {
   if (fs::exists(file)) throw already_set_up(file);
-  const std::vector<Founder> founders = parse_founders(founder_texts);
-  const auto self = std::ranges::find_if(founders, [](const Founder& f) { return f.place.is_this_machine(); });
-  if (self == founders.end()) throw Error(Code::kInvalid, "none of these addresses is this machine's");
+  const std::vector<Founder> founders = parse_founders(machines);
+  const auto self =
+      std::ranges::find_if(founders, [](const Founder& f) { return f.place.is_this_machine(); });
+  if (self == founders.end())
+    throw Error(Code::kInvalid, "none of these addresses is this machine's");
 
-  config::Draft draft(file, "# A machine of a Millpond cluster. Paths are relative to this file's folder.");
+  config::Draft draft(
+      file, "# A machine of a Millpond cluster. Paths are relative to this file's folder.");
   draft.add("cluster", "",
             {{"copies", copies, "fixed when the cluster first starts"},
              {"encrypt", true, "connections between machines"},
@@ -119,7 +126,8 @@ config::Config init(const fs::path& file, const std::vector<std::string>& founde
                {"peer_address", place.address(Port::kEtcdPeer)},
                {"dir", (Machine().data / "etcd").string()}});
   }
-  for (const auto& [name, place] : founders) draft.add("manager", name, {{"address", place.address(Port::kManager)}});
+  for (const auto& [name, place] : founders)
+    draft.add("manager", name, {{"address", place.address(Port::kManager)}});
   describe_machine(draft, self->name, self->place, machine);
 
   // The file comes last, so that an attempt which fails can be made again.
@@ -137,26 +145,31 @@ std::string invite(const config::Config& config, const std::string& name) {
   config::Draft shared(config.file, config::read_text(config.file));
   shared.remove_all("node");
   shared.remove_all("host");
-  nlohmann::json invitation{{"millpond_invitation", kInvitationVersion}, {"name", name}, {"configuration", shared.text()}};
-  for (const auto& [key, path] : secrets_of(config, name)) invitation["secrets"][key] = config::read_text(path);
+  nlohmann::json invitation{{"millpond_invitation", kInvitationVersion},
+                            {"name", name},
+                            {"configuration", shared.text()}};
+  for (const auto& [key, path] : secrets_of(config, name))
+    invitation["secrets"][key] = config::read_text(path);
   return invitation.dump(2);
 }
 
-config::Config join(const fs::path& file, const std::string& invitation_text, const std::string& address,
-                    const Machine& machine) {
+config::Config join(const fs::path& file, const std::string& invitation_text,
+                    const std::string& address, const Machine& machine) {
   const nlohmann::json invitation = parse_invitation(invitation_text);
   const std::string name = invitation.at("name");
   config::Draft draft(file, invitation.at("configuration").get<std::string>());
   const Place place = own_place(draft.parse(), name, address);
   if (!place.is_this_machine()) {
-    throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name, place.host);
+    throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name,
+                place.host);
   }
   describe_machine(draft, name, place, machine);
   if (fs::exists(file) && config::read_text(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
   fs::create_directories(config.file.parent_path());
-  for (const auto& [key, path] : secrets_of(config, name)) write_secret(path, invitation.at("secrets").at(key));
+  for (const auto& [key, path] : secrets_of(config, name))
+    write_secret(path, invitation.at("secrets").at(key));
   draft.save();
   give_to_folder_owner(config);
   return config;

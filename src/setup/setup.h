@@ -13,9 +13,9 @@
 
 namespace millpond::setup {
 
-// Writes `file`, with the cluster's key and etcd's certificates beside it. Each of `founders` is
+// Writes `file`, with the cluster's key and etcd's certificates beside it. Each of `machines` is
 // NAME=ADDRESS, and runs etcd and a manager; one is this machine. Throws kExists or kInvalid.
-config::Config init(const std::filesystem::path& file, const std::vector<std::string>& founders,
+config::Config init(const std::filesystem::path& file, const std::vector<std::string>& machines,
                     int copies, const Machine& machine);
 
 // All that the machine `name` needs to join, secrets included: the cluster's key and, only if it

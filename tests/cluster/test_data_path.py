@@ -3,6 +3,10 @@
 import json
 import os
 import random
+import re
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
@@ -81,6 +85,40 @@ def test_a_full_log_makes_writers_wait(
     (tmp_path / "data").write_bytes(data)
     run("nbdcopy", "--connections=1", f"--requests={depth}", tmp_path / "data", cluster.uri("slow"))
     assert_same(cluster.read("slow"), data)
+
+
+def bytes_received(pid: int) -> int:
+    """On all the TCP connections that the process has open."""
+    lines = run("ss", "--tcp", "--info", "--oneline", "--numeric", "--processes").stdout
+    return sum(map(int, re.findall(rf"pid={pid},.* bytes_received:(\d+)", lines)))
+
+
+def test_clones_that_boot_together_fetch_their_image_once(cluster: Cluster) -> None:
+    image = os.urandom(16 * MIB)
+    cluster.create("image", len(image))
+    cluster.write("image", 0, image)
+    cluster.cli("snapshot", "create", "image@s")
+    cluster.cli("disk", "detach", "image")
+    clones = cluster.json("clone", "image@s", "clone", "--count", 12)
+    with ThreadPoolExecutor(len(clones)) as pool:
+        for contents in pool.map(lambda name: cluster.read(name, host="host1"), clones):
+            assert_same(contents, image)
+    # On a busy machine, a slow answer makes the host ask the other copy too.
+    assert len(image) <= bytes_received(cluster.processes()["host1"]["pid"]) < 2.5 * len(image)
+
+
+def test_a_half_sent_write_changes_nothing_and_holds_nobody_up(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("halves", "1M")
+    with socket.socket(socket.AF_UNIX) as raw:
+        raw.connect(cluster.socket())
+        raw.recv(18, socket.MSG_WAITALL)
+        # Fixed newstyle without padding, then EXPORT_NAME, then half of a WRITE of 8 KiB.
+        raw.sendall(struct.pack(">I8sII6s", 3, b"IHAVEOPT", 1, 6, b"halves"))
+        assert struct.unpack(">QH", raw.recv(10, socket.MSG_WAITALL))[0] == MIB
+        raw.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 7, 0, 8192) + b"x" * 4096)
+        cluster.write("halves", 8192, b"y" * 512)
+    assert_same(cluster.read("halves", 0, 8704), bytes(8192) + b"y" * 512)
 
 
 def test_nbdinfo_sees_every_feature(shared_cluster: Cluster) -> None:

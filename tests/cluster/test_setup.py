@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 from typing import Iterator
 
-from cluster import MIB, MILLPOND, PATIENCE, Cluster, run, wait_until
+from cluster import MIB, MILLPOND, PATIENCE, Cluster, assert_same, run, wait_until
 
 PORTS_A_MACHINE = 6
 
@@ -89,7 +89,8 @@ def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
             processes.enter_context(site.running("d", role))
         wait_until(lambda: len(d.status()["nodes"]) == len(d.status()["hosts"]) == 4, "d joining")
         assert [node["domain"] for node in d.json("node", "ls")] == list("abcd")
-        assert d.read("disk", host="d") == data
+        assert d.json("disk", "attach", "disk")[0]["host"] == "d"
+        assert_same(d.read("disk", host="d"), data)
 
 
 def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
