@@ -77,6 +77,8 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
     if (receive_ == Receive::kDirect) inbox_.close_gap(std::max(result, 0));
     if (const ByteSpan bytes = ring_.borrow(result, flags); !bytes.empty()) inbox_.lend(bytes);
     if ((flags & IORING_CQE_F_MORE) == 0) receive_ = Receive::kNone;
+    // A cancellation can miss a receive that is running, so each delivery earns another.
+    if (receive_ == Receive::kWithdrawing) receive_ = Receive::kStanding;
     on_received(result);
   }
 

@@ -1,0 +1,31 @@
+# Talking to etcd
+
+## Batching
+
+One commit at a time, three members on one busy 32-core machine take 301 a second. Ten sites need about
+2,000 (arithmetic: 120,000 disks, a destage a minute each). So commits that wait together go as nested
+transactions of one request, with three requests in flight. One run of `io_bench etcd`, each commit comparing
+and rewriting two records of 300 bytes:
+
+| At once | Commits a second | p50 | Our CPU for each | Reads a second |
+|---|---|---|---|---|
+| 1 | 301 | 3.2 ms | 389 µs | 484 |
+| 30 | 2,537 | 12 ms | 50 µs | 5,031 |
+| 1,000 | 8,583 | 111 ms | 43 µs | 26,650 |
+
+etcd evaluates all nested compares before it applies any write, so two commits that each write what the other
+compares would both succeed in one batch. A commit therefore never joins a batch that writes one of its
+keys, or compares one that it writes. Sharing a key that both only compare is safe, and is what lets 2,000
+clones of one snapshot go together.
+
+## Members that return
+
+Comparing a member's disk with the others cannot show that it is current: an old copy looks like a member
+that was merely away, though it has forgotten what it acknowledged. The only safe test is not to trust the
+disk, so a member rejoins as a new learner at every start at which the others have a quorum. The price is a
+copy of the database at each restart.
+
+The first test of this hung. It promoted a learner, killed all three members a moment later and wiped one, and
+the other two never elected a leader. Their logs showed one of them applying the earlier removal only after
+its restart: a member syncs its commit index only along with a later entry, so it had come back with an old
+list of voters. A start now ends by writing an empty entry through every member.
