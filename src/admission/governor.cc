@@ -10,22 +10,29 @@ namespace {
 // A log that keeps up stays under the first fill, since owners are asked to destage well before.
 constexpr double kOnset = 0.66;
 constexpr double kSetPoint = 0.8;
-constexpr double kBrakeFrom = 0.9;
+constexpr double kBrakeFrom = 0.92;
 constexpr double kLiftedBelow = 0.55;
-constexpr double kGain = 0.25;
+constexpr double kFillSmoothingSeconds = 4;
+constexpr double kLargestJump = 0.07;
+constexpr double kGain = 0.15;
 
 // Releases come in lumps, so their speed is taken over a good part of the log.
 constexpr double kPartMeasured = 0.25;
 constexpr Duration kShortestMeasure = 3s;
 constexpr Duration kLongestMeasure = 1min;
+constexpr double kNothingAskedBelow = 0.25;
 // However little is being released, the log may reach the onset, and its end, in these times.
 constexpr double kShortestRushSeconds = 0.5;
 constexpr double kLongestFillSeconds = 30;
 
 constexpr Duration kUpdateEvery = 50ms;
 constexpr Duration kTally = 1s;
-// Several times the delay with which a grant reaches the hosts.
-constexpr double kSettlingSeconds = 0.8;
+// The share answers a large and lasting error in a few times the delay with which a grant reaches
+// the hosts, and a small one slowly, since the log can absorb it.
+constexpr double kFastSettlingSeconds = 0.8;
+constexpr double kSlowSettlingSeconds = 3;
+constexpr double kSmallError = 0.25;
+constexpr double kErrorSmoothingSeconds = 0.4;
 
 // If every disk spent all that it had saved, they would take this part of the log.
 constexpr double kPartSaved = 0.2;
@@ -36,9 +43,9 @@ constexpr double kLeastShare = 64;
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 // One at the set point, and nearly flat around it; unbounded at the onset, and zero when full.
-double correction(double fill) {
-  const double above_onset = std::max(fill - kOnset, 1e-3) / (kSetPoint - kOnset);
-  const double below_full = std::max(1 - fill, 0.0) / (1 - kSetPoint);
+double correction(double steady_fill, double fill) {
+  const double above_onset = std::max(steady_fill - kOnset, 1e-3) / (kSetPoint - kOnset);
+  const double below_full = std::max(1 - steady_fill, 0.02) / (1 - kSetPoint);
   const double brake = std::clamp((1 - fill) / (1 - kBrakeFrom), 0.0, 1.0);
   return std::pow(below_full / above_onset, kGain) * brake;
 }
@@ -59,7 +66,7 @@ double Governor::release_speed(const LogState& log) {
   const double enough = kPartMeasured * static_cast<double>(log.room_bytes);
   const auto suffices = [&](const Sample& first) {
     const Duration span = last.time - first.time;
-    return span >= kLongestMeasure ||
+    return span >= (log.fill < kNothingAskedBelow ? kTally : kLongestMeasure) ||
            (span >= kShortestMeasure && last.released - first.released >= enough);
   };
   // A time before a rush, in which nothing was waiting to be destaged, says nothing of the speed.
@@ -72,6 +79,16 @@ double Governor::release_speed(const LogState& log) {
   }
   const Sample& first = samples_.front();
   return std::max(last.released - first.released, 0.0) / seconds(last.time - first.time);
+}
+
+// Chunks come free in jumps, when the last disk that pins them destages, while the live records
+// rise and fall smoothly. So the fill is taken as the live part plus an average of the dead part.
+double Governor::steady_fill(const LogState& log, double elapsed) {
+  const double live = static_cast<double>(log.live_credits) / static_cast<double>(log.room_bytes);
+  const double dead = log.fill - live;
+  dead_part_ += (dead - dead_part_) * std::min(elapsed / kFillSmoothingSeconds, 1.0);
+  dead_part_ = std::clamp(dead_part_, dead - kLargestJump, dead + kLargestJump);
+  return live + dead_part_;
 }
 
 // No less than the share in force, if any disk is being held to that.
@@ -90,9 +107,10 @@ void Governor::update(Time now, const LogState& log) {
   samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
   const double busiest = busiest_disk_speed(now);
   const double room = static_cast<double>(log.room_bytes);
-  const double target = std::max({release_speed(log) * correction(log.fill),
-                                  (kOnset - log.fill) * room / kShortestRushSeconds,
-                                  (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
+  const double target =
+      std::max({release_speed(log) * correction(steady_fill(log, elapsed), log.fill),
+                (kOnset - log.fill) * room / kShortestRushSeconds,
+                (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
 
   if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && intake < target / 4) {
     fraction_ = 0;
@@ -107,9 +125,13 @@ void Governor::update(Time now, const LogState& log) {
   if (fraction_ == 0) {
     probe("admission.throttling_began");
     fraction_ = std::min(busiest / target, 1.0);
+    error_ = 0;
   }
-  const double error = 1 - intake / target;
-  fraction_ *= std::exp(std::clamp(error * elapsed / kSettlingSeconds, -1.0, 0.5));
+  error_ += (std::max(1 - intake / target, -4.0) - error_) *
+            std::min(elapsed / kErrorSmoothingSeconds, 1.0);
+  const double large = error_ - std::clamp(error_, -kSmallError, kSmallError);
+  const double change = error_ / kSlowSettlingSeconds + large / kFastSettlingSeconds;
+  fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 
   const double share = std::max(fraction_ * target, kLeastShare);

@@ -40,6 +40,7 @@ class Governor {
   };
 
   double release_speed(const LogState& log);
+  double steady_fill(const LogState& log, double elapsed);
   double busiest_disk_speed(Time now);
 
   double stored_ = 0;
@@ -50,7 +51,9 @@ class Governor {
   uint64_t most_in_tally_ = 0;
   double most_in_last_tally_ = 0;  // a second
 
-  double fraction_ = 0;  // the share, as a part of the target; zero while no grant is in force
+  double dead_part_ = 0;  // of the log: pinned, and not live
+  double error_ = 0;      // of the intake, as a part of the target
+  double fraction_ = 0;   // the share, as a part of the target; zero while no grant is in force
   Grant grant_;
 };
 

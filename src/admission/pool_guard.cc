@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "admission/cost.h"
 #include "base/probe.h"
+#include "log/record.h"
 #include "pool/space.h"
 
 namespace millpond::admission {
@@ -14,12 +16,16 @@ constexpr Duration kSeenAfter = 1s;
 // A pool that the cleaner keeps just short of full slows writes down, and refuses none.
 constexpr Duration kGrace = 3s;
 
-// A view is not sent for changes below 1/256 of a pool. This is twice that, and leaves each host
-// room for a record that exceeds its allowance.
+// Room that cannot be counted on. On each node, less than a segment is of no use, and a view is not
+// sent for a change below 1/256 of the pool. Each host may exceed its allowance by a record.
 uint64_t margin(const pb::ClusterView& view) {
-  uint64_t capacity = 0;
-  for (const pb::NodeView& node : view.nodes()) capacity += node.pool_capacity_bytes();
-  return capacity / view.copies() / 128 + (view.hosts() + 1) * 272 * kKiB;
+  constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
+  uint64_t on_nodes = 0;
+  for (const pb::NodeView& node : view.nodes()) {
+    const uint64_t capacity = node.pool_capacity_bytes();
+    on_nodes += std::min(kSegmentBytes * 3 / 2, capacity / 10) + capacity / 128;
+  }
+  return on_nodes / view.copies() + view.hosts() * pool_bytes_for(0, log::kMaxRecordBytes, false);
 }
 
 // What the records in all the logs will take in the pool, for one copy.

@@ -234,6 +234,7 @@ pb::LogReport Service::State::report() {
   report.set_capacity_bytes(storage_->space.capacity_bytes());
   report.set_device_written_bytes(storage_->device.written_bytes());
   report.set_failure(writer_.failure());
+  report.set_damaged(writer_.damaged());
   const Time now = env_.now();
   report.set_debt_bytes(debt_to_report(now));
   report.set_share(grant(now).share);

@@ -7,7 +7,12 @@
 namespace millpond::logstore {
 namespace {
 
-constexpr Duration kRound = 10s;
+// A round lists every disk, so rounds are rarer in a large cluster.
+constexpr Duration kShortestRound = 500ms;
+constexpr Duration kRoundPerDisk = 1ms;
+// A takeover commits its epoch after its appends. One that was under way at the start gets this
+// long to show; after that it finds this node merely unsure.
+constexpr Duration kLeastWait = 1s;
 
 }  // namespace
 
@@ -22,7 +27,9 @@ Task<> Suspects::refresh(meta::Client meta) {
     co_return;
   }
   absl::flat_hash_set<DiskId> disks;
-  for (const auto& [disk, revision] : co_await reader.list(meta::disks())) {
+  const auto listed = co_await reader.list(meta::disks());
+  disks_listed_ = listed.size();
+  for (const auto& [disk, revision] : listed) {
     for (const pb::Epoch& epoch : disk.epochs()) {
       for (const pb::Member& member : epoch.members()) {
         if (member.node() == node_ && member.boot() != boot_) disks.insert(disk.id());
@@ -33,10 +40,9 @@ Task<> Suspects::refresh(meta::Client meta) {
 }
 
 Task<> Suspects::outlast(meta::Client meta) {
-  // The wait comes first: a takeover commits its epoch after its appends, and one that was under
-  // way at the start must have had time to do so.
-  while (writer_.damaged()) {
-    co_await env_.sleep(kRound);
+  for (Duration wait = kLeastWait; writer_.damaged();
+       wait = kShortestRound + static_cast<int64_t>(disks_listed_) * kRoundPerDisk) {
+    co_await env_.sleep(wait);
     if (co_await attempt(refresh(meta)) && disks_->empty()) {
       probe("log.damage_cleared");
       co_await writer_.clear_damage();

@@ -34,6 +34,7 @@ class Suspects {
   NodeId node_;
   BootId boot_;
   std::optional<absl::flat_hash_set<DiskId>> disks_;
+  size_t disks_listed_ = 0;
 };
 
 }  // namespace millpond::logstore

@@ -14,7 +14,9 @@ double sum(std::span<const double> values) { return std::reduce(values.begin(), 
 
 double jain_index(std::span<const double> values) {
   const double squares = std::inner_product(values.begin(), values.end(), values.begin(), 0.0);
-  return sum(values) * sum(values) / static_cast<double>(values.size()) / squares;
+  const double index = sum(values) * sum(values) / static_cast<double>(values.size()) / squares;
+  testing::Test::RecordProperty("jain", fmt::format("{:.4f}", index));
+  return index;
 }
 
 // How far the worst second is from the mean, as a part of it.
@@ -31,7 +33,9 @@ Duration p99_from(size_t first_guest, const Plant::Outcome& outcome) {
     all.insert(all.end(), guest.begin(), guest.end());
   }
   std::ranges::sort(all);
-  return all.at(all.size() * 99 / 100);
+  const Duration p99 = all.at(all.size() * 99 / 100);
+  testing::Test::RecordProperty("p99_us", fmt::format("{}", p99 / 1us));
+  return p99;
 }
 
 void expect_steady(const Plant::Outcome& outcome, double destage_speed = kDestageSpeed) {

@@ -1,0 +1,70 @@
+"""At the pool's limit writes are refused, nothing is lost, and everything else goes on."""
+
+import os
+import random
+from typing import Callable
+
+import nbd
+import pytest
+
+from cluster import KIB, MIB, Cluster, assert_same, wait_until
+
+SIZE = 256 * MIB
+
+
+def accepted(client: nbd.NBD, data: bytes, offset: int) -> bool:
+    try:
+        client.pwrite(data, offset)
+    except nbd.Error as error:
+        assert error.errno == "ENOSPC"
+        return False
+    return True
+
+
+def fill(cluster: Cluster, disk: str, length: int, stride: int) -> bytearray:
+    """Writes until it is refused, and returns what the disk must then hold."""
+    expected = bytearray(SIZE)
+    client = cluster.open(disk)
+    generator = random.Random(1)
+    for offset in range(0, SIZE, stride):
+        data = generator.randbytes(length)
+        if not accepted(client, data, offset):
+            client.shutdown()
+            return expected
+        expected[offset:offset + length] = data
+    raise AssertionError("the pool never filled")
+
+
+# A sector takes a whole block in the pool, eight times what it takes in the log.
+@pytest.mark.parametrize("length,stride", [(256 * KIB, 256 * KIB), (512, 4 * KIB)])
+def test_a_full_pool_refuses_writes_and_keeps_working(
+    make_cluster: Callable[..., Cluster], length: int, stride: int
+) -> None:
+    cluster = make_cluster(log_size="64M", pool_size="64M")
+    cluster.create("ballast")
+    cluster.write("ballast", 0, os.urandom(24 * MIB))
+    cluster.create("full", SIZE)
+    expected = fill(cluster, "full", length, stride)
+    assert any("pool" in str(problem) for problem in cluster.status()["problems"])
+
+    client = cluster.open("full")
+    client.zero(MIB, 0)
+    client.trim(MIB, MIB)
+    client.shutdown()
+    expected[:2 * MIB] = bytes(2 * MIB)
+
+    cluster.kill("host0", "node0")
+    cluster.start("node0")
+    cluster.cli("disk", "attach", "full", "--host", "host1", "--force")
+    assert_same(cluster.read("full", host="host1"), expected)
+    # A detach returns only once the whole log is in the pool.
+    cluster.cli("disk", "detach", "full")
+
+    cluster.cli("disk", "rm", "ballast")
+    client = cluster.open("full", "host1")
+    data = os.urandom(256 * KIB)
+    for offset in range(SIZE - 8 * MIB, SIZE, len(data)):
+        wait_until(lambda: accepted(client, data, offset), "writes resuming")
+        expected[offset:offset + len(data)] = data
+    client.shutdown()
+    assert_same(cluster.read("full", host="host1"), expected)
