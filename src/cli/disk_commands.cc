@@ -40,7 +40,7 @@ void add_transfers(CLI::App& family, Context& context) {
   const auto add_format = [&](CLI::App& command, const std::string& help) {
     command.add_option("--format", transfer.format, help)
         ->check(CLI::IsMember(image_formats()))
-        ->type_name("");
+        ->type_name("FORMAT");
   };
 
   CLI::App& in = add_command(family, "import", "Make a disk from an image file or a block device",

@@ -35,7 +35,7 @@ std::string severity_text(const pb::Problem& problem) {
 std::string node_state(const pb::NodeStatus& node) {
   std::string state = node.up() ? "up" : "down";
   if (!node.draining()) return state;
-  return node.groups() == 0
+  return node.groups() == 0 && node.log_disks() == 0
              ? state + ", drained"
              : fmt::format("{}, draining {}", state, count_text(node.groups(), "group"));
 }
@@ -46,6 +46,7 @@ Json node_json(const pb::NodeStatus& node) {
           {"domain", node.domain()},
           {"draining", node.draining()},
           {"groups", node.groups()},
+          {"log_disks", node.log_disks()},
           {"log", space_json(node.log())},
           {"pool", space_json(node.pool())},
           {"log_device_written_bytes", node.log_device_written_bytes()},
