@@ -1,3 +1,4 @@
+#include "repair/settle.h"
 #include "unit/pool/rig.h"
 
 namespace millpond::repair {
@@ -121,6 +122,27 @@ TEST_F(RepairTest, AnOldDiskDoesNotReplaceAPartnerThatIsDown) {
   start(nodes[1]);
   wait_until_whole();
   expect_all_copies();
+}
+
+TEST_F(RepairTest, ACopyIsVoidIfItsSourceRestartsMeanwhile) {
+  start_cluster(2);
+  const sim::Drive::Image old = nodes[0].drive().save();
+  const GroupId group = write(8).address.group;
+  nodes[1].process.kill();
+  Node& joining = add_node();
+  world.run_for(1s);
+  world.wires().isolate(joining.process);
+  wait_until([&] { return directory.group(group)->group().closed(); });
+  world.process("manager").kill();
+  world.wires().rejoin(joining.process);
+  world.run_for(5s);
+  // The source loses the segment after the records have been read, and before it is asked.
+  store.latency = {50ms, 50ms};
+  world.after(90ms, [&] { return_with(nodes[0], old); });
+  pool::Peers peers(network, directory);
+  const Result<> result = world.run(host, attempt(settle(peers, {host.env(), store}, group)));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().what(), HasSubstr("node0 has restarted"));
 }
 
 TEST_F(RepairTest, ADamagedCopyDoesNotReplaceAPartnerThatIsDown) {
