@@ -37,6 +37,17 @@ Plan Plan::draw(Random& random) {
     plan.write_budget = 24 * kMiB;
     plan.large_share = 0.3;
   }
+  // Now and then enough scattered blocks for maps of several pages and levels.
+  if (random.chance(0.02) && !plan.pool_may_fill) {
+    plan.window_bytes = 4 * kMiB;
+    plan.max_disks = 1;
+    plan.max_snapshots = 2;
+    plan.burst_gap = 10ms;
+    plan.large_share = 0;
+  }
+  plan.drill = random.chance(0.05) && !plan.pool_may_fill && plan.destage_limit == 0;
+  // The times hold for logs that are sized as the design says, for about a minute of writes.
+  if (plan.drill) plan.log_bytes = 32 * kMiB;
   return plan;
 }
 

@@ -24,6 +24,7 @@ struct Plan {
   Duration repair_delay;
   bool pool_may_fill;
 
+  bool drill;      // one timed fault, instead of all that follows
   Duration chaos;  // how long faults and clients run
   int fault_streams;
   Duration fault_gap;

@@ -4,6 +4,7 @@
 
 #include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
+#include "sim/cluster/drill.h"
 #include "sim/cluster/nemesis.h"
 
 namespace millpond::sim {
@@ -32,6 +33,10 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
   const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
   begin("start");
   co_await await_health(stage);
+  if (stage.plan.drill) {
+    begin("drill");
+    co_return co_await drill(stage);
+  }
   begin("chaos");
   co_await chaos(stage, people, nemesis);
   // Reading first also tests the cluster while it is still mending.
