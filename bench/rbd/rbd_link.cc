@@ -44,7 +44,8 @@ class RbdLink final : public Link {
   // Durable on return, since the client's cache is off.
   Task<> write(uint64_t offset, Bytes data) override {
     co_await submit(data, [&](rbd_completion_t completion) {
-      return rbd_aio_write(image_.get(), offset, data.size(), data.text().data(), completion);
+      return rbd_aio_write(image_.get(), offset, data.size(),
+                           reinterpret_cast<const char*>(data.data()), completion);
     });
   }
 

@@ -88,7 +88,8 @@ Task<> Drive::maintain() {
       drop(link_);
       co_await reconnect();
     } else {
-      co_await env_.sleep(kRetryPause);
+      // Thousands of drives may be waiting on an overloaded cluster, and must not add to its load.
+      co_await env_.sleep(silence / 8);
     }
   }
   given_up_ = true;

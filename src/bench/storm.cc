@@ -45,7 +45,10 @@ Task<Report> Storm::run() {
 
 Task<> Storm::clean_up() {
   if (!fleet_ || !site_->given_disks().empty()) co_return;
-  if (options_.keep || fleet_->tally().wrong_reads.count > 0) {
+  const Incidents wrong = fleet_->tally().wrong_reads;
+  // A storm that stopped early has no report to say so.
+  if (wrong.count > 0) progress_("wrong bytes, first in " + wrong.first.front());
+  if (options_.keep || wrong.count > 0) {
     progress_(fmt::format("keeping the disks named {}*", plan_->prefix()));
     co_return;
   }
