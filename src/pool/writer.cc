@@ -93,10 +93,28 @@ Task<bool> send_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlock
                                 &Result<>::has_value);
 }
 
+Task<> erase_twice(Env& env, Client& client, std::vector<StoredSegment> segments) {
+  co_await client.erase(segments);
+  // A write that was cancelled may have been on its way.
+  co_await env.sleep(2s);
+  co_await client.erase(std::move(segments));
+}
+
 }  // namespace
 
 Writer::Writer(Client& client, SegmentId& next, Purpose purpose)
     : client_(client), next_(next), purpose_(purpose) {}
+
+Writer::~Writer() {
+  if (ran_out_ && !prepared_) discard();
+}
+
+void Writer::discard() {
+  if (sent_.empty()) return;
+  probe("pool.segments_discarded");
+  Client::State& state = *client_.state_;
+  state.tidying.spawn(erase_twice(state.peers.env(), client_, std::exchange(sent_, {})));
+}
 
 Task<Placement> Writer::place(uint32_t blocks) {
   Client::State& state = *client_.state_;
@@ -127,9 +145,12 @@ Task<Address> Writer::write(std::vector<Block> blocks) {
   const auto shared = std::make_shared<const std::vector<Block>>(std::move(blocks));
   const Semaphore::Permit permit = co_await state.write_window.acquire(count * kBlockBytes);
   while (true) {
-    const Placement placement = co_await place(count);
+    Result<Placement> placed = co_await attempt(place(count));
+    ran_out_ |= !placed;
+    const Placement placement = unwrap(std::move(placed));
     const Address address{.segment = next_, .group = placement.group};
     ++next_.counter;
+    sent_.push_back({address.segment, address.group});
     const Transfer transfer{.address = address,
                             .count = count,
                             .group_version = placement.version,
@@ -148,6 +169,7 @@ void Writer::prepare_commit(meta::Transaction& transaction, pb::Layer& layer) co
   for (const auto& [group, revision] : groups_)
     transaction.expect(meta::groups() / group, revision);
   layer.set_floor(next_.counter);
+  prepared_ = true;
 }
 
 }  // namespace millpond::pool

@@ -193,6 +193,19 @@ TEST_F(ClientTest, DestageStopsShortOfTheCleanersReserve) {
   write(kMaxSegmentBlocks, Purpose::kUpkeep);
 }
 
+TEST_F(ClientTest, ABatchThatDoesNotFitLeavesNothingBehind) {
+  SegmentId next{.layer = 2, .term = 1};
+  {
+    Writer writer(client, next, Purpose::kDestage);
+    std::vector<Task<Address>> writes;
+    writes.reserve(100);
+    for (int i = 0; i < 100; ++i) writes.push_back(writer.write(blocks_of(i, 256)));
+    EXPECT_THROW(world.run(host, gather(host.env(), std::move(writes))), Error);
+  }
+  world.run_for(3s);
+  for (const Node& node : nodes) EXPECT_EQ(used_bytes(node), 0);
+}
+
 TEST_F(ClientTest, KeepsToTheDestageLimit) {
   for (Node& node : nodes) {
     node.options.destage_limit = kMiB;
