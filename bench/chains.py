@@ -11,16 +11,12 @@ from __future__ import annotations
 
 import argparse
 import random
-import resource
 import statistics
-import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import Callable
 
-sys.path.append(str(Path(__file__).parents[1] / "tests" / "cluster"))
-from cluster import KIB, MIB, Cluster  # noqa: E402
+from scratch_cluster import KIB, MIB, Cluster, scratch_cluster
 
 BLOCK = 4 * KIB
 DATA = random.Random(0).randbytes(BLOCK)
@@ -35,8 +31,12 @@ def timed(action: Callable[[], object]) -> float:
 def scatter(cluster: Cluster, disk: str, blocks: list[int], trim: bool = False) -> None:
     client = cluster.open(disk)
     for first in range(0, len(blocks), 64):
-        cookies = [client.aio_trim(BLOCK, block * BLOCK) if trim else client.aio_pwrite(DATA, block * BLOCK)
-                   for block in blocks[first:first + 64]]
+        cookies = [
+            client.aio_trim(BLOCK, block * BLOCK)
+            if trim
+            else client.aio_pwrite(DATA, block * BLOCK)
+            for block in blocks[first : first + 64]
+        ]
         while client.aio_in_flight():
             client.poll(-1)
         assert all(client.aio_command_completed(cookie) for cookie in cookies)
@@ -71,7 +71,9 @@ def depth(cluster: Cluster) -> None:
     for block in blocks[:5]:
         restart_host(cluster)
         for layers in depths:
-            opens[layers].append(timed(lambda: cluster.open(f"d{layers}").pread(BLOCK, block * BLOCK)))
+            opens[layers].append(
+                timed(lambda: cluster.open(f"d{layers}").pread(BLOCK, block * BLOCK))
+            )
         cluster.cli("disk", "detach", "--force", *(f"d{layers}" for layers in depths))
 
     restart_host(cluster)
@@ -86,8 +88,10 @@ def depth(cluster: Cluster) -> None:
     print("depth  cold open ms   first read: p50 us  p99 us   cached read: p50 us  p99 us")
     for layers in depths:
         first, cached = (statistics.quantiles(reads[layers], n=100) for reads in passes)
-        print(f"{layers:5} {1e3 * statistics.median(opens[layers]):13.1f} {1e6 * first[49]:20.1f}"
-              f" {1e6 * first[98]:7.0f} {1e6 * cached[49]:21.1f} {1e6 * cached[98]:7.0f}")
+        print(
+            f"{layers:5} {1e3 * statistics.median(opens[layers]):13.1f} {1e6 * first[49]:20.1f}"
+            f" {1e6 * first[98]:7.0f} {1e6 * cached[49]:21.1f} {1e6 * cached[98]:7.0f}"
+        )
 
 
 def size(cluster: Cluster) -> None:
@@ -100,8 +104,12 @@ def size(cluster: Cluster) -> None:
     for turn in range(21):
         for name in sizes:
             cluster.cli("disk", "detach", "--force", f"d{name}")
-            times[name].append((timed(lambda: cluster.open(f"d{name}").pread(BLOCK, 0)),
-                                timed(lambda: cluster.cli("snapshot", "create", f"d{name}@s{turn}"))))
+            times[name].append(
+                (
+                    timed(lambda: cluster.open(f"d{name}").pread(BLOCK, 0)),
+                    timed(lambda: cluster.cli("snapshot", "create", f"d{name}@s{turn}")),
+                )
+            )
     for name, pairs in times.items():
         opening, snapshot = (1e3 * statistics.median(column) for column in zip(*pairs))
         print(f"{name:>3}: open and read {opening:.1f} ms, `snapshot create` {snapshot:.1f} ms")
@@ -120,13 +128,15 @@ def clones(cluster: Cluster) -> None:
             cluster.open(f"c-{number:04}").pread(BLOCK, 0)
         figures.append((host_figure(cluster, "VmRSS"), host_figure(cluster, "Threads")))
     (memory, threads), (more_memory, more_threads) = figures
-    print(f"2,000 more idle clones, each with a client: {(more_memory - memory) / 2000:.1f} KiB each, "
-          f"and {more_threads - threads} threads")
+    print(
+        f"2,000 more idle clones, each with a client: {(more_memory - memory) / 2000:.1f} KiB each, "
+        f"and {more_threads - threads} threads"
+    )
 
 
 def aged(cluster: Cluster) -> None:
     """Trimmed blocks of a clone are extents too, and age a map without filling the pool."""
-    memory, extents = 32 * MIB, 400_000
+    memory, extents = 32 * MIB, 200_000
     cluster.up(hosts=1, log_size="256M", host_memory=memory)
     cluster.create("image", "1T")
     cluster.cli("snapshot", "create", "image@v1")
@@ -141,24 +151,21 @@ def aged(cluster: Cluster) -> None:
     for _ in range(100_000):
         random.choice(clients).pread(BLOCK, random.randrange(1 << 28) * BLOCK)
     status = cluster.status()
-    print(f"configured {memory // MIB} MiB; maps in the pool {status['pool']['used_bytes'] // 2 // MIB} MiB,"
-          f" in memory {status['hosts'][0]['map_bytes'] // MIB} MiB; resident {before // KIB} MiB at the"
-          f" start, {host_figure(cluster, 'VmHWM') // KIB} MiB at most")
+    stored, cached = status["pool"]["used_bytes"] // 2, status["hosts"][0]["map_bytes"]
+    peak = host_figure(cluster, "VmHWM")
+    print(f"maps: {stored // MIB} MiB in the pool, {cached // MIB} MiB in memory")
+    print(f"host: {memory // MIB} MiB set, {before // KIB} MiB when new, {peak // KIB} MiB at most")
 
 
 def main() -> None:
     tests = {test.__name__: test for test in (depth, size, clones, aged)}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("test", choices=tests)
     test = tests[parser.parse_args().test]
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory) / "pond")
-        try:
-            test(cluster)
-        finally:
-            cluster.down()
+    with scratch_cluster() as cluster:
+        test(cluster)
 
 
 if __name__ == "__main__":

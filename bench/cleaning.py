@@ -13,18 +13,13 @@ import argparse
 import errno
 import multiprocessing
 import random
-import resource
 import struct
 import sys
-import tempfile
 import time
-from pathlib import Path
 from typing import Any
 
 import nbd
-
-sys.path.append(str(Path(__file__).parents[1] / "tests" / "cluster"))
-from cluster import KIB, MIB, Cluster, assert_same, wait_until  # noqa: E402
+from scratch_cluster import KIB, MIB, Cluster, assert_same, scratch_cluster, wait_until
 
 BLOCK = 4 * KIB
 COPIES, HOSTS = 2, 4
@@ -54,7 +49,8 @@ class Clone:
         self.writes += 1
         version = TRIMMED if trim else self.writes
         cookies = {
-            block: self.client.aio_trim(BLOCK, block * BLOCK) if trim
+            block: self.client.aio_trim(BLOCK, block * BLOCK)
+            if trim
             else self.client.aio_pwrite(contents(self.number, block, version), block * BLOCK)
             for block in blocks
         }
@@ -95,10 +91,15 @@ def work(cluster: Cluster, options: Any, worker: int, own: int, shared: Any) -> 
     next_snapshot = time.monotonic()
     while not stop.is_set():
         clone = chance.choice(clones)
-        clone.change({
-            chance.randrange(hot) if chance.random() * 100 < options.skew else chance.randrange(own)
-            for _ in range(min(BURST, hot))
-        }, trim=chance.random() < 0.02)
+        clone.change(
+            {
+                chance.randrange(hot)
+                if chance.random() * 100 < options.skew
+                else chance.randrange(own)
+                for _ in range(min(BURST, hot))
+            },
+            trim=chance.random() < 0.02,
+        )
         clone.check_block(chance.randrange(2 * own))
         if time.monotonic() > next_snapshot:
             next_snapshot = time.monotonic() + 2
@@ -115,7 +116,8 @@ def work(cluster: Cluster, options: Any, worker: int, own: int, shared: Any) -> 
     live = {
         (clone.number if version != IMAGE else 0, block, version)
         for clone, _, versions in snapshots + [(c, c.name, c.versions) for c in clones]
-        for block, version in enumerate(versions) if version != TRIMMED
+        for block, version in enumerate(versions)
+        if version != TRIMMED
     }
     results.put((sum(key[0] != 0 for key in live), sum(clone.refusals for clone in clones)))
     barrier.wait()
@@ -139,20 +141,29 @@ def watch(cluster: Cluster, total: int, workers: list[Any]) -> None:
         half = half or (status if done >= 0.5 else None)
         if time.monotonic() > shown + 10:
             shown, pool = time.monotonic(), status["pool"]
-            print(f"{done:4.0%} written, pool {pool['used_bytes'] / pool['capacity_bytes']:.0%} full",
-                  file=sys.stderr)
+            print(
+                f"{done:4.0%} written, pool {pool['used_bytes'] / pool['capacity_bytes']:.0%} full",
+                file=sys.stderr,
+            )
         time.sleep(0.5)
     assert half
     destaged = status["totals"]["destaged_bytes"] - half["totals"]["destaged_bytes"]
     cleaned = status["totals"]["cleaned_bytes"] - half["totals"]["cleaned_bytes"]
     device = (pool_written(status) - pool_written(half)) / COPIES
-    print(f"second half: {destaged // MIB} MiB destaged; for each byte, the cleaner wrote "
-          f"{cleaned / destaged:.2f}, and the pool's devices {device / destaged:.2f} a copy")
+    print(
+        f"second half: {destaged // MIB} MiB destaged; for each byte, the cleaner wrote "
+        f"{cleaned / destaged:.2f}, and the pool's devices {device / destaged:.2f} a copy"
+    )
 
 
 def churn(cluster: Cluster, options: Any) -> None:
-    cluster.up(hosts=HOSTS, pool_size=f"{options.pool_mib}M", log_size=f"{options.log_mib}M",
-               node_cache="64M", host_memory="256M")
+    cluster.up(
+        hosts=HOSTS,
+        pool_size=f"{options.pool_mib}M",
+        log_size=f"{options.log_mib}M",
+        node_cache="64M",
+        host_memory="256M",
+    )
     capacity = cluster.status()["pool"]["capacity_bytes"] // COPIES
     # A snapshot comes to hold about half as much again as its clone.
     own = int(capacity / BLOCK * options.fill / 100 / (options.clones + options.snapshots / 2 + 2))
@@ -161,11 +172,14 @@ def churn(cluster: Cluster, options: Any) -> None:
     cluster.cli("snapshot", "create", "image@v1")
     cluster.cli("clone", "image@v1", "c", "--count", options.clones)
 
-    shared = barrier, stop, results = (
-        multiprocessing.Barrier(options.workers + 1, timeout=600),
-        multiprocessing.Event(), multiprocessing.Queue())
-    workers = [multiprocessing.Process(target=work, args=(cluster, options, i, own, shared), daemon=True)
-               for i in range(options.workers)]
+    barrier = multiprocessing.Barrier(options.workers + 1, timeout=600)
+    stop = multiprocessing.Event()
+    results: multiprocessing.Queue[tuple[int, int]] = multiprocessing.Queue()
+    shared = barrier, stop, results
+    workers = [
+        multiprocessing.Process(target=work, args=(cluster, options, i, own, shared), daemon=True)
+        for i in range(options.workers)
+    ]
     for worker in workers:
         worker.start()
     barrier.wait()
@@ -174,8 +188,10 @@ def churn(cluster: Cluster, options: Any) -> None:
     stop.set()
     counts = [results.get(timeout=600) for _ in workers]
     live = (sum(blocks for blocks, _ in counts) + 2 * own) * BLOCK
-    print(f"{options.turns} times the capacity in {time.monotonic() - start:.0f} s; live data "
-          f"{live / capacity:.0%} of the pool; {sum(n for _, n in counts)} writes refused")
+    print(
+        f"{options.turns} times the capacity in {time.monotonic() - start:.0f} s; live data "
+        f"{live / capacity:.0%} of the pool; {sum(n for _, n in counts)} writes refused"
+    )
 
     def used() -> int:
         return int(cluster.status()["pool"]["used_bytes"])
@@ -200,12 +216,26 @@ def latency(cluster: Cluster, options: Any) -> None:
 
     def storm(label: str) -> None:
         cleaned = cluster.status()["totals"]["cleaned_bytes"]
-        report = cluster.json("bench", "storm", "--desktops", 30 * HOSTS, "--seconds", 10,
-                              "--images", 1, "--clones", 0, "--snapshots", 0)
+        report = cluster.json(
+            "bench",
+            "storm",
+            "--desktops",
+            30 * HOSTS,
+            "--seconds",
+            10,
+            "--images",
+            1,
+            "--clones",
+            0,
+            "--snapshots",
+            0,
+        )
         report = report["tally"]["latencies"]
         cleaned = cluster.status()["totals"]["cleaned_bytes"] - cleaned
-        print(f"{label:9} {cleaned // MIB:5} MiB cleaned, p99: "
-              f"writes {report['writes']['p99_ms']:.2f} ms, reads {report['reads']['p99_ms']:.2f} ms")
+        print(
+            f"{label:9} {cleaned // MIB:5} MiB cleaned, p99: "
+            f"writes {report['writes']['p99_ms']:.2f} ms, reads {report['reads']['p99_ms']:.2f} ms"
+        )
 
     for _ in range(3):
         cluster.create("old", size)
@@ -222,26 +252,23 @@ def latency(cluster: Cluster, options: Any) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("test", choices=["churn", "latency"])
     parser.add_argument("--clones", type=int, default=2000)
     parser.add_argument("--snapshots", type=int, default=50)
     parser.add_argument("--pool-mib", type=int, default=2048, help="of each of three nodes")
     parser.add_argument("--log-mib", type=int, default=64)
     parser.add_argument("--fill", type=int, default=80, help="live data, in percent of the pool")
-    parser.add_argument("--skew", type=int, default=90, help="90: 90%% of writes go to 10%% of blocks")
+    parser.add_argument(
+        "--skew", type=int, default=90, help="90: 90%% of writes go to 10%% of blocks"
+    )
     parser.add_argument("--turns", type=float, default=10, help="how many capacities to write")
     parser.add_argument("--workers", type=int, default=8)
     options = parser.parse_args()
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory) / "pond")
-        try:
-            (churn if options.test == "churn" else latency)(cluster, options)
-        finally:
-            cluster.down()
+    with scratch_cluster() as cluster:
+        (churn if options.test == "churn" else latency)(cluster, options)
 
 
 if __name__ == "__main__":

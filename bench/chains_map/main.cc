@@ -89,6 +89,7 @@ void read_a_chain(LayerId depth) {
 }  // namespace
 }  // namespace millpond::map
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an escaping error is reported well enough.
 int main() {
   using namespace millpond::map;
   fmt::print("A 40 GiB disk under uniform 4 KiB writes\n");

@@ -11,13 +11,14 @@ namespace millpond::cleaner {
 namespace {
 
 // A round begins with a survey of all layers and segments, whose cost grows with the cluster. So
-// every pause is at least a multiple of the time that the last survey took.
+// pauses are multiples of the time that the last survey took, unless guests are short of room.
 struct Pace {
   Duration least;
   int surveys;
 
   Duration after(Duration survey) const { return std::max(least, survey * surveys); }
 };
+constexpr Pace kWhenBehind{20ms, 0};
 constexpr Pace kWhileWorking{100ms, 4};
 constexpr Pace kWhileWatching{2s, 40};
 constexpr Pace kSlice{1s, 8};
@@ -31,7 +32,8 @@ constexpr int kAttemptsToCount = 5;
 }  // namespace
 
 struct Cleaner::State {
-  State(rpc::Network& network, cluster::Directory& cluster, meta::Client meta, Options options)
+  State(rpc::Network& network, cluster::Directory& cluster, meta::Client meta,
+        const Options& options)
       : env(network.env()),
         directory(cluster),
         pool(network, cluster, meta, 0),
@@ -70,7 +72,8 @@ struct Cleaner::State {
   Task<> pause(bool working) {
     const Time start = env.now();
     const uint64_t room = guest_room(directory.view()).value_or(0);
-    co_await env.sleep(kWhileWorking.after(survey));
+    co_await env.sleep(
+        (working && collector.is_behind() ? kWhenBehind : kWhileWorking).after(survey));
     const Time end = start + kWhileWatching.after(survey);
     while (!working && guest_room(directory.view()).value_or(room) >= room - room / 8) {
       if (!co_await directory.changed().wait_until(end)) break;
@@ -93,8 +96,8 @@ struct Cleaner::State {
 };
 
 Cleaner::Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
-                 Options options)
-    : state_(std::make_unique<State>(network, directory, meta, std::move(options))) {}
+                 const Options& options)
+    : state_(std::make_unique<State>(network, directory, meta, options)) {}
 
 Cleaner::~Cleaner() = default;
 

@@ -26,7 +26,8 @@ struct MapReport {
 
 class Cleaner {
  public:
-  Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta, Options options);
+  Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+          const Options& options);
   ~Cleaner();
 
   // Reclaims garbage until cancelled.

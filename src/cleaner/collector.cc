@@ -4,6 +4,7 @@
 
 #include "admission/pool_guard.h"
 #include "base/probe.h"
+#include "io/sync.h"
 #include "io/task_group.h"
 
 namespace millpond::cleaner {
@@ -20,7 +21,7 @@ constexpr double kReactionSeconds = 1.5;
 // block that they find dead. The share is smaller when the result is needed.
 constexpr uint64_t kScanDivisorAtLeisure = 8;
 constexpr uint64_t kScanDivisorWhenShort = 64;
-constexpr size_t kScansInFlight = 4;
+constexpr size_t kScansInFlight = 16;
 
 constexpr Duration kRestAfterFailure = 2s;
 constexpr Duration kRestAfterDamage = 1min;
@@ -32,6 +33,7 @@ constexpr size_t kMaxAbsorbed = 64;
 // An owner does not destage while it carries out an order.
 constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 constexpr size_t kMaxOrderVictims = 256;
+constexpr size_t kSmallOrdersPerLarge = 4;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -81,7 +83,8 @@ struct Collector::Round {
   Space space;
   uint64_t own_garbage = 0;
   uint64_t order_blocks = 0;
-  bool more = false;  // another round should follow soon
+  std::optional<Semaphore> moving;  // in blocks
+  bool more = false;                // another round should follow soon
 };
 
 Task<bool> Collector::collect(const Inventory& inventory, const Census& census, Duration slice) {
@@ -206,6 +209,7 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
 Task<> Collector::clean_layers(Round& round) {
   Env& env = tools_.meta.env;
   Goal goal = set_goal(round.space);
+  urgency_ = goal.urgency;
   // Each manager frees its part.
   const double share =
       static_cast<double>(round.own_garbage + 1) / static_cast<double>(round.space.garbage + 1);
@@ -232,17 +236,19 @@ Task<> Collector::clean_layers(Round& round) {
   });
   work.insert(work.begin(), chores.begin(), chores.end());
 
-  // All orders in flight together fit in the cleaner's reserve, a 32nd of the pool.
+  // Effort is counted in orders of the largest size, and small ones run several to each. Together
+  // they fit in the cleaner's reserve, which is at least a 32nd of the pool.
   const auto nodes = std::ranges::count_if(directory_.view().nodes(), &pb::NodeView::up);
-  const auto width = static_cast<size_t>(
+  const auto effort = static_cast<uint64_t>(
       1 + static_cast<double>(nodes) * std::max(goal.idle ? 1.0 : 0.25, 3 * goal.urgency));
   const uint64_t pool_blocks = round.space.live + round.space.garbage + round.space.room;
-  round.order_blocks = std::min(kMaxOrderBlocks, pool_blocks / 64 / width);
+  round.order_blocks = std::min(kMaxOrderBlocks, pool_blocks / 64 / effort);
+  round.moving.emplace(effort * round.order_blocks);
   round.deadline = env.now() + round.slice;
   std::vector<Task<>> tasks;
   tasks.reserve(work.size());
   for (Holding& victims : work) tasks.push_back(clean(round, std::move(victims)));
-  co_await run_all(env, std::move(tasks), width);
+  co_await run_all(env, std::move(tasks), effort * kSmallOrdersPerLarge);
 }
 
 Task<> Collector::clean(Round& round, Holding victims) {
@@ -254,6 +260,9 @@ Task<> Collector::clean(Round& round, Holding victims) {
     for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
     const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
     waiting = waiting.subspan(taken.size());
+    uint64_t live = 0;
+    for (const Candidate& victim : taken) live += victim.live;
+    const Semaphore::Permit permit = co_await round.moving->acquire(live);
 
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
     if (!cleaned) co_return rest(victims.layer, cleaned.error());

@@ -19,6 +19,8 @@ class Collector {
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
   // Returns whether more work may be waiting.
   Task<bool> collect(const Inventory& inventory, const Census& census, Duration slice);
+  // Whether guests had used up half of their headroom by the last round.
+  bool is_behind() const { return urgency_ > 0.5; }
 
  private:
   struct Round;
@@ -40,6 +42,7 @@ class Collector {
   uint64_t own_page_blocks_ = 0;         // written by orders since the last inventory
   std::optional<Time> last_round_;
   Time busy_until_{};
+  double urgency_ = 0;
   double inflow_ = 0;  // blocks a second, smoothed
 };
 

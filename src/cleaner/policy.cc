@@ -1,10 +1,12 @@
 #include "cleaner/policy.h"
 
 #include <algorithm>
-#include <cmath>
+#include <limits>
 
 namespace millpond::cleaner {
 namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // An idle pool ends with at most 8/7 of its live blocks.
 constexpr double kMostUseWhenIdle = 0.875;
@@ -31,7 +33,7 @@ double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Rank
     }
   }
   std::ranges::make_heap(ranked);
-  double rank = INFINITY;
+  double rank = kInfinity;
   for (uint64_t gain = 0; gain < goal.blocks && !ranked.empty(); ranked.pop_back()) {
     std::ranges::pop_heap(ranked);
     rank = ranked.back().first;
@@ -74,7 +76,7 @@ std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& g
                                     const Ranking& ranking) {
   const double least_rank = cutoff(holdings, goal, ranking);
   const auto rank = [&](const Candidate& candidate) {
-    return candidate.use() <= goal.most_use ? ranking(candidate) : -INFINITY;
+    return candidate.use() <= goal.most_use ? ranking(candidate) : -kInfinity;
   };
   const auto is_small = [&](const Candidate& candidate) {
     return candidate.live < kSmallBlocks && (goal.idle || candidate.age >= kMergeAgeWhenBusy);
@@ -82,7 +84,7 @@ std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& g
 
   std::vector<std::pair<double, Holding>> chosen;
   for (Holding& holding : holdings) {
-    double best = -INFINITY;
+    double best = -kInfinity;
     for (const Candidate& candidate : holding.segments) best = std::max(best, rank(candidate));
     const bool merge = std::ranges::count_if(holding.segments, is_small) >=
                        (goal.idle ? kMergeCountWhenIdle : kMergeCountWhenBusy);

@@ -1,4 +1,4 @@
-"""Space comes back, and no byte changes: what operators do with clones, snapshots and a full pool."""
+"""Space comes back, and no byte changes: clones, snapshots and a full pool."""
 
 from __future__ import annotations
 
@@ -48,7 +48,7 @@ class Disk:
         waiting = []
         for block in blocks:
             data = bytes(BLOCK) if trim else self.random.randbytes(BLOCK)
-            self.contents[block * BLOCK:(block + 1) * BLOCK] = data
+            self.contents[block * BLOCK : (block + 1) * BLOCK] = data
             at = block * BLOCK
             waiting.append(client.aio_trim(BLOCK, at) if trim else client.aio_pwrite(data, at))
             while waiting and (len(waiting) >= 32 or block == blocks[-1]):
@@ -191,7 +191,9 @@ def test_a_rollback_frees_what_it_discards(cluster: Cluster) -> None:
     Disk(cluster, "a", snapshot.contents).verify()
 
 
-def test_a_full_pool_is_cleaned_and_takes_writes_again(make_cluster: Callable[..., Cluster]) -> None:
+def test_a_full_pool_is_cleaned_and_takes_writes_again(
+    make_cluster: Callable[..., Cluster]
+) -> None:
     cluster = make_cluster(pool_size="64M", log_size="16M")
     disk = Disk.filled(cluster, "a", 48 * MIB)
     cluster.create("hog", "1G")
@@ -225,8 +227,10 @@ def test_a_returning_node_loses_what_was_deleted_meanwhile(cluster: Cluster) -> 
     cluster.kill("node0")
     cluster.wait_for_member("node0", up=False)
     disk.remove()
-    others = lambda: [n for n in cluster.status()["nodes"] if n["name"] != "node0"]  # noqa: E731
-    wait_until(lambda: all(n["pool"]["used_bytes"] == 0 for n in others()), "two empty nodes")
+    wait_until(
+        lambda: [n["pool"]["used_bytes"] for n in cluster.status()["nodes"][1:]] == [0, 0],
+        "two empty nodes",
+    )
     cluster.start("node0")
     cluster.wait_for_health()
     wait_until(lambda: used(cluster) == 0, "an empty pool")
