@@ -40,7 +40,10 @@ def cpu_seconds(pids: Iterable[int]) -> float:
 
 
 def commit_of(revision: str) -> str:
-    return run("git", "-C", REPOSITORY, "rev-parse", "--short", f"{revision}^{{commit}}").strip()
+    try:
+        return run("git", "-C", REPOSITORY, "rev-parse", "--short", f"{revision}^0").strip()
+    except Failure:
+        raise Failure(f"this checkout has no {revision}: try `git fetch --tags`") from None
 
 
 def build(revision: str, target: str, scratch: Path) -> Path:

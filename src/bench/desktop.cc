@@ -1,5 +1,7 @@
 #include "bench/desktop.h"
 
+#include <spdlog/spdlog.h>
+
 namespace millpond::bench {
 namespace {
 
@@ -13,6 +15,11 @@ Task<> at_full_depth(Env& env, const auto& make) {
   tasks.reserve(kQueueDepth);
   while (tasks.size() < kQueueDepth) tasks.push_back(make());
   return run_all(env, std::move(tasks));
+}
+
+Task<> report_when_overdue(Env& env, std::string snapshot) {
+  co_await env.sleep(kOverdue);
+  spdlog::warn("the snapshot {} has taken {} s so far", snapshot, kOverdue / 1s);
 }
 
 }  // namespace
@@ -103,7 +110,10 @@ Task<> Desktop::write(Drive& drive, Range range) {
 Task<> Desktop::take_snapshot(Env& env, Site& site) {
   Snapshot snapshot{name_ + "@storm", ledger_.open_window()};
   const Time began = env.now();
-  const Result<> taken = co_await attempt(site.snapshot(snapshot.name));
+  TaskGroup watch(env);
+  watch.spawn(report_when_overdue(env, snapshot.name));
+  const Result<> taken =
+      co_await attempt(with_timeout(env, kHopeless, site.snapshot(snapshot.name)));
   if (!taken) {
     // Its host may just have been killed. That costs no guest anything, so the storm goes on.
     tally_.failures.add(fmt::format("snapshot {}: {}", snapshot.name, taken.error().what()));

@@ -1,6 +1,7 @@
 #include "bench/drive.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 namespace millpond::bench {
 namespace {
@@ -11,7 +12,6 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLocateLimit = 2s;
 constexpr Duration kConnectLimit = 20s;
 constexpr Duration kFirstConnectionLimit = 10s;
-constexpr Duration kSilenceLimit = 3min;
 
 template <class T>
 Task<T> ready(T value) {
@@ -30,10 +30,11 @@ Drive::Drive(Env& env, Site& site, std::string name, std::string address)
 }
 
 template <class T>
-Task<T> Drive::persist(auto request) {
-  if (waiting_++ == 0) quiet_since_ = env_.now();
-  const absl::Cleanup leave = [this] {
-    --waiting_;
+Task<T> Drive::persist(std::string_view kind, Range range, auto request) {
+  const Time now = env_.now();
+  if (calls_.empty()) quiet_since_ = now;
+  const absl::Cleanup leave = [this, call = calls_.insert(calls_.end(), {kind, range, now})] {
+    calls_.erase(call);
     quiet_since_ = env_.now();
   };
   while (true) {
@@ -52,19 +53,21 @@ Task<T> Drive::persist(auto request) {
 }
 
 Task<uint64_t> Drive::size() {
-  return persist<uint64_t>([](Link& link) { return ready(link.size()); });
+  return persist<uint64_t>("connection", {}, [](Link& link) { return ready(link.size()); });
 }
 
 Task<Bytes> Drive::read(Range range) {
-  return persist<Bytes>([range](Link& link) { return link.read(range); });
+  return persist<Bytes>("read", range, [range](Link& link) { return link.read(range); });
 }
 
 Task<> Drive::write(uint64_t offset, Bytes data) {
-  return persist<void>([offset, data](Link& link) { return link.write(offset, data); });
+  const Range range{offset, static_cast<uint32_t>(data.size())};
+  return persist<void>("write", range,
+                       [offset, data](Link& link) { return link.write(offset, data); });
 }
 
 Task<> Drive::zero(Range range) {
-  return persist<void>([range](Link& link) { return link.zero(range); });
+  return persist<void>("zeroing", range, [range](Link& link) { return link.zero(range); });
 }
 
 void Drive::drop(const std::shared_ptr<Link>& link) {
@@ -73,11 +76,21 @@ void Drive::drop(const std::shared_ptr<Link>& link) {
   changed_.notify_all();
 }
 
+void Drive::report_overdue() {
+  if (calls_.empty() || env_.now() - calls_.front().began < kOverdue) return;
+  Call& call = calls_.front();
+  if (std::exchange(call.reported, true)) return;
+  spdlog::warn("{} has not answered a {} of {} bytes at {} for {} s; {} in flight, {}", address_,
+               call.kind, call.range.length, call.range.offset, (env_.now() - call.began) / 1s,
+               calls_.size(), link_ ? "connected" : trouble_);
+}
+
 Task<> Drive::maintain() {
   co_await reconnect();
   while (true) {
-    const Duration silence = waiting_ > 0 ? env_.now() - quiet_since_ : 0ns;
-    if (silence > (connections_ > 0 ? kSilenceLimit : kFirstConnectionLimit)) break;
+    report_overdue();
+    const Duration silence = calls_.empty() ? 0ns : env_.now() - quiet_since_;
+    if (silence > (connections_ > 0 ? kHopeless : kFirstConnectionLimit)) break;
     if (!link_) {
       co_await env_.sleep(kRetryPause);
       co_await has_moved();

@@ -3,10 +3,17 @@
 // to one thread.
 #pragma once
 
+#include <list>
+
 #include "bench/site.h"
 #include "io/task_group.h"
 
 namespace millpond::bench {
+
+// Whatever has gone unanswered for this long is named in the log.
+inline constexpr Duration kOverdue = 10s;
+// After this long the storm gives up on it.
+inline constexpr Duration kHopeless = 3min;
 
 // Calls throw if the storage answers with an error, or says nothing for minutes.
 class Drive {
@@ -23,8 +30,16 @@ class Drive {
   Task<> zero(Range range);
 
  private:
+  struct Call {
+    std::string_view kind;
+    Range range;
+    Time began;
+    bool reported = false;
+  };
+
   template <class T>
-  Task<T> persist(auto request);
+  Task<T> persist(std::string_view kind, Range range, auto request);
+  void report_overdue();
   void drop(const std::shared_ptr<Link>& link);
 
   Task<> maintain();
@@ -37,8 +52,8 @@ class Drive {
   std::string address_;
   std::shared_ptr<Link> link_;
   uint64_t connections_ = 0;
-  size_t waiting_ = 0;  // calls
-  Time quiet_since_;    // the last answer, or the call that ended an idle time
+  std::list<Call> calls_;  // oldest first
+  Time quiet_since_;       // the last answer, or the call that ended an idle time
   std::string trouble_ = "it does not answer";
   bool given_up_ = false;
   Condition changed_;
