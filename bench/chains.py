@@ -129,7 +129,7 @@ def clones(cluster: Cluster) -> None:
         figures.append((host_figure(cluster, "VmRSS"), host_figure(cluster, "Threads")))
     (memory, threads), (more_memory, more_threads) = figures
     print(
-        f"2,000 more idle clones, each with a client: {(more_memory - memory) / 2000:.1f} KiB each, "
+        f"2,000 idle clones with clients: {(more_memory - memory) / 2000:.1f} KiB each, "
         f"and {more_threads - threads} threads"
     )
 

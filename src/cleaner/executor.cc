@@ -11,11 +11,7 @@ namespace {
 constexpr int kOrderLane = 3;
 constexpr size_t kDropsPerCommit = 100;
 
-Task<Revision> commit(meta::Transaction& transaction) {
-  const std::optional<Revision> revision = co_await transaction.commit();
-  if (!revision) throw Error(Code::kStale, "a record changed while it was being cleaned");
-  co_return *revision;
-}
+Error overtaken() { return {Code::kStale, "a record changed while it was being cleaned"}; }
 
 }  // namespace
 
@@ -52,8 +48,9 @@ Task<meta::Versioned<pb::Layer>> Executor::take_term(LayerId id) {
   meta::next_term(layer->record);
   transaction.expect(meta::layers() / id, layer->revision);
   transaction.put(meta::layers() / id, layer->record);
-  layer->revision = co_await commit(transaction);
-  co_return std::move(*layer);
+  const std::optional<Revision> revision = co_await transaction.commit();
+  if (!revision) throw overtaken();
+  co_return {std::move(layer->record), *revision};
 }
 
 // An attach, or another manager, takes the next term, and so makes this commit fail.
@@ -66,7 +63,10 @@ Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order) {
   writer.prepare_commit(transaction, layer);
   transaction.expect(meta::layers() / layer.id(), revision);
   transaction.put(meta::layers() / layer.id(), layer);
-  co_await commit(transaction);
+  if (!co_await transaction.commit()) {
+    writer.discard();
+    throw overtaken();
+  }
   probe("cleaner.by_manager");
   co_return cleaned;
 }

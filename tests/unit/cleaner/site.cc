@@ -120,7 +120,7 @@ void Site::remove(const std::string& name) {
   for (const auto& snapshot : run(reader.list(meta::all_snapshots()))) {
     if (snapshot.record.name() == name) erase(meta::snapshots(snapshot.record.disk()) / name);
   }
-  run(attempt(transaction.commit()));
+  ASSERT_TRUE(run(transaction.commit()));
   readers.erase(name);
 }
 

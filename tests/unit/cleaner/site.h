@@ -37,7 +37,7 @@ class Site : public pool::Rig {
   template <class Record>
   std::optional<meta::Versioned<Record>> get(meta::Key<Record> key) {
     meta::Reader reader(meta);
-    return run(reader.get(key));
+    return run(reader.get(std::move(key)));
   }
   template <class Record>
   void put(meta::Transaction& transaction, const meta::Key<Record>& key, const Record& record) {
