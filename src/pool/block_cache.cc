@@ -37,7 +37,8 @@ const SealedBlock* BlockCache::find(Address address) {
 
 void BlockCache::insert(Address address, SealedBlock block) {
   const Key key{address.segment, address.slot};
-  if (capacity_ == 0 || !shard(key).try_emplace(key, std::move(block)).second) return;
+  if (capacity_ == 0 || !shard(key).try_emplace(key, Entry{.block = std::move(block)}).second)
+    return;
   const bool returning = !ghosts_.empty() && ghost(key) == static_cast<uint32_t>(Hash()(key));
   while (blocks() >= capacity_) evict_one();
   (returning ? main_ : probation_).push_back(key);

@@ -135,7 +135,7 @@ def test_an_added_node_takes_a_share_and_a_drained_one_can_go(make_cluster: Make
     assert_same(read_cold(cluster, "d"), data)
 
 
-def test_disks_are_made_trimmed_and_cloned_while_managers_die_in_a_repair(make_cluster: Make) -> None:
+def test_disks_are_trimmed_and_cloned_while_managers_die_in_a_repair(make_cluster: Make) -> None:
     cluster = make_cluster(nodes=4, managers=2, repair_delay="1s", destage_limit="16M")
     data = bytearray(fill(cluster, "d", 96))
     cluster.cli("snapshot", "create", "d@s")
