@@ -56,26 +56,34 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
   pb::Intent intent;
   intent.set_id(env.random() | 1);
   std::optional<Time> give_up;
-  for (bool unanswered = false;;) {
+  bool begun = false;      // an attempt may have done some of the work
+  bool abandoned = false;  // and may still be at it
+  for (;;) {
+    bool sent = false;
     try {
-      const Contact contact = co_await find_manager(changes && intent.revision() == 0);
-      if (intent.revision() == 0) intent.set_revision(contact.revision);
-      co_return co_await call_while_alive(contact.manager, method, encode(intent));
-    } catch (const Error& error) {
-      if (!give_up) give_up = env.now() + patience_;
-      // The intent's revision has been compacted, so this attempt did nothing.
-      if (error.code() == Code::kStale) {
-        if (changes && unanswered) {
-          throw Error(Code::kUndecided,
-                      "a manager failed during the command, which may or may not "
-                      "have been carried out: look, then repeat it");
-        }
-        intent.set_revision(0);
-      } else if (error.code() == Code::kUnavailable) {
-        unanswered = intent.revision() != 0;
-      } else {
-        throw;
+      auto [manager, hello] = co_await find_manager(changes);
+      if (abandoned) {
+        hello = rpc::decode<pb::HelloReply>(
+            co_await call_while_alive(manager, kStartEra.id, rpc::encode(pb::HelloRequest())));
+        abandoned = false;
       }
+      if (!begun) intent.set_revision(hello.revision());
+      intent.set_era(hello.era());
+      sent = changes;
+      co_return co_await call_while_alive(manager, method, encode(intent));
+    } catch (const Error& error) {
+      const Code code = error.code();
+      // The intent's revision has been compacted, so this attempt did nothing.
+      if (code == Code::kStale && sent && begun) {
+        throw Error(Code::kUndecided,
+                    "a manager failed during the command, which may or may not have been carried "
+                    "out: look, then repeat it");
+      }
+      if (code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale) throw;
+      begun = begun || (sent && code != Code::kStale);
+      abandoned = abandoned || (sent && code == Code::kUnavailable);
+      // An attempt that was only cut short by another client shows that the managers work.
+      if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
       if (env.now() >= *give_up) throw;
     }
     co_await env.sleep(kRetryPause);
@@ -98,7 +106,7 @@ Task<Client::Contact> Client::find_manager(bool want_revision) {
     throw Error(poll.code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
   }
-  co_return Contact{poll.alive.front().first, poll.alive.front().second.revision()};
+  co_return Contact{poll.alive.front().first, poll.alive.front().second};
 }
 
 Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request) {

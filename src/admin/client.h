@@ -32,7 +32,7 @@ class Client {
  private:
   struct Contact {
     std::string manager;
-    int64_t revision = 0;
+    pb::HelloReply hello;
   };
 
   Task<Bytes> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);

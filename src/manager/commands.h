@@ -2,7 +2,7 @@
 //
 // Any of them may arrive twice, at two managers at once, or long after its sender gave up. So each
 // acts on the ids that its names had at the intent's revision, and knows its own work by the
-// intent's id.
+// intent's id. See era.h for attempts that were abandoned.
 #pragma once
 
 #include "manager/context.h"

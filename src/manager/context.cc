@@ -15,7 +15,8 @@ Task<> record_outcome(Task<> work, pb::Outcome& outcome, std::optional<Error>& o
   if (result) co_return;
   outcome.set_code(static_cast<uint32_t>(result.error().code()));
   outcome.set_error(result.error().what());
-  if (result.error().code() == Code::kUnavailable) outage = result.error();
+  const Code code = result.error().code();
+  if (code == Code::kUnavailable || code == Code::kFenced) outage = result.error();
 }
 
 Task<> begin(const std::function<Task<>(size_t, pb::Outcome&)>& work, size_t index,

@@ -78,7 +78,8 @@ void Failover::review_hosts() {
     return !each.second.looking && !lost.contains(each.first);
   });
   for (const std::string_view name : lost) {
-    Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now}).first->second;
+    Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now})
+                     .first->second;
     if (now >= loss.next_look && !std::exchange(loss.looking, true)) {
       tasks_.spawn(look_at(std::string(name)));
     }
@@ -105,9 +106,12 @@ Task<bool> Failover::evacuate(std::string host) {
       keys.push_back(meta::disks() / ref.disk());
     }
   }
+  auto records = co_await reader.get_all(std::move(keys));
+  const pb::Host* record = roster_.host(host);
+  if (record != nullptr && liveness_.is_restarting(*record)) co_return false;
   std::vector<pb::Disk> disks;
   // The reads may have been slow, so silence is judged afresh.
-  for (auto& disk : co_await reader.get_all(std::move(keys))) {
+  for (auto& disk : records) {
     if (disk && disk->record.owner() == host && hosts_.is_silent(disk->record.owner_session()) &&
         admit(disk->record.id(), disk->record.owner_session())) {
       disks.push_back(std::move(disk->record));
@@ -116,10 +120,10 @@ Task<bool> Failover::evacuate(std::string host) {
   const std::vector<std::string> targets = hosts_.place(disks);
   if (!disks.empty()) spdlog::warn("host {} is silent: moving {} of its disks", host, disks.size());
   for (size_t i = 0; i < disks.size(); ++i) {
-    Move& record = moves_[disks[i].id()];
-    record.to = roster_.host(targets[i])->session();
-    record.ordered = meta_.env.now();
-    record.running = true;
+    Move& last = moves_[disks[i].id()];
+    last.to = roster_.host(targets[i])->session();
+    last.ordered = meta_.env.now();
+    last.running = true;
     tasks_.spawn(move(std::move(disks[i]), targets[i]));
   }
   co_return owned.empty();

@@ -84,6 +84,14 @@ bool Liveness::node_up(const BootId& boot) const {
 
 bool Liveness::host_up(SessionId session) const { return fresh(host(session)); }
 
+bool Liveness::is_restarting(const pb::Host& host) const {
+  return std::ranges::any_of(hosts_, [&](const auto& each) {
+    const auto& [session, heard] = each;
+    return session != host.session() && clock_.now() - heard.since < kSilence &&
+           heard.report.name() == host.name();
+  });
+}
+
 bool Liveness::is_witness(const Heard<pb::LogReport>& log) const {
   return clock_.now() - log.last <= kGap;
 }

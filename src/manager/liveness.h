@@ -41,6 +41,8 @@ class Liveness {
   // Its log and its pool both report, and neither has failed.
   bool node_up(const BootId& boot) const;
   bool host_up(SessionId session) const;
+  // Whether another run of this host has just begun, and is about to take back its disks.
+  bool is_restarting(const pb::Host& host) const;
   // Whether this manager has run long enough to have heard everyone that it can.
   bool settled() const { return clock_.now() - started_ >= kSilence; }
 

@@ -5,6 +5,7 @@
 #include "admin/methods.h"
 #include "cluster/methods.h"
 #include "manager/commands.h"
+#include "manager/era.h"
 #include "manager/status.h"
 #include "repair/repair.h"
 
@@ -17,6 +18,21 @@ constexpr Duration kListenInterval = 50ms;
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
 constexpr uint64_t kTicketWork = 2;
+
+template <class Request, class Reply>
+Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
+  if constexpr (requires { request.intent(); }) {
+    EraStore store(shared.meta.store, request.intent().era());
+    Context context{
+        shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
+        shared.roster,   shared.liveness,
+        shared.overview, shared.hosts,
+        shared.cleaner};
+    co_return co_await command(context, std::move(request));
+  } else {
+    co_return co_await command(shared, std::move(request));
+  }
+}
 
 class Manager {
  public:
@@ -31,7 +47,7 @@ class Manager {
   }
   template <class Request, class Reply>
   void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
-    router_.on(method, std::bind_front(command, std::ref(context_)));
+    router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_), command));
   }
   void add_routes();
 
@@ -39,6 +55,7 @@ class Manager {
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
+  Task<pb::HelloReply> new_era(pb::HelloRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
   Task<> sweep_tickets();
@@ -101,6 +118,7 @@ void Manager::add_routes() {
   on(cluster::kIsSilent, &Manager::is_silent);
 
   on(admin::kHello, &Manager::hello);
+  on(admin::kStartEra, &Manager::new_era);
   on(admin::kCreateDisk, create_disk);
   on(admin::kListDisks, list_disks);
   on(admin::kDiskInfo, disk_info);
@@ -168,9 +186,16 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    co_await reader.get(meta::cluster_key());
+    reply.set_era(co_await current_era(reader));
     reply.set_revision(reader.revision());
   }
+  co_return reply;
+}
+
+Task<pb::HelloReply> Manager::new_era(pb::HelloRequest /*request*/) {
+  pb::HelloReply reply;
+  reply.set_era(co_await start_era(context_.meta));
+  reply.set_revision(reply.era());
   co_return reply;
 }
 

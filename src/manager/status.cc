@@ -198,6 +198,11 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
       add_space(*node.mutable_log(), *status.mutable_log(), log->report);
       node.set_log_device_written_bytes(log->report.device_written_bytes());
       failure = log->report.failure();
+      if (each.up() && log->report.damaged()) {
+        add(status, Problem::DEGRADED, fmt::format("the log of node {} is damaged", record.name()),
+            "some of its records cannot be read",
+            "wait while hosts destage them; check its device");
+      }
       if (each.up() && log->report.share() != 0) share = std::min(share, log->report.share());
     }
     if (const auto pool = reports.find(record.id()); pool != reports.end()) {

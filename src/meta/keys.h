@@ -25,6 +25,7 @@ struct Prefix {
 };
 
 inline Key<pb::Cluster> cluster_key() { return {"cluster"}; }
+inline Key<pb::Era> era_key() { return {"era"}; }
 inline Prefix<pb::Node> nodes() { return {"node/"}; }          // by name
 inline Prefix<pb::Host> hosts() { return {"host/"}; }          // by name
 inline Prefix<pb::Group> groups() { return {"group/"}; }       // by id

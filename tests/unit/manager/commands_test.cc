@@ -1,6 +1,7 @@
 // Operators' commands: what they do, what they refuse, and that each takes effect once.
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "unit/manager/site.h"
 
 namespace millpond::manager {
@@ -194,6 +195,22 @@ TEST_F(Commands, ALateAttemptDoesNotRollBackAgain) {
   top = disk("golden").layer();
   EXPECT_FALSE(send_raw(admin::kRollback, request, 5, then));
   EXPECT_EQ(disk("golden").layer(), top);
+}
+
+TEST_F(Commands, ARefusedRemovalStaysRefusedWhenAFrozenManagerWakes) {
+  for (const std::string& name : desktops(40, "h0")) {
+    in_use.insert(disk(name).id());
+    const Duration delay = std::stoi(name.substr(name.size() - 2)) * 250us;
+    world.after(delay, [&] { process("m0").pause(); });
+    ASSERT_EQ(code_of(remove(name)), Code::kBusy);
+    in_use.clear();
+    ask(admin::kDetach, about<pb::DetachRequest>(name));
+    world.run_for(20ms);
+    process("m0").resume();
+    world.run_for(5s);
+    ASSERT_NE(disk(name).id(), 0U) << name;
+  }
+  EXPECT_GT(probe_counts()["manager.era_over"], 0U);
 }
 
 TEST_F(Commands, TakeEffectOnceWhenTheirManagerDiesAtAnyStep) {
