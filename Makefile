@@ -36,7 +36,8 @@ format: ## rewrite the C++ sources in the project's style
 
 package: all ## a Debian package, in build/
 	@scripts/install-packages package
-	ninja -C build -j $(JOBS) package
+	ninja -C build -j $(JOBS) manual
+	cd build && cpack
 
 guest: all ## boot real Debian guests from clones
 	@scripts/install-packages run guest
@@ -46,7 +47,7 @@ clean:
 	rm -rf build build-asan
 
 everything: build/build.ninja
-	ninja -C build -j $(JOBS) all millpond
+	ninja -C build -j $(JOBS)
 
 build/build.ninja: scripts/install-packages
 	@scripts/install-packages build

@@ -31,7 +31,7 @@ Task<> measure(Env& env, std::string name, size_t workers, std::function<Task<>(
 
   const auto count = static_cast<double>(times.size());
   const double cpu_us = static_cast<double>(std::clock() - cpu_at_start) * 1e6 / CLOCKS_PER_SEC;
-  const double per_second = count / ((env.now() - start) / 1.0s);
+  const double per_second = count / std::chrono::duration<double>(env.now() - start).count();
   std::ranges::sort(times);
   fmt::print("{:<34} {:>8.0f}/s  p50 {:>8.1f} us  p99 {:>8.1f} us  CPU {:>8.2f} us\n", name,
              per_second, times[times.size() / 2] / 1.0us, times[times.size() * 99 / 100] / 1.0us,
