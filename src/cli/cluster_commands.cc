@@ -6,6 +6,8 @@ namespace millpond::cli {
 namespace {
 
 void show_status(Context& context) {
+  // That nothing answers is itself the news.
+  context.patience = 1s;
   pb::ClusterStatus status;
   try {
     status = context.call(admin::kStatus, {});

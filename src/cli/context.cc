@@ -22,9 +22,9 @@ Task<> show_activity(Env& env, std::string activity) {
   }
 }
 
-Task<> with_client(rpc::Network& network, std::vector<std::string> managers, std::string activity,
+Task<> with_client(rpc::Network& network, Context& context, std::string activity,
                    const std::function<Task<>(admin::Client&)>& question) {
-  admin::Client client(network, std::move(managers));
+  admin::Client client(network, context.config().manager_addresses, context.patience);
   TaskGroup display(network.env());
   display.spawn(show_activity(network.env(), std::move(activity)));
   co_await question(client);
@@ -44,9 +44,7 @@ void Context::run(const std::function<Task<>(rpc::Network&)>& main) {
 
 void Context::ask(const std::string& activity,
                   const std::function<Task<>(admin::Client&)>& question) {
-  run([&](rpc::Network& network) {
-    return with_client(network, config().manager_addresses, activity, question);
-  });
+  run([&](rpc::Network& network) { return with_client(network, *this, activity, question); });
 }
 
 void Context::report_failures(const pb::Outcomes& outcomes) {

@@ -17,6 +17,7 @@ class Context {
   std::string config_flag;
   bool json = false;
   int exit_status = 0;
+  Duration patience = 10s;  // with a cluster that does not answer
 
   // Loaded on first use.
   const config::Config& config();

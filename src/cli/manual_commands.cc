@@ -61,7 +61,8 @@ if (($#found)); then compadd -a found; else _files; fi
 )sh";
 
 std::vector<const CLI::App*> listed_commands(const CLI::App& parent) {
-  return parent.get_subcommands([](const CLI::App* command) { return !command->get_group().empty(); });
+  return parent.get_subcommands(
+      [](const CLI::App* command) { return !command->get_group().empty(); });
 }
 
 std::vector<const CLI::Option*> operands_of(const CLI::App& command) {
@@ -69,15 +70,18 @@ std::vector<const CLI::Option*> operands_of(const CLI::App& command) {
 }
 
 std::string roff(const std::string& text) {
-  return "\\&" + absl::StrReplaceAll(text, {{"\\", "\\e"}, {"-", "\\-"}, {"`", "\\(ga"}, {"\n", "\n\\&"}});
+  return "\\&" +
+         absl::StrReplaceAll(text, {{"\\", "\\e"}, {"-", "\\-"}, {"`", "\\(ga"}, {"\n", "\n\\&"}});
 }
 
 void print_options(const CLI::App& command) {
   for (const CLI::Option* option : command.get_options()) {
     if (option == command.get_help_ptr()) continue;
     const bool takes_value = !option->get_positional() && option->get_expected_min() > 0;
-    fmt::print(".TP\n\\fB{}\\fR{}\n{}.\n", roff(option->get_name(option->get_positional(), !option->get_positional())),
-               takes_value ? " \\fI" + roff(option->get_type_name()) + "\\fR" : "", roff(option->get_description()));
+    fmt::print(".TP\n\\fB{}\\fR{}\n{}.\n",
+               roff(option->get_name(option->get_positional(), !option->get_positional())),
+               takes_value ? " \\fI" + roff(option->get_type_name()) + "\\fR" : "",
+               roff(option->get_description()));
   }
 }
 
@@ -85,17 +89,20 @@ void print_commands(const CLI::App& parent) {
   for (const CLI::App* command : listed_commands(parent)) {
     if (command->get_require_subcommand_min() == 0) {
       std::string usage = full_name(*command);
-      for (const CLI::Option* operand : operands_of(*command)) usage += " " + CLI::Formatter().make_option_usage(operand);
+      for (const CLI::Option* operand : operands_of(*command))
+        usage += " " + CLI::Formatter().make_option_usage(operand);
       fmt::print(".SS \"{}\"\n{}.\n", roff(usage), roff(command->get_description()));
       print_options(*command);
-      if (!command->get_footer().empty()) fmt::print(".PP\n.EX\n{}\n.EE\n", roff(command->get_footer()));
+      if (!command->get_footer().empty())
+        fmt::print(".PP\n.EX\n{}\n.EE\n", roff(command->get_footer()));
     }
     print_commands(*command);
   }
 }
 
 void print_manual(const CLI::App& app) {
-  fmt::print(".TH MILLPOND 1 \"\" \"millpond " MILLPOND_VERSION "\"\n{}.SH OPTIONS\n", kIntroduction);
+  fmt::print(".TH MILLPOND 1 \"\" \"millpond " MILLPOND_VERSION "\"\n{}.SH OPTIONS\n",
+             kIntroduction);
   print_options(app);
   fmt::print(".SH COMMANDS\n");
   print_commands(app);
@@ -107,23 +114,28 @@ Task<> list_disks(rpc::Network& network, const config::Config& config, std::stri
   admin::Client client(network, config.manager_addresses, 0s);
   pb::ListDisksRequest request;
   request.set_prefix(prefix);
-  const pb::DiskList list = co_await with_timeout(network.env(), 1s, client.call(admin::kListDisks, request));
+  const pb::DiskList list =
+      co_await with_timeout(network.env(), 1s, client.call(admin::kListDisks, request));
   for (const pb::DiskInfo& disk : list.disks()) names.push_back(disk.name());
 }
 
 bool starts_with_a_disk(const CLI::App& command) {
   const std::string name = full_name(command);
   if (name == "millpond disk create" || name == "millpond disk import") return false;
-  return name.starts_with("millpond disk ") || name.starts_with("millpond snapshot ") || name == "millpond clone";
+  return name.starts_with("millpond disk ") || name.starts_with("millpond snapshot ") ||
+         name == "millpond clone";
 }
 
 // What may stand in place of the last of `words`. With none, the shell offers files.
-std::vector<std::string> candidates(const CLI::App& app, Context& context, const std::vector<std::string>& words) {
+std::vector<std::string> candidates(const CLI::App& app, Context& context,
+                                    const std::vector<std::string>& words) {
   const CLI::App* command = &app;
   size_t operands = 0;
   for (size_t i = 0; i + 1 < words.size(); ++i) {
-    const auto inner = command->get_subcommands([&](const CLI::App* each) { return each->check_name(words[i]); });
-    const CLI::Option* option = (words[i] == "--config" ? app : *command).get_option_no_throw(words[i]);
+    const auto inner =
+        command->get_subcommands([&](const CLI::App* each) { return each->check_name(words[i]); });
+    const CLI::Option* option =
+        (words[i] == "--config" ? app : *command).get_option_no_throw(words[i]);
     if (!inner.empty()) {
       command = inner.front();
     } else if (!words[i].starts_with('-')) {
@@ -139,8 +151,11 @@ std::vector<std::string> candidates(const CLI::App& app, Context& context, const
     for (const CLI::Option* option : command->get_options()) {
       for (const std::string& name : option->get_lnames()) found.push_back("--" + name);
     }
-  } else if (starts_with_a_disk(*command) && (operands == 0 || operands_of(*command).front()->get_expected_max() > 1)) {
-    context.run([&](rpc::Network& network) { return list_disks(network, context.config(), words.back(), found); });
+  } else if (starts_with_a_disk(*command) &&
+             (operands == 0 || operands_of(*command).front()->get_expected_max() > 1)) {
+    context.run([&](rpc::Network& network) {
+      return list_disks(network, context.config(), words.back(), found);
+    });
   } else {
     for (const CLI::App* inner : listed_commands(*command)) found.push_back(inner->get_name());
   }
@@ -151,12 +166,18 @@ std::vector<std::string> candidates(const CLI::App& app, Context& context, const
 }  // namespace
 
 void add_manual_commands(CLI::App& app, Context& context) {
-  add_command(app, "manual", "Print the man page", {"manual | man -l -"}).callback([&] { print_manual(app); });
+  add_command(app, "manual", "Print the man page", {"manual | man -l -"}).callback([&] {
+    print_manual(app);
+  });
 
   auto& shell = context.make<std::string>();
-  CLI::App& script = add_command(app, "completion", "Print a shell's completion script",
-                                 {"completion bash > ~/.local/share/bash-completion/completions/millpond"});
-  script.add_option("SHELL", shell, "The shell")->required()->check(CLI::IsMember({"bash", "zsh"}))->type_name("");
+  CLI::App& script =
+      add_command(app, "completion", "Print a shell's completion script",
+                  {"completion bash > ~/.local/share/bash-completion/completions/millpond"});
+  script.add_option("SHELL", shell, "The shell")
+      ->required()
+      ->check(CLI::IsMember({"bash", "zsh"}))
+      ->type_name("NAME");
   script.callback([&] { fmt::print("{}", shell == "bash" ? kBashScript : kZshScript); });
 
   auto& words = context.make<std::vector<std::string>>();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/commands.h"
+#include "cli/vm_arguments.h"
 #include "config/secrets.h"
 #include "setup/backup.h"
 #include "setup/setup.h"
@@ -60,6 +61,22 @@ std::set<std::string> groups_needed(const config::Config& config) {
   return groups;
 }
 
+// Where the roles store files, other than the folder that the package makes for them.
+std::set<std::filesystem::path> folders_needed(const config::Config& config) {
+  std::set<std::filesystem::path> folders;
+  for (const node::Options& node : config.nodes) {
+    for (const std::filesystem::path path : {node.log_path, node.pool_path}) {
+      if (!std::filesystem::is_block_file(path)) folders.insert(path.parent_path());
+    }
+  }
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    if (member.name == config.machine)
+      folders.insert(std::filesystem::path(member.directory).parent_path());
+  }
+  folders.erase(setup::Machine().data);
+  return folders;
+}
+
 void explain_start(const config::Config& config) {
   std::vector<std::string> units;
   const auto add = [&]<class Options>(const char* role, const std::vector<Options>& listed) {
@@ -74,6 +91,9 @@ void explain_start(const config::Config& config) {
   fmt::print("Wrote {} for {}.\n", config.file.string(), config.machine);
   if (units.empty()) return;
   fmt::print("\nStart this machine:\n");
+  for (const std::filesystem::path& folder : folders_needed(config)) {
+    fmt::print("  sudo install -d -o millpond {}\n", shell_word(folder));
+  }
   if (const std::set<std::string> groups = groups_needed(config); !groups.empty()) {
     fmt::print("  sudo usermod -aG {} millpond\n", fmt::join(groups, ","));
   }
@@ -159,19 +179,24 @@ void add_join(CLI::App& app, Context& context) {
 void add_backups(CLI::App& app, Context& context) {
   CLI::App& family = add_family(app, "metadata", "Back up and restore what etcd holds");
   auto& file = context.make<std::string>();
-  CLI::App& backup = add_command(family, "backup", "Write the metadata, as of one instant, to a file",
-                                 {"metadata backup /var/backups/millpond.db"});
+  CLI::App& backup =
+      add_command(family, "backup", "Write the metadata, as of one instant, to a file",
+                  {"metadata backup /var/backups/millpond.db"});
   add_operand(backup, "FILE", file, "A new file");
   backup.callback([&] { setup::back_up(context.config().etcd, file); });
 
   auto& name = context.make<std::string>();
-  CLI::App& restore = add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
-                                  {"metadata restore /var/backups/millpond.db"});
+  CLI::App& restore =
+      add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
+                  {"metadata restore /var/backups/millpond.db"});
   add_operand(restore, "FILE", file, "The backup; give every member the same one");
-  restore.add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")->type_name("NAME");
+  restore
+      .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
+      ->type_name("NAME");
   restore.callback([&] {
     const config::Config& config = context.config();
-    const std::string former = setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
+    const std::string former =
+        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
     fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
   });
@@ -183,7 +208,7 @@ void add_setup_commands(CLI::App& app, Context& context) {
   add_init(app, context);
   add_invite(app, context);
   add_join(app, context);
-add_backups(app, context);
+  add_backups(app, context);
 }
 
 }  // namespace millpond::cli

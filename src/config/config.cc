@@ -177,6 +177,7 @@ Config load(const fs::path& file) {
   try {
     text = read_text(file);
   } catch (const Error& error) {
+    if (error.code() == Code::kDenied) throw Error(error.code(), "{}. Try sudo", error.what());
     throw Error(error.code(),
                 "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
                 error.what());
