@@ -77,6 +77,11 @@ The storm makes 67 allocations a request, most of them coroutine frames.
 
 With its defaults mimalloc took 645 MiB and 70% more page faults, and doubled the cost of a 16 MiB message.
 
+glibc's own fault is to return large buffers to the kernel between bursts. Fixing its thresholds halved the
+page faults of hosts and nodes for writing 256 MiB and reading it twice (173,000 and 161,000 against 331,000
+and 300,000), with 6 to 15% less CPU. They held 80 to 130 MiB more between the four of them after the writes,
+and no more after the reads. That was with a threshold for `mmap` of 16 MiB; the code has 32.
+
 ## Where the time goes
 
 In the storm, the kernel has 70% of the samples: 15% in switching to a thread that has been woken, 9% in

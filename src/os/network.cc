@@ -33,7 +33,10 @@ Descriptor make_socket(const Endpoint& endpoint) {
 std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
   const Endpoint near = Endpoint::near_end(fd.get());
   bool is_local = true;
-  if (near.family() != AF_UNIX) {
+  if (near.family() == AF_UNIX) {
+    // It does not grow as TCP's does, and the default takes five turns for a reply of 1 MiB.
+    set_option(fd.get(), SOL_SOCKET, SO_SNDBUF, kMiB);
+  } else {
     const Endpoint far = Endpoint::far_end(fd.get());
     is_local = far.is_loopback() || far.host() == near.host();
     set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);

@@ -16,7 +16,7 @@ enum class Backend : uint8_t {
 };
 
 // Runs an event loop on this thread until `main` ends, and rethrows what it throws. Raises the
-// process's limit on open files, and makes it ignore SIGPIPE.
+// process's limit on open files, tunes its allocator, and makes it ignore SIGPIPE.
 void run(const std::function<Task<>(Env&)>& main, Backend backend = Backend::kAuto);
 
 // The rest takes an Env that came from run(), or from run_on_new_thread() under it.
