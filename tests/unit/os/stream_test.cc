@@ -205,6 +205,8 @@ LOOP_TEST(UnixSockets, ReplaceOnlyAStaleSocket) {
   EXPECT_EQ(read_private_file(directory / "file"), "precious");
 }
 
+// UBSan opens a pipe to check a virtual call, and without a descriptor for it reports a bad object.
+#if !__has_feature(undefined_behavior_sanitizer)
 LOOP_TEST(Listeners, SurviveRunningOutOfDescriptors) {
   const auto listener = env.listen("127.0.0.1:0");
   const auto client = co_await env.connect(listener->address());
@@ -223,6 +225,7 @@ LOOP_TEST(Listeners, SurviveRunningOutOfDescriptors) {
   client->write(Bytes::copy("x"));
   EXPECT_EQ((co_await server->read(1)).text(), "x");
 }
+#endif
 
 }  // namespace
 }  // namespace millpond::os
