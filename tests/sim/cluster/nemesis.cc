@@ -135,6 +135,7 @@ Task<> Nemesis::pause() {
   spdlog::warn("fault: {} is paused", member->name());
   member->struck = true;
   member->process.pause();
+  if (member->role == Role::kHost) stage_.host_stranded.notify_all();
   co_await hold();
   spdlog::warn("fault over: {} resumes", member->name());
   member->process.resume();
@@ -149,9 +150,12 @@ Task<> Nemesis::stop_host() {
 }
 
 Task<> Nemesis::isolate() {
-  const std::vector<Member*> members = cluster_.members();
-  const Process& process = random_.pick(members)->process;
+  const std::vector<Member*> members =
+      random_.chance(0.5) ? cluster_.members(Role::kHost) : cluster_.members();
+  const Member& member = *random_.pick(members);
+  const Process& process = member.process;
   spdlog::warn("fault: {} is isolated", process.name());
+  if (member.role == Role::kHost) stage_.host_stranded.notify_all();
   wires_.isolate(process);
   co_await hold();
   spdlog::warn("fault over: {} rejoins", process.name());

@@ -45,6 +45,7 @@ Task<> Operator::run() {
   std::vector<Task<>> operators;
   operators.push_back(give_commands(enabled));
   operators.push_back(give_commands(enabled));
+  operators.push_back(restart_stranded());
   co_await run_all(stage_.env, std::move(operators));
   co_await tasks_.join();
 }
@@ -195,8 +196,18 @@ Task<> Operator::detach() {
   co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy});
 }
 
-Task<> Operator::move() {
-  const size_t disk = random_.pick(disks_);
+Task<> Operator::move() { return move_disk(random_.pick(disks_)); }
+
+Task<> Operator::restart_stranded() {
+  while (!stage_.calm) {
+    if (!co_await stage_.host_stranded.wait_until(stage_.env.now() + 1s)) continue;
+    for (const size_t disk : disks_) {
+      if (random_.chance(0.6)) tasks_.spawn(stage_.process.watch(move_disk(disk)));
+    }
+  }
+}
+
+Task<> Operator::move_disk(size_t disk) {
   const size_t host = any_host();
   if (co_await attach(disk, host, true) && !stage_.calm) {
     tasks_.spawn(live(stage_, {.disk = disk, .host = host}));

@@ -43,6 +43,9 @@ class Operator {
   Task<> set_limits();
   Task<> detach();
   Task<> move();
+  Task<> move_disk(size_t disk);
+  // Starts machines again elsewhere when a host seems dead, as a hasty hypervisor would.
+  Task<> restart_stranded();
   Task<> remove_disk();
   Task<> remove_snapshot();
   Task<> read_snapshot();

@@ -11,8 +11,8 @@ Plan Plan::draw(Random& random) {
   plan.hosts = static_cast<int>(random.between(2, 3));
   plan.managers = static_cast<int>(random.between(1, 2));
   plan.log_bytes = random.one_of({4, 4, 8}) * kMiB;
-  plan.pool_may_fill = random.chance(0.15);
-  plan.pool_bytes = (plan.pool_may_fill ? 16 : 256) * kMiB;
+  plan.pool_may_fill = random.chance(0.1);
+  plan.pool_bytes = (plan.pool_may_fill ? random.one_of({8, 8, 16}) : 256) * kMiB;
   plan.cache_bytes = random.one_of({1, 16}) * kMiB;
   plan.host_bytes = random.one_of({1, 2, 16}) * kMiB;
   plan.destage_limit = random.chance(0.1) ? kMiB : 0;
@@ -33,7 +33,8 @@ Plan Plan::draw(Random& random) {
   plan.write_budget = random.one_of({1, 4, 12}) * kMiB;
   plan.large_share = random.one_of({0.0, 0.03, 0.2});
   if (plan.pool_may_fill) {
-    plan.window_bytes = 512 * kKiB;
+    plan.window_bytes = random.one_of({512, 2048}) * kKiB;
+    plan.max_disks = random.between(2, 5);
     plan.write_budget = 24 * kMiB;
     plan.large_share = 0.3;
   }
