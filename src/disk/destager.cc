@@ -127,6 +127,7 @@ Task<> Destager::destage() {
   }
   if (!co_await commit(end, map, writer)) {
     probe("disk.destage_conflict");
+    writer.discard();
     throw Error(Code::kBusy, "a placement group changed during the batch");
   }
 

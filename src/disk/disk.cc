@@ -142,7 +142,10 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   };
   const std::optional<Revision> revision =
       co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
-  if (!revision) throw Error(Code::kStale, "the metadata changed during cleaning");
+  if (!revision) {
+    writer.discard();
+    throw Error(Code::kStale, "the metadata changed during cleaning");
+  }
   co_await stack_.replace(lock, {std::move(next.layer), *revision});
   context_.totals.cleaned_bytes += next.cleaned.written_blocks() * kBlockBytes;
   co_return std::move(next.cleaned);
