@@ -1,0 +1,55 @@
+# The node's log
+
+The format is in [docs/formats/log.md](../docs/formats/log.md). This is how it came to be so.
+
+## Closing a chunk
+
+A summary written by itself is one more synchronous write for each chunk. By arithmetic, at 50,000
+appends a second a 4 MiB chunk closes every 20 ms, so about one append in 40 would wait an extra
+0.5 ms: inside the p99. Writing it beside the next chunk's first batch would break "one write in
+flight", on which the torn-tail rule rests. So the summary shares the write of the chunk's last
+batch. The price is that it can land while that batch does not, which is why the newest chunk is
+always scanned and its summary rewritten. Neither alternative was built.
+
+## Torn or damaged
+
+Calling a torn write damage is not harmless: after a power cut both nodes of a pair could say it,
+and the disk would stay down. Two cases needed the format's help. Reopening a chunk can wreck its
+old contents before any new header lands, so a chunk's last batch names the next one. And a torn
+superblock looks like somebody else's data, so the first copy goes where the test for a blank device
+does not look. The test cuts the power or kills the node 1,500 times at random moments, and 540 more
+times during recovery, and requires no loss and no `damaged`. Another flips bits in each block in
+turn, and requires every loss to be admitted.
+
+A restart goes on in the open chunk. Closing it would be simpler, but each restart would then use a
+chunk, and a crash while copying forward could take the last one.
+
+## What went wrong
+
+- **A new log was taken for a wiped one.** A blank log counted as damaged until the metadata had
+  been clear for 10 s, and the all-clear was stored only with the next batch. A cluster that was
+  killed when young came back with its disks down. The cluster simulator hit it in about one seed in
+  ten. Now a node that was never registered clears the flag before it registers, the all-clear gets
+  a batch of its own, and the wait is 1 s.
+- **A full log waited on itself.** With an 8 MiB log and a deep import, records behind a refused one
+  filled the log, and none could be acknowledged or released. I had foreseen the gap and let any
+  record below the highest one held use the reserve; the later records used it up first. Now only a
+  record that directly follows its own mark may, since that one can be released once it is stored.
+  The same import then finished.
+- **Copies were copied again.** Emptying one chunk at a time put the copies among fresh writes, and
+  the chunk that they landed in was soon the emptiest. A stuck disk's 400 records were copied 1,619
+  times while 80 MB went through a 16 MiB log. Copying in bursts, from 65% pinned down to 45%,
+  brought that under 800, which the test now requires.
+
+## The index
+
+Entries are 40 bytes, in a B-tree for each disk and epoch: about 1% of a log of 4 KiB records. They
+hold all that a header does, so a takeover's survey reads nothing from the device.
+
+## When to ask for a destage
+
+Asking the owners of the oldest chunk would ask nearly every disk at once, since all disks share
+every chunk. Each disk instead has its own distance behind the head, from a hash of its id. It is
+the same on every node: with independent draws, the earliest of three would decide, and batches
+would shrink. With 400 disks writing at random, the number asked stays between 200 and 300 in each
+quarter of the log.
