@@ -53,3 +53,11 @@ every chunk. Each disk instead has its own distance behind the head, from a hash
 the same on every node: with independent draws, the earliest of three would decide, and batches
 would shrink. With 400 disks writing at random, the number asked stays between 200 and 300 in each
 quarter of the log.
+
+## Speed
+
+240 disks on 8 hosts, at depth 4, wrote 298,000 blocks in 6 s to three nodes on one virtual disk:
+about 33,000 appends a second on each. The three log threads used 4.1 s of CPU in all, or 7 µs an
+append, and wrote 1.11 bytes for each byte of the two copies. The machine's load average was 84 on
+32 cores, so the rate and the latencies say little; the CPU time suggests that one thread has room
+for 100,000 a second, which has not been run.

@@ -1,11 +1,12 @@
-// All that one disk's requests must pass before they start: the operator's limits, the logs'
-// credits and the room in the pool. Owned by the host's thread.
+// All that one disk's requests must pass before they start: the operator's limits, the pace of
+// its destage, the logs' credits and the room in the pool. Owned by the host's thread.
 //
 // Only guests come through here. Takeovers, destage, snapshots and cleaning never wait for it.
 #pragma once
 
 #include "admission/credits.h"
 #include "admission/limiter.h"
+#include "admission/pacer.h"
 #include "admission/pool_guard.h"
 #include "log/record.h"
 
@@ -14,9 +15,10 @@ namespace millpond::admission {
 class Turnstile {
  public:
   Turnstile(Env& env, Credits& credits, PoolGuard& pool)
-      : limiter_(env), account_(credits), pool_(pool) {}
+      : limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
 
   void set_limits(const pb::Limits& limits);
+  void note_destaged(Seq destaged, double tail_fill) { pacer_.note_destaged(destaged, tail_fill); }
   // The disk has stopped: whoever waits for a limit or a credit is let through to find that out.
   void close();
 
@@ -31,6 +33,7 @@ class Turnstile {
 
  private:
   Limiter limiter_;
+  Pacer pacer_;
   Account account_;
   PoolGuard& pool_;
 };

@@ -54,8 +54,9 @@ void Destager::on_record() {
   }
 }
 
-bool Destager::tail_is_full() const {
-  return tail_.size() >= kMostTailRecords || tail_.written_bytes() >= kMostTailBytes;
+double Destager::tail_fill() const {
+  return std::max(static_cast<double>(tail_.size()) / kMostTailRecords,
+                  static_cast<double>(tail_.written_bytes()) / kMostTailBytes);
 }
 
 bool Destager::is_pressing() const {

@@ -25,7 +25,8 @@ class Destager {
   void on_record();
   void on_cut() { wake_.notify_all(); }
   // The tail is as long as a takeover can afford: writes must wait.
-  bool tail_is_full() const;
+  bool tail_is_full() const { return tail_fill() >= 1; }
+  double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
   // Keeps batches out while somebody else writes segments for the filling layer.

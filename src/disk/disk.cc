@@ -88,6 +88,7 @@ void Disk::on_acknowledged(log::Record record) {
 }
 
 void Disk::on_destaged() {
+  turnstile_.note_destaged(tail_.destaged(), destager_.tail_fill());
   // The commit may have met new limits of which no order had told.
   turnstile_.set_limits(record().limits());
   progress_.notify_all();

@@ -125,7 +125,19 @@ TEST_F(TurnstileTest, AReadCountsButDoesNotQueueBehindWrites) {
     EXPECT_LT(took, 25ms);
     total += took;
   }
-  EXPECT_NEAR(written / kBlockBytes + 50, total / 10ms, 3);
+  const uint64_t requests = written / kBlockBytes + 50;
+  EXPECT_NEAR(requests, total / 10ms, 3);
+}
+
+TEST_F(TurnstileTest, ADiskWhoseDestageIsBehindIsHeldToItsSpeed) {
+  start_writers(4);
+  for (Seq destaged = 1000; destaged <= 3000; destaged += 1000) {
+    turnstile.note_destaged(destaged, 0.45);
+    written_in(1s);
+  }
+  EXPECT_NEAR(written, 1000 * kBlockBytes, 20 * kBlockBytes);
+  turnstile.note_destaged(4000, 0.1);
+  EXPECT_GT(written_in(1s), 50 * kMiB);
 }
 
 TEST_F(TurnstileTest, ClosingLetsWaitersGo) {

@@ -53,8 +53,8 @@ class Rig {
   std::set<Name> fetch(DiskId disk, const std::set<Name>& names);
   static std::set<Name> names_in(const pb::SurveyReply& reply);
 
-  // Records `disk` in the metadata, with an open epoch on the node's present boot.
-  pb::Disk put_disk(DiskId disk);
+  // Records a disk in the metadata, with an open epoch on the node's present boot.
+  pb::Disk put_disk(DiskId id);
   void put(const pb::Disk& disk);
   void put(const std::string& key, const google::protobuf::MessageLite& record);
 

@@ -1,0 +1,73 @@
+# The credit controller
+
+[docs/overload.md](../docs/overload.md) says what it does, and has the present figures.
+
+## A rate for each disk, not a stock for each host
+
+The plan was for nodes to hand byte credits to hosts, and for hosts to share them by deficit round
+robin. Arithmetic spoke against it. With 9,000 disks and 30 MB/s of destage, a host of 30 disks
+earns one 4 KiB write every 40 ms, so a light disk can meet a p99 of 10 ms only by overdrawing. And
+a host's light disks would be paid for by that host's hogs, which is unfair between hosts.
+
+So a node announces one number, the bytes a second for a disk of weight 1, and each disk keeps its
+own account. That is fair across hosts by construction, and needs no message of its own: it rides on
+the lease renewal. The cost is that the node does not control the total exactly. It must steer the
+share until the intake is right, and hears the result 0.2 s late. Round robin was not built.
+
+## Controllers
+
+Measured in virtual time with the overload tests in `tests/unit/admission`: a real 64 MiB log, real
+accounts, and a pool of 4 MiB/s. Each figure is the worst second's distance from the mean; the target
+is 25%. The variants were temporary patches.
+
+| | 1,000 disks | unlike hogs | after a rush | weights | pool speed changes |
+|---|---|---|---|---|---|
+| no credits: a full log refuses | 57% | | | 180% | 35% |
+| share falls exponentially with fill | 33% | 41% | 45% | 84% | 38% |
+| release speed, corrected by raw fill | 16% | 9% | 7% | 15% | 9% |
+| **release speed, corrected by smoothed fill** | 13% | 10% | 9% | 10% | 8% |
+| the same, but a write waits until wholly paid for | 14% | 11% | 23% | 11% | 5% |
+
+With no credits the 1,000 disks had a Jain index of 0.91 and 2 million refusals in 100 s. Its blank
+cells are runs that stopped for good, because the model hosts do not use the reserve for front
+records. Every other variant had an index of 1.00 where it was measured, and kept the pool busy. A
+share from the fill alone must span six orders of magnitude, so one chunk more or less moves it a lot.
+
+## What the real cluster added
+
+The first version (3f17899) used the raw fill, with a gain of 0.25 and one settling time of 0.8 s.
+It passed in the model, but on a real cluster with 256 MiB logs and unlike hogs its seconds ranged
+from −32% to +54%, and in another run from −36% to +52%. A trace showed why. The pinned part of a
+log jumped by 6% when one disk destaged, while the live part barely moved; and a host that changed
+its first choice of nodes looked like a change of demand. Smoothing the dead part of the fill, a
+gain of 0.15, and answering small errors slowly gave −30% to +30% on those logs, and two runs on
+1 GiB logs gave −23% to +27% and −19% to +27%. That still misses 25%. The machine was heavily loaded
+by other work throughout, and I have not separated that from the controller's own swing.
+
+Two guesses were wrong at the start of a shortage. Giving every disk its full savings let hogs spend
+a quarter of the log at once, and the speed of release was averaged over time in which nothing had
+yet been asked to destage. In the model the 1,000 disks' swing fell from 22% to 9% when both were
+mended: accounts now open at a quarter, and the measurement starts with the first release.
+
+## A few hogs never reach the log's limit
+
+Two hogs fill their own tails first, and then stop for a whole batch at a time. Holding such a disk
+to about the speed of its batches:
+
+| | Seconds, against the mean | p99 of 1 MiB writes | Mean |
+|---|---|---|---|
+| stop at the cap, three runs | −100% to +92%; −54% to +51%; −54% to +65% | 0.6 to 2.5 s | 17.2 to 17.5 MiB/s |
+| paced, two runs | −14% to +20%; −13% to +23% | 0.56 s | 15.6 to 16.4 MiB/s |
+
+The paced runs were still draining the tails that the opening rush had filled.
+
+## The pool's line
+
+A host knows the pool's state a second late, and hosts do not know of each other's writes. Keeping
+the logs' whole capacity free would be safe but for small writes, which take eight times more in the
+pool than in the log, and would leave a small pool no room at all. Instead each host may have only
+its part of the slack unseen at a time.
+
+The first margin assumed that free space can be divided at will. A pool filled with single sectors
+then stuck for good, with 2 to 4 MiB free on each node and segments of up to 4 MiB to place. The
+margin now holds a segment and a half for each node, and the test fills a pool both ways.
