@@ -47,6 +47,7 @@ TEST_F(ClientTest, ABlockCostsOneDeviceReadHoweverOftenItIsAskedFor) {
   const Written written = write(100);
   const uint64_t before = device_reads();
   std::vector<Task<>> reads;
+reads.reserve(50);
   for (int i = 0; i < 50; ++i) {
     reads.push_back(read_and_compare(written, 77, 1, i % 2 ? Purpose::kGuest : Purpose::kPage));
   }

@@ -44,10 +44,10 @@ class Rig {
   }
   ~Rig() { world.shut_down(); }
 
-  Node& add_node(uint64_t bytes = 64 * kMiB, std::string domain = {}) {
+  Node& add_node(uint64_t bytes = 64 * kMiB, const std::string& domain = {}) {
     const std::string name = fmt::format("node{}", nodes.size());
     nodes.push_back({.process = world.process(name),
-                     .domain = domain.empty() ? name : std::move(domain),
+                     .domain = domain.empty() ? name : domain,
                      .options = {.path = "pool", .size_if_new = bytes, .cache_bytes = 2 * kMiB}});
     start(nodes.back());
     return nodes.back();

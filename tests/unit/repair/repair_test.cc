@@ -52,6 +52,7 @@ TEST_F(RepairTest, AllNodesRebuildALostOneAfterTheDelay) {
   world.run_for(1s);
   const uint64_t lost = used_bytes(nodes[0]);
   std::vector<uint64_t> before;
+before.reserve(nodes.size());
   for (const Node& node : nodes) before.push_back(written_to(node));
   nodes[0].process.kill();
   world.run_for(repair_delay);
