@@ -52,7 +52,7 @@ TEST_F(RepairTest, AllNodesRebuildALostOneAfterTheDelay) {
   world.run_for(1s);
   const uint64_t lost = used_bytes(nodes[0]);
   std::vector<uint64_t> before;
-before.reserve(nodes.size());
+  before.reserve(nodes.size());
   for (const Node& node : nodes) before.push_back(written_to(node));
   nodes[0].process.kill();
   world.run_for(repair_delay);
@@ -206,7 +206,7 @@ TEST_F(RepairTest, StaysDegradedAndServingWithoutRoom) {
   expect_all_copies();
 }
 
-TEST_F(RepairTest, UnequalNodesFillInProportion) {
+TEST_F(RepairTest, UnequalNodesCanBeNearlyFilledAndOutliveALoss) {
   for (const uint64_t mebibytes : {32, 32, 64, 96}) add_node(mebibytes * kMiB);
   start_cluster(4);
   write_mebibytes(82);

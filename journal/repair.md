@@ -1,0 +1,69 @@
+# Repair
+
+[docs/repair.md](../docs/repair.md) has the protocol. This is how it came to differ from the first
+design, and what was checked.
+
+## A node is verified for each group, not as a whole
+
+The first design had one field on a node's record: the boot whose inventory had been compared with
+its partners'. On paper that fails when a node restarts while one of its partners is down. It can
+then never be verified, so none of its groups can serve as a source, not even those whose partners
+are all up. The boots are now in each group's record. It costs two small commits for each group at a
+restart.
+
+## Comparing needs a new version too
+
+The design raises a group's version before a move. A restart needs the same. Otherwise: a node takes
+a segment, restarts with an old disk, and compares itself with a partner to which that segment is
+still on its way; the segment arrives, its commit finds the record unchanged, and it has one copy.
+The group is not closed for this, so a cluster whose nodes all restart can destage at once.
+
+## Nodes delete by themselves
+
+An order to drop a group could be delayed across a node's restart and its return to that group. A
+node would need a durable version for every group, even an empty one, to refuse it. Instead the node
+reads the record itself, and stops if it has meanwhile been asked to hold a later version. No order
+exists to be delayed.
+
+## Slices, not jobs
+
+A node keeps no repair job. One call lists a page from the sources, copies for about a second and
+returns where it stopped. So a dead manager stops the work, two managers need no arbitration, and
+progress is simply the segments that have arrived. In the simulator, killing the manager half-way
+through a copy of 20 MiB led to less than 22 MiB being written. `check` is the same call with a flag.
+
+## What the tests found
+
+- A returning node copied 4 MiB that it had not missed. It was a segment whose write had failed on
+  that node and been abandoned: the writer cancelled the other copy and sent a deletion, which
+  overtook it. Delaying the deletion by 2 s was no cure for a node that came back
+  sooner, as one did in the test on real processes. Now the other copies finish first.
+- Every wipe of a node created eight groups, although the node was about to inherit its old ones.
+  Groups are now created only while none is moving.
+- A batch that ran out of space left segments that no sweep may delete, and they could block its own
+  retry. The writer now deletes them.
+- Seed 97 of the fault test lost a segment, and the fault was the test's. It waits for a whole pool
+  before it wipes a node, but had asked a view from before the previous wipe. It now waits for a view
+  with every node's present boot. Seeds 90 to 600 then passed.
+
+Each rule was removed in turn:
+
+| Removed | Caught by |
+|---|---|
+| Raising the version before a comparison | `ASegmentFromBeforeARestartCannotBeCommittedAfterTheComparison` |
+| A verified source, or all members | `AnOldDiskDoesNotReplaceAPartnerThatIsDown`, and the fault test |
+| Waiting for an absent member when a source is damaged | `ADamagedCopyDoesNotReplaceAPartnerThatIsDown` |
+| Checking the boot ids in replies | Nothing, at first. `ACopyIsVoidIfItsSourceRestartsMeanwhile` was written for it |
+| Only a verified node proves that a segment is gone | `AnOldDiskCannotSayThatASegmentIsGone` |
+| Syncing data before its entry; alternating sides; syncing a deletion before reuse | `PowerCutsLoseNothingThatWasAcknowledged`, each time |
+
+## Pace
+
+A node copies at 48 MiB/s while guests keep it busy, and at 512 MiB/s otherwise. The first is a
+quarter of what destage writes to each of three nodes under 1,800 desktops (arithmetic: 70,000 blocks
+a second, twice, over three nodes, is 182 MiB/s). Neither has been tuned.
+
+In a storm of 240 desktops on four nodes, one node was killed. The others rebuilt its 386 MiB in
+about 5 s, and every read was right. The median of each second's write p99 was 238 ms before the
+rebuild, 169 ms during it and 242 ms after. The machine's load average was 75, so this shows nothing
+about whether repair doubles the p99.
