@@ -136,7 +136,7 @@ def clones(cluster: Cluster) -> None:
 
 def aged(cluster: Cluster) -> None:
     """Trimmed blocks of a clone are extents too, and age a map without filling the pool."""
-    memory, extents = 32 * MIB, 200_000
+    memory, extents = 32 * MIB, 300_000
     cluster.up(hosts=1, log_size="256M", host_memory=memory)
     cluster.create("image", "1T")
     cluster.cli("snapshot", "create", "image@v1")
@@ -145,6 +145,7 @@ def aged(cluster: Cluster) -> None:
     for name in names:
         scatter(cluster, name, random.sample(range(1 << 28), extents), trim=True)
     cluster.cli("disk", "detach", *names)
+    print(f"host: {host_figure(cluster, 'VmHWM') // KIB} MiB at most while the disks aged")
     restart_host(cluster)
     before = host_figure(cluster, "VmRSS")
     clients = [cluster.open(name) for name in names]

@@ -244,6 +244,11 @@ Row Page::row(size_t row) const {
 }
 
 std::pair<size_t, size_t> Page::overlapping(BlockRange range) const {
+  // In a large map this page is seldom in the processor's cache, and each step of the search would
+  // wait for memory in turn. Fetching the first two columns at once overlaps those waits.
+  for (size_t at = columns_[kFirst].first_bit / 8; at < columns_[kLayer].first_bit / 8; at += 64) {
+    __builtin_prefetch(&bytes_[at]);
+  }
   // Finds the last row that starts at or before the range, with no branch to mispredict.
   size_t first = 0;
   for (size_t left = rows_; left > 1; left -= left / 2) {

@@ -1,0 +1,103 @@
+# The cleaning policy
+
+The target: at 80% full with skewed overwrites, at most 2 bytes written a copy for each byte destaged,
+and 1.2 times live data once idle. I read "80% full" as live data, which is the harder reading.
+
+The tables are from `build/bench/cleaning_policy/cleaning_policy`, which runs the real policy on a
+model that only counts blocks: 20 disks, 200 writes a destage, ten times the capacity. It counts map
+pages and checksum blocks. "90/10" sends 90% of writes to 10% of blocks; "nested" repeats the skew
+within the hot part.
+
+## Ranking victims
+
+Blocks written for each one destaged, with live data at 80%. `u` is the live share of a segment.
+
+| | uniform | 80/20 | 80/20 nested | 90/10 | 95/5 |
+|---|---|---|---|---|---|
+| emptiest first | 3.60 | 3.39 | 3.58 | 2.92 | 2.36 |
+| (1-u)/(1+u) × age | 3.53 | 3.04 | 3.45 | 2.15 | 1.61 |
+| (1-u)/u × √age | 3.55 | 3.04 | 3.34 | 2.21 | 1.59 |
+| the optimum under exponential decay | 3.52 | 3.02 | 3.39 | 2.08 | 1.50 |
+| **(1-u)/u × age** | 3.53 | 3.01 | 3.38 | 2.08 | 1.49 |
+
+At 60% the same row reads 1.75, 1.65, 1.87, 1.36 and 1.17.
+
+The first version (cc03116, measured at af55e7f) let survivors inherit their victims' age, so that
+"age" meant the age of the data. That was a wrong guess. Survivors of a young victim still hold hot
+blocks, and an inherited age has them cleaned again too soon:
+
+| With inherited age | uniform | 80/20 | 80/20 nested | 90/10 |
+|---|---|---|---|---|
+| (1-u)/u × √age, as first built | 3.67 | 3.14 | 3.48 | 2.28 |
+| (1-u)/u × age | 4.19 | 3.66 | 4.47 | 2.54 |
+| (1-u)/(1+u) × age | 4.47 | 4.21 | 4.99 | 2.71 |
+
+I then derived the best rule for segments that decay exponentially, and it did no better than the
+plain product with a segment's own age. The plain one stays.
+
+## Keeping blocks apart
+
+These were tried in a scratch copy of the model, with the exponential rule.
+
+| | 80/20 | 80/20 nested | 90/10 |
+|---|---|---|---|
+| survivors apart from fresh writes | 3.06 | 3.41 | 2.25 |
+| **and second-time survivors apart from first** | 3.02 | 3.39 | 2.08 |
+| four generations | 2.97 | 3.38 | 2.05 |
+| and fresh writes split by whether they replace a survivor | 2.98 | 3.35 | 2.05 |
+| four generations, and fresh writes split by an oracle that knows the hot set | 2.74 | 3.08 | 1.88 |
+
+Two classes take most of the gain. Splitting fresh writes would double the segments of every destage
+for nothing. Even the oracle is far from 2 at 80/20: with 3% in reserve and 2% of headroom, the
+segments in use are 84% live on average (arithmetic). **So the target is met only for skew steeper
+than 90/10, or with less live data.**
+
+## When to clean
+
+Cleaning early only costs more, so a busy pool lets garbage take most of its spare space. An idle one
+moves every segment that is at most 7/8 live, which bounds the space at 8/7 with no further rule.
+
+## Finding what is live
+
+The planner reads whole maps, but only when the record's count says that an eighth of the layer has
+died since the last scan, or a 64th when space is wanted. An order does not: it reads its victims and
+looks up each block's tag, so its cost does not depend on the size of the map. The price is reading
+dead blocks. Since the order has then seen every block of a victim, its commit proves the victim dead,
+and the segment goes at once, which a full pool needs.
+
+## On a real cluster
+
+`bench/cleaning.py churn`, with 90/10 skew on three nodes of 2 GiB, over the second half of each run:
+
+| Clones | Live data | Capacities written | Cleaner's bytes for each destaged | Device bytes a copy |
+|---|---|---|---|---|
+| 200 | 77% | 2 | 0.98 | 2.10 |
+| 2,000 | 78% | 1.5 | 1.27 | 2.52 |
+
+The model gives 2.08 at 80%. With 2,000 clones in so small a pool, a destage is a few blocks, and its
+page and checksum block weigh much more.
+
+## What went wrong
+
+- The simulator found a dead segment that came back rotten with a node. It was chosen as a victim,
+  could not be read, and parked its whole layer, scans included, so it was never found dead. An order
+  now falls back to the map when tags cannot be read, and only a live damaged block keeps a segment.
+- With 2,000 clones on an overloaded machine, orders were of a few dozen blocks each, and the cleaner
+  moved under 5 MiB a second while the pool stood at its limit. Effort is now counted in blocks, so
+  small orders run several at once, and there is next to no pause between rounds when it is behind.
+  I changed the size of the logs in the same step, so I have no clean figure for the gain.
+- In a pool of under 2 GiB a node, the cleaner's reserve is more than 3% (12.5% up to 512 MiB). At
+  384 MiB a node and live data near 80%, it copied about three bytes for each one destaged.
+
+## Do the tests notice?
+
+I broke each of these in turn, and `cleaner_test` failed every time.
+
+| Broken | Caught by, besides or instead of the random test |
+|---|---|
+| records read before the inventory | `SparesTheSegmentsOfALayerThatIsNewerThanItsCensus` |
+| a segment at the floor counts as settled | `SparesWhatAnOwnerMayStillCommit` |
+| merges are not followed | `MergesSmallSegmentsAndKeepsTheRecordOfALongLineSmall` |
+| a snapshot with children does not count as a reader | `DropsWhatEveryCloneHides…`, `ForetellsWhatEachRemovalFrees` |
+| a block is moved without comparing its address | an assertion in the map |
+| `deletion_stopped` is ignored when planning | `DeletesNothingOnceDeletionIsStopped` |
