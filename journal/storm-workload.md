@@ -50,3 +50,15 @@ client the two largest entries, 28% together, were waking the peer and being wok
 avoids. It also made the hosts look cheaper, probably because it sends a header with its payload, and
 several requests, in one call. A benchmark's client should not help the server, and one that shares
 the server's wire definitions checks less. We kept libnbd.
+
+## A hang in the client
+
+One storm in about 36 finished its schedule and then waited, with nothing moving. Its logs were lost,
+so this is the likely cause and not a proved one. Told that its socket is readable when it is not,
+libnbd 1.14 starts to wait for a reply, and queues new requests unsent until one comes. With none in
+flight, that is for ever; a five-line script shows it. And an io_uring poll does report such a thing,
+presumably when the bytes were read between the sender queueing them and waking the socket: a test
+program saw it twice in 837,000 polls. Two instrumented storms did not meet it.
+
+The client now confirms each wake-up with `poll`, at the price of one more system call, and names any
+request that waits 10 s. The CPU figures above are from before that.
