@@ -58,6 +58,7 @@ class Nemesis {
   Member* idle_member(std::optional<Role> role = {});
   // An idle node whose drives may be damaged, if there is one. It counts as damaged from now on.
   Member* victim();
+  Task<> swap_drives(Member& node, std::function<void()> swap);
   std::vector<Drive*> some_drives(Member& node);
   // Lets other nodes be damaged once the cluster says that it has recovered from this one.
   Task<> await_recovery(Member& node);

@@ -49,11 +49,26 @@ Task<> Nemesis::await_recovery(Member& node) {
   }
 }
 
+// At its worst the writing host dies too, and the node with the other copy is out of reach, so that
+// a takeover hears first from the one that has forgotten.
+Task<> Nemesis::swap_drives(Member& node, std::function<void()> swap) {
+  Member* host = random_.chance(0.7) ? idle_member(Role::kHost) : nullptr;
+  Member* witness = random_.chance(0.7) ? idle_member(Role::kNode) : nullptr;
+  if (witness != nullptr) {
+    spdlog::warn("fault: {} is isolated", witness->name());
+    wires_.isolate(witness->process);
+  }
+  co_await outage({&node, host}, random_.chance(0.5), std::move(swap));
+  if (witness == nullptr) co_return;
+  co_await stage_.idle(2s);
+  spdlog::warn("fault over: {} rejoins", witness->name());
+  wires_.rejoin(witness->process);
+}
+
 Task<> Nemesis::wipe() {
   Member* node = victim();
   if (node == nullptr) co_return;
-  Member* host = random_.chance(0.5) ? idle_member(Role::kHost) : nullptr;
-  co_await outage({node, host}, random_.chance(0.5), [&] {
+  co_await swap_drives(*node, [&] {
     spdlog::warn("fault: an empty drive ...");
     for (Drive* drive : some_drives(*node)) drive->wipe();
   });
@@ -70,8 +85,7 @@ Task<> Nemesis::restore_old_copy() {
   co_await wait_for_cue();
   while (node->struck) co_await stage_.env.sleep(kPollInterval);
 
-  Member* host = random_.chance(0.5) ? idle_member(Role::kHost) : nullptr;
-  co_await outage({node, host}, random_.chance(0.5), [&] {
+  co_await swap_drives(*node, [&] {
     spdlog::warn("fault: {} has its old copy", node->name());
     for (auto& [drive, image] : copies) drive->restore(std::move(image));
   });
