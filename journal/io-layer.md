@@ -95,6 +95,14 @@ the server about 8 ms, and a node to which 400 hosts reconnected missed its hear
 1,116 exchanges a second for P-384 and 24,171 for X25519, which is now named in the code. Listeners also
 accept one connection a turn.
 
+## Readiness that was not
+
+Two storms in about sixty hung, one of them shown to be waiting on a single desktop. I had assumed that an
+io_uring poll reports the state of a descriptor, and it reports the wake-up: the bytes may have been read
+since. libnbd, told to read when there is nothing, stops sending. That it caused the hangs is likely but was
+not seen in a hung process. The same assumption made `hung_up` fire when a peer merely stopped sending. Every
+wait now confirms with `poll`, and two tests fail without that.
+
 ## What a killed process holds
 
 io_uring lets go of its files some time after its process has died, by which time a restart may want them. So

@@ -29,9 +29,14 @@ class Driver {
 
   // Takes a connected, non-blocking socket.
   virtual std::shared_ptr<Socket> adopt(Descriptor fd) = 0;
-  virtual Task<int> wait_ready(int fd, int events) = 0;
+  // As os::wait_ready.
+  Task<int> wait_ready(int fd, int events);
   // A count of bytes, or a negated errno.
   virtual Task<ssize_t> perform(FileCall call) = 0;
+
+ private:
+  // Returns when `fd` may be ready.
+  virtual Task<> wait_for_hint(int fd, int events) = 0;
 };
 
 // Throws if the kernel is older than 6.1 or refuses.

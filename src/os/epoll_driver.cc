@@ -105,12 +105,8 @@ class EpollSocket final : public Socket, private Watch {
 
 struct Readiness final : Watch {
   using Watch::Watch;
-  void notify(uint32_t seen) override {
-    events = static_cast<int>(seen);
-    arrived.notify_all();
-  }
+  void notify(uint32_t /*events*/) override { arrived.notify_all(); }
 
-  int events = 0;
   Condition arrived;
 };
 
@@ -176,10 +172,9 @@ class EpollDriver final : public Driver {
     return std::make_shared<EpollSocket>(std::move(fd), agenda_, epoll_.get(), arena_);
   }
 
-  Task<int> wait_ready(int fd, int events) override {
+  Task<> wait_for_hint(int fd, int events) override {
     Readiness readiness(epoll_.get(), fd, events);
     co_await readiness.arrived.wait();
-    co_return readiness.events;
   }
 
   Task<ssize_t> perform(FileCall call) override {

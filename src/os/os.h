@@ -28,8 +28,8 @@ Backend backend_of(Env& env);
 Task<int> stop_signal(Env& env);
 
 // Waits until a descriptor that a library owns has one of `events` (POLLIN, POLLOUT), and returns
-// those that it has, with POLLERR and POLLHUP. One waiter for a descriptor; cancel it before the
-// descriptor is closed.
+// those that it has at that moment, with POLLERR and POLLHUP. One waiter for a descriptor; cancel
+// it before the descriptor is closed.
 Task<int> wait_ready(Env& env, int fd, int events);
 
 // The addresses of a TCP connection.

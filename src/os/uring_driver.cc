@@ -1,7 +1,6 @@
 // The driver for io_uring: each turn of the loop makes one system call, which carries its sends,
 // receives, file operations and timeout.
 #include <absl/cleanup/cleanup.h>
-#include <poll.h>
 
 #include "os/driver.h"
 #include "os/ring.h"
@@ -144,14 +143,13 @@ class UringDriver final : public Driver {
     return std::make_shared<UringSocket>(std::move(fd), agenda_, ring_);
   }
 
-  Task<int> wait_ready(int fd, int events) override {
+  Task<> wait_for_hint(int fd, int events) override {
     const auto poll = Awaited::make();
     ring_.start(*poll, [&](io_uring_sqe* entry) { io_uring_prep_poll_add(entry, fd, events); });
     const absl::Cleanup withdraw = [&] {
       if (poll->self) ring_.cancel(*poll);
     };
     co_await poll->completed.wait();
-    co_return poll->result < 0 ? POLLERR : poll->result;
   }
 
   Task<ssize_t> perform(FileCall call) override {

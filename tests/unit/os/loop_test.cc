@@ -97,6 +97,20 @@ LOOP_TEST(Readiness, IsReportedAgainAfterACancelledWait) {
   EXPECT_EQ(co_await wait_ready(env, doorbell.fd(), POLLIN), POLLIN);
 }
 
+Task<> ring_and_take_back(Env& env, const Doorbell& doorbell) {
+  co_await env.sleep(2ms);
+  doorbell.ring();
+  doorbell.clear();
+}
+
+LOOP_TEST(Readiness, IsNotReportedOnceItHasPassed) {
+  const Doorbell doorbell;
+  TaskGroup group(env);
+  group.spawn(ring_and_take_back(env, doorbell));
+  EXPECT_EQ(co_await error_of(with_timeout(env, 50ms, wait_ready(env, doorbell.fd(), POLLIN))),
+            Code::kUnavailable);
+}
+
 Task<> raise_signal(int number) {
   std::raise(number);
   co_return;

@@ -109,17 +109,21 @@ LOOP_TEST(Streams, AnswerAPeerThatHasOnlyStoppedSending) {
   const Endpoint endpoint = Endpoint::resolve(listener->address(), Endpoint::Lookup::kNames)[0];
   const Descriptor client(socket(AF_UNIX, SOCK_STREAM, 0));
   CHECK(::connect(client.get(), endpoint.get(), endpoint.size) == 0);
-  shutdown(client.get(), SHUT_WR);
   const auto server = co_await listener->accept();
+  TaskGroup watcher(env);
+  watcher.spawn(server->hung_up());
+  co_await env.sleep(5ms);
+  shutdown(client.get(), SHUT_WR);
   EXPECT_EQ(co_await error_of(server->read(1)), Code::kUnavailable);
-  EXPECT_EQ(co_await error_of(with_timeout(env, 20ms, server->hung_up())), Code::kUnavailable);
+  co_await env.sleep(20ms);
+  EXPECT_FALSE(watcher.empty());
   server->write(Bytes::copy("!"));
   co_await server->drain(0);
   char answer = 0;
   EXPECT_EQ(::read(client.get(), &answer, 1), 1);
   EXPECT_EQ(answer, '!');
   shutdown(client.get(), SHUT_RD);
-  co_await server->hung_up();
+  co_await watcher.join();
 }
 
 Task<> expect_end(Stream& stream) {
