@@ -20,6 +20,7 @@ users are kept apart only by chance and by the test.
 `dev up` with 3 nodes and 2 hosts took 0.9 s, and with 400 hosts 3.6 s. In the larger run a node was shown
 as down just afterwards. A profile found its log thread in TLS key exchanges, at about 8 ms each: we had
 named no group, and that machine's OpenSSL prefers P-384, which it computes 20 times slower than X25519.
+With X25519 named, a node restarted under 400 hosts served after 0.4 s, where it had taken about 5 s.
 
 ## Which format is this image?
 
