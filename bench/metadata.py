@@ -74,6 +74,8 @@ class Site:
         print(f"{what:40} {took:7.2f} s   ", "   ".join(costs), flush=True)
 
     def time(self, what: str, *words: object) -> None:
+        # A listing at an unchanged revision would not ask etcd at all.
+        self.cli("disk", "create", f"change{time.monotonic_ns()}", "--size", "1M")
         with self.timed(what):
             self.cli(*words, check=words[0] != "status")
 
@@ -100,7 +102,6 @@ def populate(site: Site, disks: int) -> list[str]:
 
 def measure_commands(site: Site, names: list[str]) -> None:
     site.time("status", "status")
-    site.time("status again", "status")
     site.time("disk ls", "disk", "ls", "--json")
     site.time("disk info", "disk", "info", names[0])
     site.time("snapshot create, attached", "snapshot", "create", f"{names[0]}@s")
@@ -118,7 +119,8 @@ def measure_failures(site: Site, attached: int) -> None:
     def takeovers() -> int:
         return sum(log.read_text().count("took over disk") for log in site.dir.glob("logs/host*"))
 
-    stranded = next(host["disks"] for host in site.json("status")["hosts"] if host["name"] == "host0")
+    hosts = site.json("status")["hosts"]
+    stranded: int = next(host["disks"] for host in hosts if host["name"] == "host0")
     victim = next(process["pid"] for process in site.processes if process["name"] == "host0")
     expected = takeovers() + stranded
     with site.timed(f"takeover of {stranded} disks"):

@@ -126,7 +126,8 @@ Task<bool> Failover::evacuate(std::string host) {
     last.running = true;
     tasks_.spawn(move(std::move(disks[i]), targets[i]));
   }
-  co_return owned.empty();
+  const bool owns_nothing = owned.empty();
+  co_return owns_nothing;
 }
 
 bool Failover::admit(DiskId disk, SessionId owner) {

@@ -33,7 +33,7 @@ class Hosts {
 
   // An order may take long. It ends with kUnavailable, and the reason, once it cannot succeed.
   template <class Order>
-  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, Order order) {
+  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, const Order& order) {
     return send(std::move(host), method.id, rpc::encode(order));
   }
   // Tells the host, if there is one and it answers soon, that these disks' records have changed.
@@ -48,7 +48,7 @@ class Hosts {
     std::set<LayerId> images;
   };
 
-  Task<> send(std::string host, uint16_t method, Rope order);
+  Task<> send(std::string name, uint16_t method, Rope order);
   void check_can_serve(const pb::Host& host) const;
   Load& load_of(const pb::Host& host);
 

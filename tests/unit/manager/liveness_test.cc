@@ -103,7 +103,7 @@ TEST_F(View, IsNotSentAgainWhileNothingChanges) {
   start(1, 3, 20);
   const uint64_t before = world.wires().bytes_sent();
   world.run_for(10s);
-  const uint64_t heartbeats = 23 * 4 * 10;
+  const uint64_t heartbeats = 23UL * 4 * 10;
   EXPECT_LT((world.wires().bytes_sent() - before) / heartbeats, 200U);
 }
 

@@ -1,0 +1,57 @@
+# Commits and commands that take effect once
+
+## The problem
+
+A commit crosses two hops, sender to manager and manager to etcd, and either can lose the reply or hold
+the request for any time. Sending it again unchanged is safe, but the copy then fails its own comparison,
+and "failed" and "applied a moment ago" look alike. An owner has to know which: it frees log space on one
+answer and writes its segments again on the other.
+
+## Commits
+
+Every value carries the random id of its commit. After an unanswered attempt and a conflict, the sender
+finds the first change to a key that it both compared and wrote, its *witness*, and reads whose it was.
+That is one read if nobody has written since, and a binary search over revisions otherwise. A key for
+each commit would have answered in one read always, but every destage would leave garbage to collect.
+
+The design's rule, "undecided until a compared revision changes", was not enough in two cases. Both come
+from comparisons with *absent*, which can become true again. We found them by reasoning, and each has a
+test in `tests/unit/meta`.
+
+1. **A commit that only creates.** A disk is created, the reply is lost, the disk is used and removed, and
+   a late copy of the commit finds every key absent again. The disk comes back under its old id, whose
+   segment names and log terms have been used. Three ways out were considered, and only the last built:
+   tombstones, which can never safely be collected; a shared record that each removal rewrites, which makes
+   creations lose to a stream of removals; and a *ticket*, a key stored first, then compared and erased by
+   the commit. It costs such commits a second round trip. Destages and takeovers never pay it.
+2. **A commit that fails only because a name is taken.** Its witness is unchanged, so a late copy would be
+   applied once the name was freed. Before it reports failure, the sender rewrites the witness as it is.
+
+A commit that only erases leaves no stamp. If its reply is lost and the key is gone, it reports "undecided",
+and the caller reads again.
+
+In the test, four senders race to count to 100 while 15% of requests are lost, 15% of replies are lost and
+15% of commits land late. The count is exact on each of 100 seeds.
+
+## Commands
+
+A command is several reads and commits, and the client repeats it at another manager when one dies.
+
+- It carries a random id, which is stored in the disk or snapshot that it makes. So a repeated `clone` makes
+  only the missing disks, and a repeated `snapshot create` can tell its own snapshot from an older one.
+- It carries the revision at which it began, and its names are looked up there. So a late `disk rm a` cannot
+  remove a newer disk called `a`.
+
+We believed that those two were enough. The cluster simulator showed otherwise: a manager froze in a
+`disk rm`; a second one refused the repeat, since the disk was in use; the first woke three seconds later,
+found the disk idle and removed it. Taking effect at most once is too weak. An attempt that was given up
+must not take effect after the answer.
+
+The first remedy proposed was a "void" key for each abandoned command, expected absent by its commits. That
+is a comparison with absent again, so the keys could never be collected. Instead every commit of every
+command compares one record, `era`, and a client rewrites it before it repeats an abandoned attempt. It
+costs nothing while managers stay up. When one fails, other commands under way are cut short and sent again.
+It is the one key that unrelated images share; a sharded store would have one for each shard.
+
+What remains: an order that has already reached a host (attach, detach, snapshot) can be carried out late.
+None of them loses data.

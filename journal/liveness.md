@@ -1,0 +1,55 @@
+# Deciding that a host or a node is gone
+
+## The problem
+
+A dead host's disks must serve elsewhere within 3 s. But a timeout measures the observer as much as the
+observed: a manager that was paused, cut off or just started has heard from nobody. A wrong verdict loses no
+data, since nodes fence, but it bars a healthy host and stops its 30 desktops.
+
+## What decides
+
+etcd's leases were never a candidate: the shortest is 2 s, and all of them restart when the leader changes.
+A host's own heartbeat to the managers is the wrong signal too. A host that has lost the managers still
+serves, and one that reaches only the managers does not.
+
+So the log nodes testify. Each reports, four times a second, how long ago each host renewed its leases.
+A node is a *witness* only for the time that its reports have reached this manager with no gap above 750 ms.
+That one rule covers a paused manager, a new one, one that is cut off, and paused nodes whose ages are all
+large when they wake. None of them needs a detector of its own.
+
+| Verdict | Needs |
+|---|---|
+| A host is silent | `copies` witnesses, and 1.5 s with no renewal on the clock of a witness that had known it |
+| A host is faint | heard by fewer than `copies` nodes for 5 s |
+| A host never came back | no node has heard it since starting, no heartbeat, and 30 s of witnesses |
+| A node is down | 1.5 s without a report, while `copies` others are witnesses |
+
+With fewer than `copies` witnesses a manager takes no node down in anybody's view. Nothing could be done
+with so few anyway. `status` still shows what the manager hears.
+
+Each process relies on one manager, and drops it, with its calls in flight, when a heartbeat goes unanswered
+for 500 ms. We did not hedge commits across managers: the sender must know that a copy went unanswered.
+
+## Measured
+
+In the simulator, with stand-in hosts, 30 disks have new owners between 1.2 and 1.9 s after the failure;
+within 2 s when a node and a manager freeze at the same moment; and within 2.6 s when a manager freezes just
+as the verdict falls. Pauses of 1, 2 and 20 s of all managers, all nodes or both order no move.
+`docs/metadata.md` has the figures for real processes.
+
+## Mistakes
+
+- **A new host looked faint.** Nodes report at different moments, so for a quarter of a second a host that
+  has just started is heard by one node. The rule asked for 5 s of witnesses, not 5 s of that host. A
+  real-process test of repair showed its disk being taken 0.4 s after it started.
+- **Standing in defeated the rationing.** A disk is held back after two hosts in a row die within 10 s of
+  taking it. Disks are split among managers by id, so that one manager sees all of a disk's moves. But after
+  5 s any manager may stand in, and one did, and killed a third host. Managers now tell each other what they
+  hold back.
+- **Backing off by elapsed time.** After 20 s without etcd, the first order failed on a stale "etcd is down",
+  and the next was 5 s away. The pause now grows with the number of tries, and any read ends an outage.
+
+## Not solved
+
+The count of deaths is in a manager's memory, so restarting it gives a poisonous disk two more hosts. And a
+host that restarts takes its own disks back, whatever they did to it.
