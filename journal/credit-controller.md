@@ -40,8 +40,8 @@ It passed in the model, but on a real cluster with 256 MiB logs and unlike hogs 
 from −32% to +54%, and in another run from −36% to +52%. A trace showed why. The pinned part of a
 log jumped by 6% when one disk destaged, while the live part barely moved; and a host that changed
 its first choice of nodes looked like a change of demand. Smoothing the dead part of the fill, a
-gain of 0.15, and answering small errors slowly gave −30% to +30% on those logs, and two runs on
-1 GiB logs gave −23% to +27% and −19% to +27%. That still misses 25%. The machine was heavily loaded
+gain of 0.15, and answering small errors slowly gave −30% to +30% on those logs, and three runs on
+1 GiB logs gave −23% to +27%, −19% to +27% and −13% to +23%. Two of them miss 25%. The machine was heavily loaded
 by other work throughout, and I have not separated that from the controller's own swing.
 
 Two guesses were wrong at the start of a shortage. Giving every disk its full savings let hogs spend

@@ -59,5 +59,12 @@ quarter of the log.
 240 disks on 8 hosts, at depth 4, wrote 298,000 blocks in 6 s to three nodes on one virtual disk:
 about 33,000 appends a second on each. The three log threads used 4.1 s of CPU in all, or 7 µs an
 append, and wrote 1.11 bytes for each byte of the two copies. The machine's load average was 84 on
-32 cores, so the rate and the latencies say little; the CPU time suggests that one thread has room
-for 100,000 a second, which has not been run.
+32 cores, so the rate and the latencies say little.
+
+Offered 84,000 writes a second, or 56,000 appends on each node, three 1 GiB logs took 82,000 to
+83,000 for two or three seconds. Then, about when the logs were two thirds full, the rate fell to
+30,000 to 40,000 and recovered to between 64,000 and 74,000. Logs and pools shared one disk with other
+work, and I have not found out whether that disk or an early start of throttling was the cause.
+Asking for destages by 50% of the log instead of 60%, and throttling later, did not help in one run
+(45,000 to 51,000 after the fall), and made the first wave of destages less even: 388 and then 192
+disks in successive quarters of the log. Both were taken back.
