@@ -67,10 +67,14 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
   }
 }
 
-bool Appender::has_room() const {
+uint64_t Appender::window() const {
   uint64_t window = kMostPendingBytes;
   for (const Member& member : members_) window = std::min(window, member.link->window());
-  return pending_bytes_ < window && pending_.size() < kMostPendingRecords;
+  return window;
+}
+
+bool Appender::has_room() const {
+  return pending_bytes_ < window() && pending_.size() < kMostPendingRecords;
 }
 
 Seq Appender::append(log::Record record) {

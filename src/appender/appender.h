@@ -32,6 +32,8 @@ class Appender : private Tenant {
   // From now on only the replies of `epoch` count, and what is unacknowledged is sent again in it.
   void use_epoch(const pb::Epoch& epoch);
 
+  // The most unacknowledged bytes that the epoch's logs want of a disk.
+  uint64_t window() const;
   // Whether the unacknowledged records are within the bound that keeps a takeover short.
   bool has_room() const;
   // Takes the kind, the range, `recovery` and the data from `record`, and returns its number.

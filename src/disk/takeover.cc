@@ -77,6 +77,15 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
                               {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
                                .fenced = [&] { tenure.end_by_takeover(); },
                                .destage_wanted = [] {}});
+  // Takeovers that each got a part of a full log's reserve would wait for one another for good.
+  uint64_t bytes = 0;
+  for (const log::Record& record : recovered.records) {
+    if (record.header.seq > recovered.mark) bytes += record.data.size();
+  }
+  Semaphore::Permit turn;
+  if (bytes > 0)
+    turn = co_await context.recovering.acquire(ceil_div(100 * bytes, appender.window()));
+  tenure.check();
   for (log::Record record : recovered.records) {
     if (record.header.seq <= recovered.mark) continue;
     probe("takeover.appended_again");
