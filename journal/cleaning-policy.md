@@ -82,6 +82,9 @@ page and checksum block weigh much more.
 - The simulator found a dead segment that came back rotten with a node. It was chosen as a victim,
   could not be read, and parked its whole layer, scans included, so it was never found dead. An order
   now falls back to the map when tags cannot be read, and only a live damaged block keeps a segment.
+- The simulator also found one layer being rewritten for ever. I could not replay that seed, but found
+  a way to the same end: orders shrink with the pool, small segments were moved one to an order, and
+  so never merged. An order now has room for at least two.
 - With 2,000 clones on an overloaded machine, orders were of a few dozen blocks each, and the cleaner
   moved under 5 MiB a second while the pool stood at its limit. Effort is now counted in blocks, so
   small orders run several at once, and there is next to no pause between rounds when it is behind.

@@ -32,6 +32,8 @@ constexpr size_t kMaxAbsorbed = 64;
 
 // An owner does not destage while it carries out an order.
 constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
+// Small segments that were moved one to an order would never merge, and so be moved for ever.
+constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 4;
 
@@ -242,8 +244,8 @@ Task<> Collector::clean_layers(Round& round) {
   const auto effort = static_cast<uint64_t>(
       1 + static_cast<double>(nodes) * std::max(goal.idle ? 1.0 : 0.25, 3 * goal.urgency));
   const uint64_t pool_blocks = round.space.live + round.space.garbage + round.space.room;
-  round.order_blocks = std::min(kMaxOrderBlocks, pool_blocks / 64 / effort);
-  round.moving.emplace(effort * round.order_blocks);
+  round.order_blocks = std::clamp(pool_blocks / 64 / effort, kMinOrderBlocks, kMaxOrderBlocks);
+  round.moving.emplace(std::min(effort * round.order_blocks, pool_blocks / 64));
   round.deadline = env.now() + round.slice;
   std::vector<Task<>> tasks;
   tasks.reserve(work.size());

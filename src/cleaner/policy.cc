@@ -17,7 +17,6 @@ constexpr uint64_t kLeastGain = 6;
 // An order costs a commit and a page, so a chosen layer also gives up segments nearly as good.
 constexpr double kNearlyAsGood = 0.64;
 
-constexpr uint32_t kSmallBlocks = 128;
 // Merging copies data once more, so a busy pool waits until it has stopped being overwritten.
 constexpr Duration kMergeAgeWhenBusy = 10min;
 constexpr ptrdiff_t kMergeCountWhenBusy = 256;

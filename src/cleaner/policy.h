@@ -9,6 +9,9 @@
 
 namespace millpond::cleaner {
 
+// Segments with fewer live blocks are merged, once a layer has enough of them.
+inline constexpr uint32_t kSmallBlocks = 128;
+
 // The blocks that a segment takes on a node, with its checksums.
 inline uint64_t footprint(uint32_t blocks) { return blocks + (blocks > 1 ? 1 : 0); }
 

@@ -211,6 +211,18 @@ TEST(Cleaner, MergesSmallSegmentsAndKeepsTheRecordOfALongLineSmall) {
   EXPECT_EQ(site.store.revision(), settled);
 }
 
+TEST(Cleaner, ComesToRestInAPoolTooSmallForLargeOrders) {
+  Site site;
+  site.create("a");
+  for (uint64_t i = 0; i < 10; ++i) site.write("a", blocks_between(i * 120, i * 120 + 120));
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  const Revision settled = site.store.revision();
+  site.world.run_for(1min);
+  EXPECT_EQ(site.store.revision(), settled);
+  EXPECT_LE(site.segments().size(), 5U);
+}
+
 TEST(Cleaner, ForetellsWhatEachRemovalFrees) {
   Site site(3);
   make_image(site, 400);
