@@ -46,7 +46,8 @@ The price is that such a range of a golden image crosses the network twice for e
 Other figures from that benchmark, in one run, as CPU of both ends for each read: 0.75 µs from the
 host's cache; 6.2 µs from the node's with 32 in flight (161,000 a second); 44 µs from the device
 (18,700 a second, on a disk that others were using); and 0.7 to 1.0 ms for 1 MiB from the node's
-cache. A quarter of the cost of a 4 KiB read from the device was glibc's allocator.
+cache. A quarter of the cost of a 4 KiB read from the device was glibc's allocator. A later run, at a
+load average of 24, gave 26 µs and 31,000 a second for those, and 765 MiB/s for uncached 1 MiB reads.
 
 ## Which copy
 

@@ -62,6 +62,11 @@ the backlog in 15 ms if that is faster, which leaves imports their bandwidth. Th
 syncs would help the log found no support. This ext4 has no journal, so the run says little about
 what preferring used space saves on one that has.
 
+A later run on new space, at a load average of 24, agreed at the median: 0.28 ms alone, 1.97 beside
+whole segments, 0.50 beside two pieces in flight and 0.48 beside spaced ones. At p75 the last two
+were 1.81 and 0.98, but the log alone had 3.74, so the gain from spacing is likely and not proved.
+Pieces of 64 KiB did best of all in that run (0.38 and 0.54), and are the next thing to try.
+
 Three alternating pairs of storms (240 desktops) with and without the spacing settled nothing: at
 load averages of 35 to 80, write p99 ranged from 58 to 1,163 ms, and the client's own lag from 7 to
 51 ms.

@@ -63,7 +63,17 @@ A node copies at 48 MiB/s while guests keep it busy, and at 512 MiB/s otherwise.
 quarter of what destage writes to each of three nodes under 1,800 desktops (arithmetic: 70,000 blocks
 a second, twice, over three nodes, is 182 MiB/s). Neither has been tuned.
 
-In a storm of 240 desktops on four nodes, one node was killed. The others rebuilt its 386 MiB in
-about 5 s, and every read was right. The median of each second's write p99 was 238 ms before the
-rebuild, 169 ms during it and 242 ms after. The machine's load average was 75, so this shows nothing
-about whether repair doubles the p99.
+In four storms of 240 desktops on four nodes, one node was killed. The others rebuilt its 338 to
+386 MiB in 5 to 6 s, and every read was right. These are medians of each second's p99 in ms, with the
+node down throughout, on a machine that was running other work:
+
+| Load average | Writes: before, during, after | Reads: before, during, after |
+|---|---|---|
+| 22 | 2.8, 4.9, 10.2 | 1.7, 2.6, 6.5 |
+| 37 | 23, 15, 39 | 18, 10, 39 |
+| 43 | 32, 122, 15 | 27, 119, 12 |
+| 75 | 238, 169, 242 | 227, 173, 243 |
+
+The aim is that repair at most doubles the p99. The quietest run meets it, at 1.75 times, and the
+third does not. Before and after differ by as much with no repair at all, so this neither shows the
+aim met nor missed. It needs a quiet machine.
