@@ -117,7 +117,7 @@ def measure_failures(site: Site, attached: int) -> None:
         return sum(host["disks"] for host in site.json("status")["hosts"] if host["up"])
 
     def takeovers() -> int:
-        return sum(log.read_text().count("took over disk") for log in site.dir.glob("logs/host*"))
+        return sum(log.read_text().count("taking over disk") for log in site.dir.glob("logs/host*"))
 
     hosts = site.json("status")["hosts"]
     stranded: int = next(host["disks"] for host in hosts if host["name"] == "host0")

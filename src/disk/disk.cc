@@ -24,12 +24,15 @@ Disk::Disk(Context& context, Claim claim)
       tasks_(context.env) {}
 
 Task<> Disk::open(bool accept_loss) {
-  if (needs_recovery_) {
-    for (log::Record& recovered : co_await recover(context_, tenure_, accept_loss)) {
-      tail_.add(std::move(recovered));
-    }
-  }
+  Recovered recovered;
+  if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss);
+  for (const log::Record& record : recovered.records) tail_.add(record);
   co_await stack_.reload(nullptr);
+  tasks_.spawn(destager_.run());
+  if (needs_recovery_) {
+    co_await begin_first_epoch(context_, tenure_, recovered, [this] { destager_.hurry(); });
+  }
+  tenure_.check();
   turnstile_.set_limits(record().limits());
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
@@ -39,7 +42,6 @@ Task<> Disk::open(bool accept_loss) {
           .destage_wanted = [this] { destager_.hurry(); }});
   // Recovered records may have lost a copy along with their host.
   destager_.hurry();
-  tasks_.spawn(destager_.run());
   tasks_.spawn(keep_epoch_current());
 }
 

@@ -13,6 +13,7 @@ namespace millpond::disk {
 namespace {
 
 constexpr Duration kRetryPause = 50ms;
+constexpr Duration kStall = 300ms;
 
 Task<std::deque<VersionedLayer>> read_layers(meta::Reader& reader, const pb::Disk& disk) {
   std::vector<meta::Key<pb::Layer>> keys;
@@ -26,16 +27,14 @@ Task<std::deque<VersionedLayer>> read_layers(meta::Reader& reader, const pb::Dis
   co_return layers;
 }
 
-// The disk's history, with data for the records past the mark.
-struct Recovered {
-  Seq mark = 0;
-  std::vector<log::Record> records;
+struct Settled {
+  Recovered recovered;
   std::string loss;
 };
 
 // Surveys until every record that is needed has been read. A source that stops answering drops out
 // of the next survey. With `verify`, every record is read.
-Task<Recovered> settle_history(Context& context, const pb::Disk& disk, bool verify,
+Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify,
                                uint64_t& bytes_read) {
   appender::Unreadable unreadable;
   for (;;) {
@@ -53,12 +52,11 @@ Task<Recovered> settle_history(Context& context, const pb::Disk& disk, bool veri
       wanted.erase(seq);
     }
     if (fetched.complete) {
-      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
-                          .loss = history.loss};
+      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size())};
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
-      co_return recovered;
+      co_return {std::move(recovered), history.loss};
     }
     probe("takeover.source_lost");
     for (const NodeId node : appender::members_of(disk)) {
@@ -69,9 +67,11 @@ Task<Recovered> settle_history(Context& context, const pb::Disk& disk, bool veri
   }
 }
 
-// Whether the records past the mark became durable in `epoch` before the log set changed.
+// Whether the records past the mark became durable, in `epoch` or in the pool, before the log set
+// changed.
 Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch,
-                        const Recovered& recovered) {
+                        const Recovered& recovered, const std::function<void()>& on_stall) {
+  const Time started = context.env.now();
   Condition progress;
   appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
                               {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
@@ -95,7 +95,12 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
   for (;;) {
     tenure.check();
     if (appender.acknowledged() == appender.numbered()) co_return true;
+    if (tenure.record().destaged() == appender.numbered()) {
+      probe("takeover.destaged_instead");
+      co_return true;
+    }
     if (context.links.outdated(epoch.members())) co_return false;
+    if (context.env.now() > started + kStall) on_stall();
     co_await progress.wait_until(context.env.now() + kRetryPause);
   }
 }
@@ -143,35 +148,44 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   co_return claim;
 }
 
-Task<std::vector<log::Record>> recover(Context& context, Tenure& tenure, bool accept_loss) {
-  const Time started = context.env.now();
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss) {
   const pb::Disk found = tenure.record();
   uint64_t bytes_read = 0;
-  Recovered recovered =
+  Settled settled =
       co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);
-  if (!recovered.loss.empty() && !accept_loss) co_await tenure.declare_loss(recovered.loss);
+  const Seq mark = settled.recovered.mark;
+  if (!settled.loss.empty()) {
+    if (!accept_loss) co_await tenure.declare_loss(settled.loss);
+    const auto forget = [mark](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+      for (pb::Epoch& epoch : *disk.mutable_epochs()) {
+        if (epoch.end() > mark) epoch.set_end(mark);
+      }
+      for (pb::Cut& cut : *disk.mutable_cuts()) cut.set_through(std::min(cut.through(), mark));
+    };
+    co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget);
+    spdlog::warn("disk {} goes on, although {}", found.name(), settled.loss);
+  }
+  spdlog::info("taking over disk {}: {} records in its tail, {} bytes read from the logs",
+               found.name(), settled.recovered.records.size(), bytes_read);
+  co_return std::move(settled.recovered);
+}
 
+Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+                         std::function<void()> on_stall) {
   pb::Epoch epoch;
   do {
     co_await context.links.wait_for_log_set();
     epoch = tenure.draft_epoch();
-  } while (!co_await append_again(context, tenure, epoch, recovered));
+  } while (!co_await append_again(context, tenure, epoch, recovered, on_stall));
 
-  // Only an accepted loss puts the mark before a recorded end or a cut.
   const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     for (pb::Epoch& old : *disk.mutable_epochs()) {
-      old.set_end(old.has_end() ? std::min(old.end(), recovered.mark) : recovered.mark);
+      if (!old.has_end()) old.set_end(recovered.mark);
     }
-    for (pb::Cut& cut : *disk.mutable_cuts())
-      cut.set_through(std::min(cut.through(), recovered.mark));
     *disk.add_epochs() = epoch;
     disk.clear_loss();
   };
   co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
-  spdlog::info("took over disk {} in {} ms: {} records in its tail, {} bytes read from the logs{}",
-               found.name(), (context.env.now() - started) / 1ms, recovered.records.size(),
-               bytes_read, recovered.loss.empty() ? "" : "; accepted that " + recovered.loss);
-  co_return std::move(recovered.records);
 }
 
 }  // namespace millpond::disk

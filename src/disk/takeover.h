@@ -20,8 +20,19 @@ struct Claim {
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
                                  meta::Versioned<pb::Disk> seen, bool by_operator);
 
-// Fences the old owner, settles the disk's history, and commits a new open epoch. Gives the records
-// that are not destaged. Throws kDamaged if acknowledged ones are lost, unless `accept_loss`.
-Task<std::vector<log::Record>> recover(Context& context, Tenure& tenure, bool accept_loss);
+// A disk's history since its last destage.
+struct Recovered {
+  Seq mark = 0;
+  std::vector<log::Record> records;  // those past the mark have their data
+};
+
+// Fences the old owner and settles the disk's history, any part of which may be destaged from then
+// on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`.
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss);
+
+// Gets the records past the mark into a new epoch, and commits that as the only open one. The logs
+// may be too full to take them: `on_stall` must then have them destaged, which does as well.
+Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+                         std::function<void()> on_stall);
 
 }  // namespace millpond::disk
