@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "io/frames.h"
 #include "io/scheduler.h"
 
 namespace millpond {
@@ -35,7 +36,7 @@ struct Returns<void> {
 template <class T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : detail::Returns<T> {
+  struct promise_type : detail::Returns<T>, detail::CachedFrame {
     struct ResumeCaller : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().caller;
