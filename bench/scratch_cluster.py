@@ -21,7 +21,7 @@ def scratch_cluster() -> Iterator[Cluster]:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory) / "pond")
+        cluster = Cluster(Path(directory) / "pond", lifetime=24 * 3600)
         try:
             yield cluster
         except BaseException:

@@ -49,15 +49,19 @@ def wait_until(probe: Callable[[], Any], what: object, timeout: float = PATIENCE
 class Cluster:
     """Keywords become flags of `dev up`: nodes=4 is --nodes 4, and log_size="1G" --log-size 1G."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, lifetime: float = 5 * PATIENCE) -> None:
         self.dir = directory
         self.config = directory / "millpond.toml"
         self.env = dict(os.environ, MILLPOND_CONFIG=str(self.config))
         self._clients: list[nbd.NBD] = []
         # Ends a test that is blocked in a request, which has no time limit of its own.
-        self._watchdog = threading.Timer(5 * PATIENCE, self.down)
+        self._watchdog = threading.Timer(lifetime, self._expire, [lifetime])
         self._watchdog.daemon = True
         self._watchdog.start()
+
+    def _expire(self, lifetime: float) -> None:
+        print(f"stopping the cluster, which has used up its {lifetime:.0f} s", flush=True)
+        self.down()
 
     # Commands
 
