@@ -54,7 +54,6 @@ struct Context {
   TailMemory tails;
   const uint64_t batch_bytes;  // the most that one destage takes
   Semaphore destaging;         // in bytes
-  Semaphore recovering{100};   // in hundredths of Appender::window
   Totals totals;
 };
 

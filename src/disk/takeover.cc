@@ -35,7 +35,7 @@ struct Settled {
 // Surveys until every record that is needed has been read. A source that stops answering drops out
 // of the next survey. With `verify`, every record is read.
 Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify,
-                               uint64_t& bytes_read) {
+                             uint64_t& bytes_read) {
   appender::Unreadable unreadable;
   for (;;) {
     const appender::History history =
@@ -77,15 +77,6 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
                               {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
                                .fenced = [&] { tenure.end_by_takeover(); },
                                .destage_wanted = [] {}});
-  // Takeovers that each got a part of a full log's reserve would wait for one another for good.
-  uint64_t bytes = 0;
-  for (const log::Record& record : recovered.records) {
-    if (record.header.seq > recovered.mark) bytes += record.data.size();
-  }
-  Semaphore::Permit turn;
-  if (bytes > 0)
-    turn = co_await context.recovering.acquire(ceil_div(100 * bytes, appender.window()));
-  tenure.check();
   for (log::Record record : recovered.records) {
     if (record.header.seq <= recovered.mark) continue;
     probe("takeover.appended_again");
