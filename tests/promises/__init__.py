@@ -1,0 +1,1 @@
+"""Holds real clusters to docs/guarantees.md, knowing only what their users can see."""

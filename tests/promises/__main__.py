@@ -1,0 +1,50 @@
+"""Runs a real cluster under faults, and holds the record against each promise."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from .network import enter_namespace
+from .record import load
+from .run import run
+from .verdict import judge
+
+PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__)
+    parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    parser.add_argument("--dir", type=Path, help="a new folder, in which the record and logs stay")
+    parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD",
+                        help="only check these records of earlier runs, and add up the results")
+    options = parser.parse_args()
+    if options.judge:
+        verdict = judge(map(load, options.judge))
+        print(verdict.report())
+        return int(bool(verdict.violations))
+
+    folder = (options.dir or Path(tempfile.mkdtemp(prefix="promises-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    if not (cuts := enter_namespace()):
+        print("Skipping network cuts: they need root, nft and a network namespace.")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
+    run(options.program.resolve(), folder, options.seed, options.seconds, cuts)
+    verdict = judge([load(folder / "record.jsonl")])
+    print(verdict.report())
+    if verdict.violations:
+        print(f"The record, the logs and the cluster's files are in {folder}.")
+        return 1
+    if options.dir:
+        (folder / "pond" / "logs").rename(folder / "logs")
+    shutil.rmtree(folder / "pond" if options.dir else folder)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,205 @@
+"""Rounds of overlapping faults, kept within what docs/guarantees.md says is survived.
+
+Any processes may be killed, frozen or cut off together. Stored data is damaged on `copies - 1`
+nodes or one member of etcd at a time, and only in a cluster that has called itself healthy.
+"""
+
+import contextlib
+import functools
+import itertools
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from . import damage
+from .demands import PATIENCE, demand, demand_clean_check, demand_health
+from .desk import Site
+from .guest import sweep
+from .network import Network
+from .record import DONE, Fault
+
+FILL_LIMIT = 60.0
+
+Harm = contextlib.AbstractContextManager[None]
+
+
+class Faults:
+    def __init__(self, site: Site, network: Network | None, copies: int, seed: float) -> None:
+        self._site, self._pond, self._network, self._copies = site, site.pond, network, copies
+        self._rng = random.Random(seed)
+        self._free: list[str] = []  # The processes that this round has not yet touched.
+        self._hogs = (f"hog-{number}" for number in itertools.count())
+        self._deadline = 0.0
+
+    def play(self, seconds: float) -> None:
+        """Heals each round before the next. They are dealt from a deck, so short runs vary too."""
+        self._deadline = time.monotonic() + seconds
+        deck: list[Callable[[], None]] = []
+        while time.monotonic() < self._deadline:
+            if not deck:
+                deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
+                        *[self._etcd_damage] * 2, self._full_pool]
+                self._rng.shuffle(deck)
+            self._free = list(self._pond.ports)
+            deck.pop()()
+            time.sleep(self._rng.uniform(0.5, 3))
+
+    def _passing(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for _ in range(self._rng.choice([1, 1, 2, 3])):
+                if victims := self._victims():
+                    stack.enter_context(self._disturb(victims))
+                time.sleep(self._rng.choice([0, 0.1, 1, 2]))
+            self._linger()
+
+    def _blackout(self) -> None:
+        with self._down("kill all", self._free):
+            time.sleep(self._rng.uniform(0, 1))
+
+    def _node_damage(self) -> None:
+        """Mostly with a host dying at the same instant, and sometimes with everything."""
+        demand_health(self._pond)
+        nodes = self._take("node", self._copies - 1)
+        kind = self._rng.choice(["wipe", "old copy", "flip bits", "flip bits live"])
+        if kind == "old copy":
+            self._keep_copies(nodes)
+        hosts = self._pond.names("host")
+        others = self._rng.choice([hosts[:0], self._rng.sample(hosts, 1), hosts, self._free])
+        if kind == "flip bits live":
+            with self._noted(kind, nodes):
+                for node in nodes:
+                    damage.flip_bits(self._pond.folder / node / "pool", self._rng, True)
+            self._passing()
+        else:
+            with self._down("kill", nodes + others), self._noted(kind, nodes):
+                self._damage(kind, nodes)
+                self._linger()
+        demand_health(self._pond)
+        if kind.startswith("flip"):
+            demand_clean_check(self._pond)
+
+    def _etcd_damage(self) -> None:
+        demand_health(self._pond)
+        member, kind = self._take("etcd", 1), self._rng.choice(["wipe", "old copy"])
+        if kind == "old copy":
+            self._keep_copies(member)
+        with self._down("kill", member + self._take("host", 1)), self._noted(kind, member):
+            self._damage(kind, member)
+            self._linger()
+        demand_health(self._pond)
+
+    def _full_pool(self) -> None:
+        """A hog writes, under faults, until it is refused. All that it wrote must then be there."""
+        site, hog, host = self._site, next(self._hogs), self._rng.choice(self._pond.names("host"))
+        demand(self._pond, "a disk can be made",
+               lambda: site.make("disk", "create", hog, "--size", "256M"))
+
+        def goes_through(kind: str, deadline: float, *outcomes: str) -> bool:
+            self._pond.command("disk", "attach", hog, "--host", host)
+            return sweep(self._pond, hog, host, kind,
+                         lambda: time.monotonic() > deadline) in (DONE, *outcomes)
+
+        def fill() -> None:
+            deadline = min(self._deadline, time.monotonic() + FILL_LIMIT)
+            while time.monotonic() < deadline and not goes_through("write", deadline, "ENOSPC"):
+                time.sleep(0.2)
+
+        with self._noted("hog", []):
+            filler = threading.Thread(target=fill, daemon=True)
+            filler.start()
+            while filler.is_alive():
+                self._free = [name for name in self._pond.ports if name != host]
+                self._passing()
+                filler.join(self._rng.uniform(1, 8))
+            self._free = list(self._pond.ports)
+            self._passing()
+        for kind in self._rng.choice([["read"], ["read", "trim"]]):
+            demand(self._pond, f"a {kind} of a hog's whole disk ends",
+                   functools.partial(goes_through, kind, time.monotonic() + PATIENCE))
+        demand(self._pond, "a hog's disk can be removed",
+               lambda: site.insist("disk", "rm", hog).outcome == DONE)
+        demand_health(self._pond)
+
+    def _victims(self) -> list[str]:
+        role = self._rng.choices(["host", "node", "manager", "etcd"], [4, 4, 1, 2])[0]
+        everyone = len(self._pond.names(role))
+        return self._take(role, self._rng.choice([1, 1, 1, 1, everyone - 1, everyone]))
+
+    def _take(self, role: str, count: int) -> list[str]:
+        names = [name for name in self._free if name.startswith(role)]
+        taken = self._rng.sample(names, min(count, len(names)))
+        self._free = [name for name in self._free if name not in taken]
+        return taken
+
+    def _disturb(self, names: list[str]) -> Harm:
+        kinds = ["kill", "kill", "stop", "freeze", "freeze"]
+        kind = self._rng.choice(kinds + (["cut", "cut in", "cut out"] if self._network else []))
+        if kind.startswith("cut"):
+            return self._cut(kind, names)
+        return self._frozen(names) if kind == "freeze" else self._down(kind, names)
+
+    @contextlib.contextmanager
+    def _down(self, kind: str, names: list[str]) -> Iterator[None]:
+        self._pond.kill(names, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        with self._noted(kind, names):
+            yield
+        self._pond.start(self._rng.sample(names, len(names)))
+
+    @contextlib.contextmanager
+    def _frozen(self, names: list[str]) -> Iterator[None]:
+        self._pond.freeze(names)
+        with self._noted("freeze", names):
+            yield
+        self._pond.thaw(names)
+
+    @contextlib.contextmanager
+    def _cut(self, kind: str, names: list[str]) -> Iterator[None]:
+        assert self._network
+        others = [name for name in self._pond.ports if name not in names]
+        if self._rng.random() < 0.5:
+            others = self._rng.sample(others, len(others) // 2)
+        if kind != "cut in":
+            self._network.cut(names, others)
+        if kind != "cut out":
+            self._network.cut(others, names)
+        with self._noted(kind, [*names, "from", *others]):
+            yield
+        self._network.heal()
+
+    @contextlib.contextmanager
+    def _noted(self, kind: str, targets: list[str]) -> Iterator[None]:
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            self._pond.recorder.add(Fault(kind, targets, start, time.monotonic()))
+
+    def _keep_copies(self, names: list[str]) -> None:
+        """The copy that is put back is a few seconds old, or from some earlier round."""
+        for name in names:
+            if not self._old_copy(name).exists() or self._rng.random() < 0.6:
+                with self._frozen([name]):
+                    damage.copy(self._pond.folder / name, self._old_copy(name))
+        self._linger()
+        demand_health(self._pond)
+
+    def _damage(self, kind: str, names: list[str]) -> None:
+        for name in names:
+            folder = self._pond.folder / name
+            if kind == "wipe":
+                damage.wipe(folder)
+            elif kind == "old copy":
+                damage.copy(self._old_copy(name), folder)
+            else:
+                damage.flip_bits(folder / "log", self._rng)
+                damage.flip_bits(folder / "pool", self._rng)
+
+    def _old_copy(self, name: str) -> Path:
+        return self._pond.folder / f"old-{name}"
+
+    def _linger(self) -> None:
+        """From less than a lease to more than the repair delay."""
+        time.sleep(self._rng.choice([0.1, 0.7, 1.5, 3, 4, 7]))

@@ -1,0 +1,47 @@
+"""The promises of docs/guarantees.md, and the tally of what was checked against each."""
+
+import enum
+from collections import Counter
+from dataclasses import dataclass, field
+
+
+class Promise(enum.Enum):
+    DURABLE = "1  an acknowledged write survives"
+    COPIES = "1a none is acknowledged by too few nodes"
+    FRESH = "2  a read gives the latest write"
+    INTACT = "2a and never bytes that nobody wrote there"
+    ONE_WRITER = "3  an old owner's writes never appear"
+    BARRED = "3a its host refuses the disk"
+    SNAPSHOT = "4  a snapshot is one instant of its call"
+    CLONES = "4a clones and rollbacks start from it, apart"
+    OVERLOAD = "5  overload refuses, and loses nothing"
+    NO_ERRORS = "6  a fault never becomes a guest's error"
+    NAMES = "7  a command's answer is true"
+    PROGRESS = "8  all recovers unaided"
+
+
+@dataclass
+class Findings:
+    checked: Counter[Promise] = field(default_factory=Counter)
+    faults: Counter[str] = field(default_factory=Counter)
+    violations: list[tuple[Promise, str]] = field(default_factory=list)
+    seconds: float = 0.0
+
+    def check(self, promise: Promise, kept: bool, *evidence: object) -> None:
+        self.checked[promise] += 1
+        if not kept:
+            self.broken(promise, *evidence)
+
+    def broken(self, promise: Promise, *evidence: object) -> None:
+        self.violations.append((promise, " ".join(str(item)[:600] for item in evidence)))
+
+    def report(self) -> str:
+        lines = [f"{'Promise':48}{'Checked':>10}{'Violations':>12}"]
+        examples = []
+        for promise in Promise:
+            found = [text for broken, text in self.violations if broken is promise]
+            lines.append(f"{promise.value:48}{self.checked[promise]:10}{len(found):12}")
+            examples += [f"VIOLATION of {promise.name}: {text}" for text in found[:5]]
+        kinds = ", ".join(f"{kind} {count}" for kind, count in sorted(self.faults.items()))
+        lines.append(f"{self.faults.total()} faults in {self.seconds:.0f} s: {kinds}")
+        return "\n".join(lines + examples)

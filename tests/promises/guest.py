@@ -1,0 +1,104 @@
+"""NBD clients: a VM under load, and passes over a whole export."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+
+from .link import Link
+from .pond import Pond
+from .record import DONE
+
+DISK_SECTORS = 8192
+STRIDE = 2048
+
+Plan = tuple[str, int, int]
+
+
+def draw_edges(rng: random.Random) -> list[int]:
+    """Where a run's requests may begin and end. Few edges make many overlaps, and a fast check."""
+    edges = {0, DISK_SECTORS, *rng.sample(range(0, DISK_SECTORS, 8), 150)}
+    for place in rng.sample(range(DISK_SECTORS - 16), 50):
+        edges |= {place, place + 1, place + rng.randrange(2, 16)}
+    return sorted(edges)
+
+
+def strides(kind: str, sectors: int) -> list[Plan]:
+    return [(kind, at, min(at + STRIDE, sectors)) for at in range(0, sectors, STRIDE)]
+
+
+def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], bool]) -> str:
+    """Reads, writes or trims a whole export. Returns DONE, the first error, or "" if cut short."""
+    link = Link(pond, export, host)
+    try:
+        if not link.open(give_up):
+            return ""
+        plans = strides(kind, link.sectors())
+        while link.alive and (plans or link.pending) and not give_up():
+            if plans and len(link.pending) < 4:
+                link.send(*plans.pop(0))
+            for request in link.collect():
+                if request.outcome != DONE:
+                    return request.outcome
+        return "" if plans or link.pending else DONE
+    finally:
+        link.close()
+
+
+class Guest(threading.Thread):
+    """A VM on one host. Like QEMU, it reconnects for ever and resends what was not answered."""
+
+    def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float) -> None:
+        super().__init__(daemon=True)
+        self.host = host
+        self.born = self.last_answer = time.monotonic()
+        self.last_write = 0.0
+        self.connected = False
+        self._pond, self._disk, self._edges = pond, disk, edges
+        self._rng = random.Random(seed)
+        self._depth = self._rng.choice([1, 4, 16])
+        self._pause = self._rng.choice([0.002, 0.005, 0.02])
+        self._recent = [0]
+        self._killed = threading.Event()
+
+    def kill(self) -> None:
+        self._killed.set()
+        self.join()
+
+    def run(self) -> None:
+        backlog: list[Plan] = []
+        while not self._killed.is_set():
+            link = Link(self._pond, self._disk, self.host)
+            if link.open(self._killed.is_set):
+                self.connected = True
+                if self._rng.random() < 0.7:
+                    backlog += strides("read", DISK_SECTORS)
+                self._work(link, backlog)
+                self.connected = False
+            link.close()
+            backlog[:0] = [(sent.kind, sent.first, sent.last) for sent in link.pending.values()]
+            self._killed.wait(self._rng.uniform(0, 0.4))
+
+    def _work(self, link: Link, backlog: list[Plan]) -> None:
+        due = 0.0
+        while link.alive and not self._killed.is_set():
+            now = time.monotonic()
+            # A stalled guest still sends a little, so that a host which wakes has new requests.
+            room = self._depth + min(int(2 * (now - self.last_answer)), 16) - len(link.pending)
+            if now >= due and room > 0:
+                burst = self._rng.randint(1, room)
+                for _ in range(burst):
+                    link.send(*(backlog.pop(0) if backlog else self._draw()))
+                due = now + self._pause * burst
+            for request in link.collect(max(1, int((due - now) * 1000)) if room > 0 else 50):
+                self.last_answer = request.end
+                if request.kind == "write" and request.outcome == DONE:
+                    self.last_write = request.start
+
+    def _draw(self) -> Plan:
+        rng, cells = self._rng, len(self._edges) - 1
+        kind = rng.choices(["read", "write", "zero", "trim"], [45, 47, 4, 4])[0]
+        first = rng.choice(self._recent) if rng.random() < 0.3 else rng.randrange(cells)
+        self._recent = self._recent[-7:] + [first]
+        span = rng.randint(1, rng.choices([1, 4, 30, cells], [60, 33, 6.5, 0.5])[0])
+        return kind, self._edges[first], self._edges[min(first + span, cells)]

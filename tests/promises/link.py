@@ -1,0 +1,120 @@
+"""One NBD connection that records all that passes over it, and never blocks for long."""
+
+import errno
+import itertools
+import select
+import socket
+import time
+from collections.abc import Callable
+
+import nbd
+
+from .pond import Pond
+from .record import DONE, Connection, Request
+from .stamp import SECTOR, identify, payload
+
+TICK_MS = 50
+
+_numbers = itertools.count(1)
+
+
+class Link:
+    """Owned by one thread. Every write gets a new stamp, so a resent one is told from the first."""
+
+    def __init__(self, pond: Pond, export: str, host: str) -> None:
+        self._pond = pond
+        self._record = Connection(next(_numbers), export, host, time.monotonic())
+        self._socket = socket.socket(socket.AF_UNIX)
+        self._handle = nbd.NBD()
+        self._buffers: dict[int, bytearray | None] = {}
+        self.pending: dict[int, Request] = {}
+        self.alive = False
+
+    def open(self, give_up: Callable[[], bool]) -> bool:
+        try:
+            self._socket.setblocking(False)
+            self._socket.connect(str(self._pond.socket(self._record.host)))
+            self._handle.set_export_name(self._record.export)
+            self._handle.aio_connect_socket(self._socket.dup().detach())
+            while self._handle.aio_is_connecting() and not give_up():
+                self._poll(TICK_MS)
+            self.alive = self._handle.aio_is_ready()
+        except (OSError, nbd.Error) as error:
+            self._record.error = str(error)
+        if self.alive:
+            self._record.opened = time.monotonic()
+        return self.alive
+
+    def sectors(self) -> int:
+        return int(self._handle.get_size()) // SECTOR
+
+    def send(self, kind: str, first: int, last: int) -> None:
+        request = Request(self._record.id, kind, first, last)
+        offset, length, buffer = first * SECTOR, (last - first) * SECTOR, None
+        if kind == "write":
+            request.stamp = next(_numbers)
+            buffer = payload(request.stamp, first, last)
+        elif kind == "read":
+            buffer = bytearray(length)
+        call = {"read": self._handle.aio_pread, "write": self._handle.aio_pwrite,
+                "zero": self._handle.aio_zero, "trim": self._handle.aio_trim}[kind]
+        request.start = time.monotonic()
+        try:
+            cookie = call(length if buffer is None else buffer, offset)
+        except nbd.Error:
+            cookie, self.alive = -next(_numbers), False
+        self.pending[cookie], self._buffers[cookie] = request, buffer
+
+    def collect(self, wait_ms: int = TICK_MS) -> list[Request]:
+        """Returns the requests that have been answered. The others stay in `pending`."""
+        try:
+            if self.alive:
+                self._poll(wait_ms)
+        except nbd.Error as error:
+            self._record.error = str(error)
+        if self._handle.aio_is_dead() or self._handle.aio_is_closed():
+            self.alive = False
+        now = time.monotonic()
+        answered = [cookie for cookie in self.pending if cookie > 0 and self._settle(cookie, now)]
+        return [self.pending.pop(cookie) for cookie in answered]
+
+    def close(self) -> None:
+        """Hangs up without a word, as a killed client does."""
+        self._record.end = time.monotonic()
+        if self._record.opened is not None:
+            self._record.dropped = not self.alive
+            self._socket.shutdown(socket.SHUT_RDWR)
+        self._socket.close()
+        del self._handle
+        for request in self.pending.values():
+            request.end = self._record.end
+            self._pond.recorder.add(request)
+        self._pond.recorder.add(self._record)
+
+    def _settle(self, cookie: int, now: float) -> bool:
+        request = self.pending[cookie]
+        try:
+            if not self._handle.aio_command_completed(cookie):
+                return False
+            request.outcome = DONE
+        except nbd.Error as error:
+            if error.errnum == errno.ENOTCONN:
+                self.alive = False
+                return False
+            request.outcome = errno.errorcode[error.errnum]
+        request.end = now
+        buffer = self._buffers.pop(cookie)
+        if request.kind == "read" and request.outcome == DONE and buffer:
+            request.runs = identify(buffer, request.first)
+        self._pond.recorder.add(request)
+        return True
+
+    def _poll(self, wait_ms: int) -> None:
+        sending = self._handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
+        poller = select.poll()
+        poller.register(self._socket, select.POLLIN | (select.POLLOUT if sending else 0))
+        for _, events in poller.poll(wait_ms):
+            if events == select.POLLOUT:
+                self._handle.aio_notify_write()
+            else:
+                self._handle.aio_notify_read()

@@ -1,0 +1,119 @@
+"""What clients sent and got back, and what was done to the cluster: all that the checker sees.
+
+Times are seconds on one monotonic clock. A start is taken before sending and an end after
+receiving, so the true instant of anything lies between them. Places are in sectors.
+"""
+
+import json
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+DONE = "done"
+REFUSED = "refused"
+UNANSWERED = "unanswered"
+
+ENDING = ("kill", "kill all", "stop")  # The faults after which a process is started again.
+
+Run = tuple[int, int, int]  # First sector, end sector, and the stamp that they all bear.
+
+
+@dataclass
+class Connection:
+    """One attempt to open an export. It was open from `opened` until the client saw it end."""
+
+    id: int
+    export: str
+    host: str
+    start: float
+    opened: float | None = None
+    end: float = 0.0
+    error: str = ""
+    dropped: bool = False  # Whether it was the host that ended it.
+
+
+@dataclass
+class Request:
+    """A read, write, zero or trim. The outcome is DONE, UNANSWERED or an errno's name."""
+
+    connection: int
+    kind: str
+    first: int
+    last: int  # Exclusive.
+    stamp: int = 0
+    start: float = 0.0
+    end: float = 0.0
+    outcome: str = UNANSWERED
+    runs: list[Run] = field(default_factory=list)
+
+
+@dataclass
+class Command:
+    """One run of the program. One that is UNANSWERED may take effect at any later time."""
+
+    words: list[str]
+    start: float
+    end: float
+    outcome: str
+    output: str = ""
+
+
+@dataclass
+class Fault:
+    """A fault that was in full effect from `start` to `end`."""
+
+    kind: str
+    targets: list[str]
+    start: float
+    end: float
+
+
+@dataclass
+class Demand:
+    """Something that had to come about, such as health after the faults, and whether it did."""
+
+    what: str
+    start: float
+    end: float
+    met: bool
+    detail: str = ""
+
+
+@dataclass
+class Shape:
+    """The cluster."""
+
+    copies: int
+    nodes: int
+
+
+Event = Connection | Request | Command | Fault | Demand | Shape
+E = TypeVar("E", bound=Event)
+KINDS = {kind.__name__: kind for kind in (Connection, Request, Command, Fault, Demand, Shape)}
+
+
+class Recorder:
+    """Appends finished events to a file, one JSON object a line. Any thread may call it."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("w")
+        self._lock = threading.Lock()
+
+    def add(self, event: Event) -> None:
+        line = json.dumps({"event": type(event).__name__, **vars(event)}) + "\n"
+        with self._lock:
+            self._file.write(line)
+
+    def flush(self) -> None:
+        with self._lock:
+            self._file.flush()
+
+
+def load(path: Path) -> list[Event]:
+    with path.open() as file:
+        return [KINDS[fields.pop("event")](**fields) for fields in map(json.loads, file)]
+
+
+def only(kind: type[E], events: list[Event]) -> list[E]:
+    return [event for event in events if isinstance(event, kind)]

@@ -1,0 +1,90 @@
+"""One run: a cluster, its desks, faults for a time, and then the demands of a calm cluster."""
+
+import functools
+import random
+import threading
+import traceback
+from pathlib import Path
+
+from .demands import Stuck, demand, demand_clean_check, demand_health
+from .desk import Desk, Site
+from .faults import Faults
+from .guest import draw_edges
+from .network import Network
+from .pond import Pond
+from .record import DONE, Demand, Recorder, Shape
+
+DESKS = 5
+
+
+def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool) -> None:
+    """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
+    rng = random.Random(seed)
+    shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
+    recorder = Recorder(folder / "record.jsonl")
+    recorder.add(shape)
+    threading.excepthook = lambda failure: recorder.add(Demand(
+        "the test's own threads run", 0, 0, False,
+        "".join(traceback.format_exception(failure.exc_value))))
+    pond = Pond(program, folder / "pond", recorder, marked=cuts)
+    site = Site(pond, draw_edges(rng))
+    desks = [Desk(site, f"desk{number}", rng.random()) for number in range(DESKS)]
+    try:
+        pond.up(_options(shape, rng))
+        faults = Faults(site, Network(pond) if cuts else None, shape.copies, rng.random())
+        demand_health(pond)
+        for desk in desks:
+            desk.start()
+        faults.play(seconds)
+        _calm(site, desks)
+    except Stuck:
+        pass  # The record says why.
+    finally:
+        site.calm.set()
+        site.over.set()
+        pond.demand_alive(list(pond.ports))
+        for desk in desks:
+            if desk.ident:
+                desk.join()
+            desk.stop()
+        recorder.flush()
+        pond.down()
+
+
+def _options(shape: Shape, rng: random.Random) -> list[str]:
+    """Logs that wrap in seconds, and pools that need the cleaner within a minute."""
+    return f"""--copies {shape.copies} --nodes {shape.nodes} --hosts 3 --managers 2 --etcd 3
+        --log-size {rng.choice(["4M", "8M", "16M"])} --pool-size {64 * shape.copies}M
+        --destage-limit {rng.choice(["0", "0", "8M"])} --node-cache {rng.choice(["1M", "32M"])}
+        --host-memory {rng.choice(["16M", "64M"])} --repair-delay {rng.choice(["3s", "75s"])}
+        """.split()
+
+
+def _calm(site: Site, desks: list[Desk]) -> None:
+    pond = site.pond
+    site.calm.set()
+    demand_health(pond)
+    demand(pond, "every command ends", lambda: not any(desk.is_alive() for desk in desks))
+    for desk in desks:
+        desk.revive()
+    demand(pond, "every guest writes",
+           lambda: all(desk.guests[-1].last_write for desk in desks))
+    for desk in desks:
+        desk.stop()
+    for export in site.disks + site.snapshots:
+        demand(pond, f"{export} can be read", functools.partial(_read_cold, site, export))
+    demand_clean_check(pond)
+    demand_health(pond)
+    pond.command("disk", "ls", "--json")
+    for disk in site.disks:
+        pond.command("snapshot", "ls", disk, "--json")
+
+
+def _read_cold(site: Site, export: str) -> bool:
+    """Reads a disk after a detach, so from the pool, and on every host in turn."""
+    def read(host: str) -> bool:
+        steps = [] if "@" in export else [("detach", export), ("attach", export, "--host", host)]
+        return (all(site.pond.command("disk", *step).outcome == DONE for step in steps)
+                and site.read_whole(export, host, 60))
+
+    return all(map(read, site.pond.names("host")))

@@ -1,0 +1,265 @@
+"""The checker finds a planted violation of each promise, and passes the nearest allowed history."""
+
+import itertools
+import json
+
+import pytest
+
+from .findings import Promise
+from .record import (DONE, REFUSED, UNANSWERED, Command, Connection, Demand, Event, Fault, Request,
+                     Shape)
+from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
+from .verdict import judge
+
+
+class Story:
+    """A record in which each step takes one second, and begins when the last has ended."""
+
+    def __init__(self) -> None:
+        self.events: list[Event] = [Shape(copies=2, nodes=3)]
+        self._clock = itertools.count()
+        self.command("disk create a --size 4K")
+        self.vm = self.open("a", "host0")
+
+    def now(self) -> int:
+        return next(self._clock)
+
+    def command(self, line: str, outcome: str = DONE, output: str = "") -> Command:
+        command = Command(line.split(), self.now(), self.now(), outcome, output)
+        self.events.append(command)
+        return command
+
+    def open(self, export: str, host: str) -> Connection:
+        link = Connection(self.now(), export, host, self.now(), self.now(), end=1e9)
+        self.events.append(link)
+        return link
+
+    def write(self, link: Connection, stamp: int, outcome: str = DONE, at: int = 0) -> Request:
+        kind = "trim" if stamp == ZERO else "write"
+        self.events.append(
+            sent := Request(link.id, kind, at, at + 1, stamp, self.now(), self.now(), outcome))
+        return sent
+
+    def read(self, link: Connection, *stamps: int) -> Request:
+        runs = [(at, at + 1, stamp) for at, stamp in enumerate(stamps)]
+        self.events.append(
+            sent := Request(link.id, "read", 0, len(runs), 0, self.now(), self.now(), DONE, runs))
+        return sent
+
+    def snapshot(self, name: str, *stamps: int) -> Command:
+        command = self.command(f"snapshot create {name}")
+        self.read(self.open(name, "host2"), *stamps)
+        return command
+
+    def expect(self, promise: Promise, planted: bool) -> None:
+        found = {broken for broken, _ in judge([self.events]).violations}
+        assert found == ({promise} if planted else set())
+
+
+both = pytest.mark.parametrize("planted", [False, True])
+
+
+@both
+@pytest.mark.parametrize("older", [ZERO, 3])
+def test_write_lost_in_a_takeover(planted: bool, older: int) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.write(story.vm, older)
+    story.write(story.vm, 2, DONE if planted else UNANSWERED)
+    story.read(story.open("a", "host1"), older)
+    story.expect(Promise.DURABLE, planted)
+
+
+@both
+def test_write_acknowledged_by_one_node(planted: bool) -> None:
+    story = Story()
+    sent = story.write(story.vm, 1)
+    story.events += [Fault("kill", ["node0"], sent.start - 0.5, 100),
+                     Fault("freeze", ["node1"], 0, sent.end + (0.5 if planted else -0.5))]
+    story.expect(Promise.COPIES, planted)
+
+
+@both
+@pytest.mark.parametrize("newer", [ZERO, 2])
+def test_stale_read(planted: bool, newer: int) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    second = story.write(story.vm, newer)
+    read = story.read(story.vm, 1)
+    if not planted:
+        second.end = read.end
+    story.expect(Promise.FRESH, planted)
+
+
+@both
+def test_read_goes_back(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.write(story.vm, 2).end = 100
+    story.read(story.vm, 2)
+    story.read(story.vm, 1 if planted else 2)
+    story.expect(Promise.FRESH, planted)
+
+
+@both
+def test_read_of_bytes_that_nobody_wrote(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.read(story.vm, GARBAGE if planted else 1)
+    story.expect(Promise.INTACT, planted)
+
+
+def test_flipped_and_misplaced_sectors_are_garbage() -> None:
+    data = payload(7, 10, 12) + payload(ZERO, 12, 13)
+    assert identify(data, 10) == [(10, 12, 7), (12, 13, ZERO)]
+    assert identify(data, 11) == [(11, 13, GARBAGE), (13, 14, ZERO)]
+    for position in range(0, len(data), SECTOR // 4 + 1):
+        data[position] ^= 1
+        assert GARBAGE in [stamp for _, _, stamp in identify(data, 10)]
+        data[position] ^= 1
+
+
+@both
+def test_old_owner_acknowledges(planted: bool) -> None:
+    story = Story()
+    story.open("a", "host1")
+    story.write(story.vm, 1, DONE if planted else UNANSWERED)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
+def test_write_sent_to_an_old_owner_appears(planted: bool) -> None:
+    story = Story()
+    if planted:
+        new = story.open("a", "host1")
+    story.write(story.vm, 1, UNANSWERED)
+    story.read(new if planted else story.open("a", "host1"), 1)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
+@pytest.mark.parametrize("host", ["host0", "host1"])
+def test_unanswered_write_appears_late(planted: bool, host: str) -> None:
+    story = Story()
+    story.write(story.vm, 1, UNANSWERED)
+    story.vm.end = story.now()
+    new = story.open("a", host)
+    story.read(new, ZERO if planted else 1)
+    story.read(new, 1)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
+@pytest.mark.parametrize("dropped", [False, True])
+def test_zombie_reconnects(planted: bool, dropped: bool) -> None:
+    story = Story()
+    if dropped:
+        story.vm.end, story.vm.dropped = story.now(), True
+    story.open("a", "host1").end = story.now()
+    story.command("disk attach a --host host0", REFUSED if planted else DONE)
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)
+
+
+@both
+def test_snapshot_lacks_an_earlier_write(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.snapshot("a@s", ZERO if planted else 1)
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
+def test_snapshot_holds_a_later_write(planted: bool) -> None:
+    story = Story()
+    command = story.snapshot("a@s", 1)
+    sent = story.write(story.vm, 1)
+    if not planted:
+        command.end = sent.end
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
+def test_snapshot_is_of_two_instants(planted: bool) -> None:
+    story = Story()
+    command = story.snapshot("a@s", ZERO if planted else 1, 2)
+    story.write(story.vm, 1)
+    story.write(story.vm, 2, at=1)
+    command.end = story.now()
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
+def test_snapshot_changes(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1).end = 100
+    story.snapshot("a@s", ZERO)
+    story.read(story.open("a@s", "host1"), 1 if planted else ZERO)
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
+def test_clone_sees_its_sibling(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.snapshot("a@s", 1)
+    story.command("clone a@s b")
+    story.command("clone a@s c")
+    story.write(story.open("b", "host0"), 2)
+    story.read(story.open("c", "host0"), 2 if planted else 1)
+    story.expect(Promise.CLONES, planted)
+
+
+@both
+def test_rollback_keeps_a_later_write(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    story.write(story.vm, 1)
+    story.command("disk rollback a@s", DONE if planted else REFUSED)
+    story.read(story.open("a", "host0"), 1)
+    story.expect(Promise.CLONES, planted)
+
+
+@both
+def test_refused_write_appears(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1, "ENOSPC")
+    story.read(story.vm, 1 if planted else ZERO)
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
+def test_trim_is_refused(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, ZERO if planted else 1, "ENOSPC")
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
+def test_read_fails(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    link = story.open("a@s", "host0")
+    if not planted:
+        story.command("snapshot rm a@s")
+    story.read(link).outcome = "EIO"
+    story.expect(Promise.NO_ERRORS, planted)
+
+
+@both
+@pytest.mark.parametrize("line, outcome, listed", [
+    ("disk rm a", DONE, ["a"]), ("disk rm a", REFUSED, []),
+    ("disk create b", DONE, ["a"]), ("disk create b", REFUSED, ["a", "b"])])
+def test_listing_belies_a_command(planted: bool, line: str, outcome: str,
+                                  listed: list[str]) -> None:
+    story = Story()
+    story.command(line, outcome if planted else UNANSWERED)
+    story.command("disk ls --json", output=json.dumps([{"name": name} for name in listed]))
+    story.expect(Promise.NAMES, planted)
+
+
+@both
+def test_health_does_not_return(planted: bool) -> None:
+    story = Story()
+    story.events.append(Demand("health is ok", 0, 120, met=not planted))
+    story.expect(Promise.PROGRESS, planted)
