@@ -12,7 +12,6 @@
 namespace millpond {
 namespace {
 
-using bench::Histogram;
 using os::noise;
 using os::ScratchDirectory;
 
@@ -35,7 +34,7 @@ Task<> measure(Env& env, std::string name, size_t workers, uint64_t bytes,
   for (size_t i = 0; i < workers; ++i) tasks.push_back(repeat(env, start + length, step, times));
   co_await run_all(env, std::move(tasks));
   const auto count = static_cast<double>(times.count());
-  const double rate = count / bench::in_seconds(env.now() - start);
+  const double rate = count / in_seconds(env.now() - start);
   fmt::print(
       "{:<38} {:>8.0f}/s {:>6.0f} MiB/s  p50 {:>6.2f} ms  p99 {:>6.2f} ms  CPU {:>7.2f} us\n", name,
       rate, rate * static_cast<double>(bytes) / kMiB, times.quantile(0.5) / 1.0ms,

@@ -1,1 +1,1 @@
-millpond_library(admin meta)
+millpond_library(admin cluster meta)

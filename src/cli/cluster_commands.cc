@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/status_report.h"
 #include "config/quantities.h"
+#include "monitor/observer.h"
 
 namespace millpond::cli {
 namespace {
@@ -14,12 +15,7 @@ void show_status(Context& context) {
   } catch (const Error& error) {
     if (error.code() != Code::kUnavailable || !context.json) throw;
     // A monitor that reads the JSON learns of this outage as it does of any other.
-    status.set_health("unavailable");
-    pb::Problem& problem = *status.add_problems();
-    problem.set_severity(pb::Problem::UNAVAILABLE);
-    problem.set_what("no manager answers");
-    problem.set_why(error.what());
-    problem.set_action("start a manager; attached disks carry on until the log is full");
+    monitor::report_outage(status, error);
     print_json(status_json(status));
     throw;
   }

@@ -20,12 +20,16 @@ auto with_progress(Start start) {
 void up(Context& context, const std::string& dir, const dev::Layout& layout) {
   const pb::ClusterStatus status =
       with_progress([&](const dev::OnWait& on_wait) { return dev::up(dir, layout, on_wait); });
-  const std::string file = dev::load(dir).file;
+  const config::Config config = dev::load(dir);
+  const std::string file = config.file;
   if (status.health() != "ok") print_problems(stderr, status);
   if (status.health() != "ok" && status.health() != "degraded") {
     throw Error(Code::kUnavailable, "every process runs, but the cluster does not serve");
   }
   if (context.json) return print_json({{"config", file}, {"health", status.health()}});
+  if (const std::string& page = config.managers.front().page_address; !page.empty()) {
+    fmt::print(stderr, "Watch it at http://{}/ or with `millpond top`.\n", page);
+  }
   fmt::print(stderr, "The cluster serves, with {} and {}. To use it:\n",
              count_text(status.nodes_size(), "node"), count_text(status.hosts_size(), "host"));
   fmt::print("export MILLPOND_CONFIG={}\n", shell_word(file));

@@ -33,7 +33,10 @@ Table::Table(std::vector<std::string> headings) {
   if (!std::ranges::all_of(headings, &std::string::empty)) add(std::move(headings));
 }
 
-void Table::print() const {
+void Table::print() const { fmt::print("{}", text()); }
+
+std::string Table::text() const {
+  std::string text;
   std::vector<size_t> widths(to_the_right_.size());
   for (const auto& row : rows_) {
     for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
@@ -44,8 +47,9 @@ void Table::print() const {
       line += to_the_right_[i] ? fmt::format("{:>{}}  ", row[i], widths[i])
                                : fmt::format("{:<{}}  ", row[i], widths[i]);
     }
-    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+    text += line.substr(0, line.find_last_not_of(' ') + 1) + "\n";
   }
+  return text;
 }
 
 }  // namespace millpond::cli

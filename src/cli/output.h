@@ -31,6 +31,7 @@ class Table {
   explicit Table(std::vector<std::string> headings);
 
   void add(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
+  std::string text() const;
   void print() const;
 
  private:

@@ -14,6 +14,7 @@
 #include "cli/output.h"
 #include "etcd/store.h"
 #include "io/task_group.h"
+#include "monitor/sites.h"
 #include "os/descriptor.h"
 #include "os/files.h"
 #include "os/os.h"
@@ -74,6 +75,15 @@ Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Optio
   co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
 }
 
+// Runs a role with its metrics, and its page if it has one.
+void run_monitored(Context& context, monitor::Options options,
+                   const std::function<Task<>(rpc::Network&)>& role) {
+  options.metrics_address = context.config().metrics_addresses.at({options.role, options.name});
+  context.run([&](rpc::Network& network) {
+    return either(network.env(), role(network), monitor::serve(network, options));
+  });
+}
+
 Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
 // Exists once the member has voted. It lies outside the member's data, so that a member whose data
@@ -125,7 +135,9 @@ void run_node(Context& context, const std::string& name) {
     config::require_no_missing_device(path);
     make_parent(path);
   }
-  context.run([&](rpc::Network& network) {
+  const monitor::Options monitored{
+      .role = "node", .name = options.name, .members = {options.log_address, options.pool_address}};
+  run_monitored(context, monitored, [&](rpc::Network& network) {
     return either(network.env(), stop_request(network.env()), node::serve(network, options));
   });
 }
@@ -133,14 +145,20 @@ void run_node(Context& context, const std::string& name) {
 void run_host(Context& context, const std::string& name) {
   const host::Options& options = assume(context.config(), context.config().hosts, "host", name);
   make_parent(options.socket);
-  context.run([&](rpc::Network& network) { return serve_host(network, options); });
+  run_monitored(context, {.role = "host", .name = options.name, .members = {options.address}},
+                [&](rpc::Network& network) { return serve_host(network, options); });
 }
 
 void run_manager(Context& context, const std::string& name) {
   const config::Config& config = context.config();
   const config::Manager& manager = assume(config, config.managers, "manager", name);
-  context.run(
-      [&](rpc::Network& network) { return serve_manager(network, config.etcd, manager.options); });
+  const monitor::Options monitored{.role = "manager",
+                                   .name = manager.name,
+                                   .page_address = manager.page_address,
+                                   .manager = manager.options.address};
+  run_monitored(context, monitored, [&](rpc::Network& network) {
+    return serve_manager(network, config.etcd, manager.options);
+  });
 }
 
 void run_etcd(Context& context, const std::string& name) {

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "config/quantities.h"
+#include "monitor/activity.h"
 
 namespace millpond::cli {
 namespace {
@@ -109,7 +110,7 @@ void print_hosts(const pb::ClusterStatus& status) {
 
 Json status_json(const pb::ClusterStatus& status) {
   Json json = {{"health", status.health()},
-               {"problems", Json::array()},
+               {"problems", monitor::problems_json(status)},
                {"copies", status.copies()},
                {"log", space_json(status.log())},
                {"pool", space_json(status.pool())},
@@ -121,12 +122,6 @@ Json status_json(const pb::ClusterStatus& status) {
                {"hosts", Json::array()},
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
-  for (const pb::Problem& problem : status.problems()) {
-    json["problems"].push_back({{"severity", severity_text(problem)},
-                                {"what", problem.what()},
-                                {"why", problem.why()},
-                                {"action", problem.action()}});
-  }
   for (const pb::NodeStatus& node : status.nodes()) json["nodes"].push_back(node_json(node));
   for (const pb::HostStatus& host : status.hosts()) {
     json["hosts"].push_back({{"name", host.name()},

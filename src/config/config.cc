@@ -18,6 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kPagePort = 7410;
+constexpr int kManagerMetricsPort = 7411;
+constexpr int kNodeMetricsPort = 7412;
+constexpr int kHostMetricsPort = 7413;
+
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
  public:
@@ -61,6 +66,17 @@ class Loader {
     return address;
   }
 
+  // The usual one is not reserved: of two processes on a machine, the second goes without it.
+  static std::string http_address(const Section& section, std::string_view key, int usual_port) {
+    if (!section.has(key)) return fmt::format("127.0.0.1:{}", usual_port);
+    return section.text(key) == "off" ? "" : section.address(key);
+  }
+
+  void read_metrics_address(const Section& section, const char* role, int usual_port) {
+    config_.metrics_addresses[{role, section.name()}] =
+        http_address(section, "metrics_address", usual_port);
+  }
+
   void read_etcd(const Section& root, const Section& cluster) {
     config_.etcd.credentials = {.authority = cluster.path("etcd_ca_file", "certs/ca.crt"),
                                 .certificate = cluster.path("etcd_cert_file", "certs/client.crt"),
@@ -97,9 +113,13 @@ class Loader {
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     for (const Section& section : processes(root, "manager")) {
-      section.allow({"address"});
+      section.allow({"address", "metrics_address", "page_address"});
+      read_metrics_address(section, "manager", kManagerMetricsPort);
       shared.address = own_address(section, "address");
-      config_.managers.push_back({.name = section.name(), .options = shared});
+      config_.managers.push_back(
+          {.name = section.name(),
+           .options = shared,
+           .page_address = http_address(section, "page_address", kPagePort)});
       config_.manager_addresses.push_back(shared.address);
     }
     if (config_.managers.empty()) {
@@ -117,7 +137,8 @@ class Loader {
 
   void add_node(const Section& section) {
     section.allow({"log_address", "pool_address", "log", "pool", "log_size", "pool_size", "cache",
-                   "destage_limit", "domain"});
+                   "destage_limit", "domain", "metrics_address"});
+    read_metrics_address(section, "node", kNodeMetricsPort);
     node::Options node{.name = section.name(), .managers = config_.manager_addresses};
     node.domain = section.text("domain", config_.machine);
     node.log_address = own_address(section, "log_address");
@@ -137,7 +158,8 @@ class Loader {
   }
 
   void add_host(const Section& section) {
-    section.allow({"address", "socket", "socket_group", "memory"});
+    section.allow({"address", "socket", "socket_group", "memory", "metrics_address"});
+    read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
     host.socket = section.path("socket", "/run/millpond/nbd.sock");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ inline constexpr size_t kMaxSocketPath = 107;
 struct Manager {
   std::string name;
   manager::Options options;
+  std::string page_address;  // empty for none
 };
 
 // Every path is absolute, and every list is in the order of the file.
@@ -35,6 +37,8 @@ struct Config {
   std::vector<Manager> managers;
   std::vector<node::Options> nodes;
   std::vector<host::Options> hosts;
+  // By role and name. Empty for none.
+  std::map<std::pair<std::string, std::string>, std::string> metrics_addresses;
 };
 
 // `flag` if it is not empty, else $MILLPOND_CONFIG, else /etc/millpond/millpond.toml.

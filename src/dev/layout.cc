@@ -14,8 +14,8 @@ using config::exact_size;
 using config::random_word;
 
 constexpr const char* kFileName = "millpond.toml";
-constexpr const char* kPreamble = "# A cluster on one machine. `millpond dev up` adds to this file.";
-
+constexpr const char* kPreamble =
+    "# A cluster on one machine. `millpond dev up` adds to this file.";
 
 // Brings a Draft from the `old` configuration, which is empty for a new cluster, to a Layout.
 class Planner {
@@ -38,7 +38,10 @@ class Planner {
     }
     for (const std::string& name :
          new_names("manager", old_.managers.size(), layout_.managers, 1)) {
-      draft_.add("manager", name, {{"address", ports_.take()}});
+      draft_.add("manager", name,
+                 {{"address", ports_.take()},
+                  {"metrics_address", ports_.take()},
+                  {"page_address", ports_.take()}});
     }
     plan_nodes();
     plan_hosts();
@@ -96,6 +99,7 @@ class Planner {
           "node", name,
           {{"log_address", ports_.take()},
            {"pool_address", ports_.take()},
+           {"metrics_address", ports_.take()},
            {"domain", name},
            {"log", name + "/log"},
            {"pool", name + "/pool"},
@@ -121,6 +125,7 @@ class Planner {
     for (const std::string& name : new_names("host", old_.hosts.size(), layout_.hosts, 2)) {
       draft_.add("host", name,
                  {{"address", ports_.take()},
+                  {"metrics_address", ports_.take()},
                   {"socket", socket_for(name)},
                   {"memory", exact_size(layout_.host_memory_bytes.value_or(model.memory_bytes))}});
     }

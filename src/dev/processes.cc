@@ -63,6 +63,9 @@ std::vector<Process> processes(const config::Config& config) {
   std::vector<Process> all;
   const auto add = [&](const char* role, const std::string& name,
                        std::vector<std::string> addresses) {
+    const auto metrics = config.metrics_addresses.find({role, name});
+    if (metrics != config.metrics_addresses.end()) addresses.push_back(metrics->second);
+    std::erase(addresses, "");
     Process process{.name = name,
                     .role = role,
                     .dir = root / name,
@@ -78,7 +81,7 @@ std::vector<Process> processes(const config::Config& config) {
     add("etcd", member.name, {member.client, member.peer});
   }
   for (const auto& manager : config.managers)
-    add("manager", manager.name, {manager.options.address});
+    add("manager", manager.name, {manager.options.address, manager.page_address});
   for (const auto& node : config.nodes)
     add("node", node.name, {node.log_address, node.pool_address});
   for (const auto& host : config.hosts) add("host", host.name, {host.address, host.socket});

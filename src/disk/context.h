@@ -5,6 +5,7 @@
 
 #include "admission/pool_guard.h"
 #include "appender/links.h"
+#include "disk/meter.h"
 #include "io/sync.h"
 #include "map/chain.h"
 #include "pool/client.h"
@@ -55,6 +56,8 @@ struct Context {
   const uint64_t batch_bytes;  // the most that one destage takes
   Semaphore destaging;         // in bytes
   Totals totals;
+  Traffic reads;
+  Traffic writes;
 };
 
 }  // namespace millpond::disk

@@ -15,6 +15,7 @@ constexpr int kMostCuts = 16;
 Disk::Disk(Context& context, Claim claim)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
+      meter_(context.env, context.reads, context.writes),
       turnstile_(context.env, context.links.credits(), context.pool_guard),
       tenure_(context, std::move(claim.disk), [this] { on_end(); }),
       stack_(context, tenure_, std::move(claim.layers)),
@@ -46,9 +47,15 @@ Task<> Disk::open(bool accept_loss) {
 }
 
 Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
-  if (!turnstile_.reads_are_free()) co_await turnstile_.admit_read(length);
+  Meter::Request request = meter_.begin_read();
+  if (!turnstile_.reads_are_free()) {
+    co_await turnstile_.admit_read(length);
+    request.note_admitted();
+  }
   if (!appender_->has_lease()) co_await appender_->wait_for_lease();
-  co_return co_await reading_.read(offset, length);
+  Rope data = co_await reading_.read(offset, length);
+  request.finish(length);
+  co_return data;
 }
 
 Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
@@ -57,27 +64,34 @@ Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
 }
 
 Task<> Disk::write(uint64_t offset, Bytes data) {
+  Meter::Request request = meter_.begin_write();
   Seq last = 0;
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
     last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
-                           done == 0);
+                           request, done == 0);
   }
   co_await appender_->wait_for(last);
+  request.finish(data.size());
 }
 
 Task<> Disk::zero(uint64_t offset, uint64_t length) {
-  const Seq seq =
-      co_await append({.header = {.offset = offset, .length = length, .kind = log::Kind::kZero}});
+  Meter::Request request = meter_.begin_write();
+  const Seq seq = co_await append(
+      {.header = {.offset = offset, .length = length, .kind = log::Kind::kZero}}, request);
   co_await appender_->wait_for(seq);
+  request.finish(0);
 }
 
-Task<Seq> Disk::append(log::Record record, bool starts_request) {
+Task<Seq> Disk::append(log::Record record, Meter::Request& request, bool starts_request) {
   if (!turnstile_.try_admit_write(record.header)) {
     co_await turnstile_.admit_write(record.header, starts_request);
+    request.note_admitted();
   }
   while (!tenure_.has_ended() && (!appender_->has_room() || destager_.tail_is_full())) {
+    const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();
+    if (backpressure) request.note_admitted();
   }
   co_return appender_->append(std::move(record));
 }

@@ -24,6 +24,7 @@ class Disk {
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
   bool has_ended() const { return tenure_.has_ended(); }
+  pb::DiskFigures figures() const { return meter_.figures(record()); }
   Task<Error> ended() { return tenure_.ended(); }
 
   Task<Rope> read(uint64_t offset, uint64_t length);
@@ -42,7 +43,7 @@ class Disk {
   Task<> detach();
 
  private:
-  Task<Seq> append(log::Record record, bool starts_request = true);
+  Task<Seq> append(log::Record record, Meter::Request& request, bool starts_request = true);
   void on_destaged();
   void on_acknowledged(log::Record record);
   void on_end();
@@ -51,6 +52,7 @@ class Disk {
 
   Context& context_;
   const bool needs_recovery_;
+  Meter meter_;
   admission::Turnstile turnstile_;
   Tenure tenure_;
   Stack stack_;

@@ -23,6 +23,12 @@ Task<> report(std::shared_ptr<Attachment> /*kept alive*/, Task<> call, Promise<>
 
 }  // namespace
 
+void Attachments::add_figures(pb::Figures& figures) const {
+  for (const auto& [id, attachment] : held_) {
+    if (attachment->disk) *figures.add_disks() = attachment->disk->figures();
+  }
+}
+
 std::shared_ptr<Attachment> Attachments::find(DiskId disk) const {
   const auto found = held_.find(disk);
   return found != held_.end() && found->second->serving() ? found->second : nullptr;

@@ -15,6 +15,7 @@ class Attachments {
       : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
 
   size_t size() const { return held_.size(); }
+  void add_figures(pb::Figures& figures) const;
   // Null unless the disk is serving here.
   std::shared_ptr<Attachment> find(DiskId disk) const;
   std::shared_ptr<Attachment> find(const std::string& name) const;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/figures.h"
 #include "host/orders.h"
 #include "nbd/server.h"
 
@@ -22,7 +23,9 @@ class Host {
         attachments_(network, uplink_, context_),
         exports_(context_, attachments_),
         orders_(context_, attachments_, exports_),
-        tasks_(network.env()) {}
+        tasks_(network.env()) {
+    orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
+  }
 
   Task<> run(Promise<> stop) {
     tasks_.spawn(start(stop));
@@ -68,6 +71,15 @@ class Host {
     report.set_destaged_bytes(context_.totals.destaged_bytes);
     report.set_cleaned_bytes(context_.totals.cleaned_bytes);
     return heartbeat;
+  }
+
+  Task<pb::Figures> figures(const pb::FiguresRequest& request) const {
+    pb::Figures figures;
+    *figures.mutable_host() = heartbeat().host();
+    *figures.mutable_read() = context_.reads.figures();
+    *figures.mutable_write() = context_.writes.figures();
+    if (request.disks()) attachments_.add_figures(figures);
+    return cluster::stamped(network_.env(), std::move(figures));
   }
 
   rpc::Network& network_;

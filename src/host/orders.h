@@ -9,7 +9,7 @@ class Orders {
  public:
   Orders(disk::Context& context, Attachments& attachments, Exports& exports);
 
-  const rpc::Router& router() const { return router_; }
+  rpc::Router& router() { return router_; }
 
  private:
   Task<pb::Done> attach(pb::AttachOrder order);

@@ -2,6 +2,7 @@
 
 #include "admission/governor.h"
 #include "base/probe.h"
+#include "cluster/figures.h"
 #include "io/sync.h"
 #include "logstore/compactor.h"
 #include "logstore/fences.h"
@@ -96,6 +97,12 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
   router_.on(log::kFetch, std::bind_front(&State::fetch, this));
+  router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
+    pb::Figures figures;
+    *figures.mutable_log() = report();
+    figures.mutable_log()->clear_renewals();
+    return cluster::stamped(env_, std::move(figures));
+  });
   router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
     index_.release(release);
   });

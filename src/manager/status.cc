@@ -80,6 +80,7 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
   }
 
   const std::optional<int64_t> slack = admission::pool_slack(view);
+  if (slack) status.set_writable_bytes(std::max<int64_t>(*slack, 0));
   const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
   const uint64_t usable = status.pool().capacity_bytes() / view.copies();
   if (slack && *slack <= 0) {
@@ -91,6 +92,9 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
 }
 
 void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
+  status.set_lost_disks(count.lost.disks);
+  status.set_exposed_disks(count.exposed.disks);
+  status.set_stranded_disks(count.stranded.disks);
   if (count.lost.disks != 0) {
     add(status, Problem::UNAVAILABLE, "log records are lost for " + disks_text(count.lost),
         count.loss,
@@ -132,6 +136,8 @@ Task<pb::ClusterStatus> Status::report() {
         *outage, "start a majority of etcd's members");
   }
   status.set_copies(view.copies());
+  status.set_etcd_up(!outage);
+  status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
   add_nodes(status, view, count);
   add_hosts(status);
   add_managers(status);
@@ -139,7 +145,7 @@ Task<pb::ClusterStatus> Status::report() {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());
   }
-  if (context_.roster.records().cluster.deletion_stopped()) {
+  if (status.deletion_stopped()) {
     add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
         "the metadata went back in time, so it may not know of all the data",
         "run `millpond check`, and once the restored disks will do, `millpond resume-deletion`");

@@ -101,6 +101,7 @@ Task<Mender::Outcome> Mender::restore(Order order) {
                          .blocks = std::move(blocks),
                          .fill_limit = order.fill_limit,
                          .replace = had_copy});
+    repaired_bytes_ += order.blocks * kBlockBytes;
   }
   co_return complete ? Outcome::kRestored : Outcome::kDamaged;
 }

@@ -22,6 +22,8 @@ class Mender {
   // Reads every copy about once a `period`, for ever.
   Task<> scrub(Duration period);
 
+  uint64_t repaired_bytes() const { return repaired_bytes_; }
+
   // Upkeep slows down while guests keep the node busy.
   void count_guest_request() { ++guest_requests_; }
 
@@ -53,6 +55,7 @@ class Mender {
   Pacer pacer_;
   Semaphore window_{16 * kMiB};
 
+  uint64_t repaired_bytes_ = 0;
   uint64_t guest_requests_ = 0;
   Time counting_since_;
   bool busy_ = false;

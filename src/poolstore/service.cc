@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "cluster/figures.h"
 #include "pool/read_through.h"
 #include "pool/space.h"
 #include "poolstore/mender.h"
@@ -38,7 +39,7 @@ class Handlers {
     route(pool::kCatchUp, &Handlers::catch_up);
   }
 
-  const rpc::Router& router() const { return router_; }
+  rpc::Router& router() { return router_; }
   Mender& mender() { return mender_; }
 
  private:
@@ -242,6 +243,13 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   while (directory.view().cluster() == 0) co_await directory.changed().wait();
   co_await state.store->join_cluster(directory.view().cluster());
   Handlers handlers(state.network, directory, meta, *state.store, state.options, state.boot);
+  handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
+    pb::Figures figures;
+    *figures.mutable_pool() = report();
+    figures.mutable_pool()->clear_group_bytes();
+    figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
+    return cluster::stamped(meta.env, std::move(figures));
+  });
   const rpc::Server server(state.network, std::move(listener), handlers.router());
   TaskGroup background(meta.env);
   background.spawn(handlers.mender().scrub(state.options.scrub_period));

@@ -1,0 +1,95 @@
+# Prometheus alert rules for Millpond. Every manager reports on the whole cluster, so the rules fold
+# their answers into one. Give each cluster a job of its own, with a name that starts "millpond".
+groups:
+  - name: millpond
+    rules:
+      - alert: MillpondUnavailable
+        expr: min by (job) (millpond_cluster_health{health="unavailable"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Some disks cannot be read or written. Run `millpond status`.
+      - alert: MillpondNoManager
+        expr: count by (job) (up{job=~"millpond.*"}) unless count by (job) (millpond_cluster_health)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No manager answers. Attached disks go on only until the log fills.
+      - alert: MillpondEtcdDown
+        expr: max by (job) (millpond_cluster_etcd_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No manager reaches etcd. Attached disks go on only until the log fills.
+      - alert: MillpondRequestsStuck
+        expr: >
+          millpond_write_in_flight > 0 and rate(millpond_write_latency_seconds_count[1m]) == 0
+          or millpond_read_in_flight > 0 and rate(millpond_read_latency_seconds_count[1m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Guests on {{ $labels.host }} are waiting, and no request completes.
+      - alert: MillpondPoolFull
+        expr: max by (job) (millpond_cluster_writable_bytes) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: Writes are refused. Remove disks or snapshots, or add a node.
+      - alert: MillpondDeviceFailed
+        expr: millpond_log_failure == 1 or millpond_pool_failure == 1 or millpond_log_damaged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A device of {{ $labels.node }} has failed or lost data. Read the node's log.
+      - alert: MillpondRepairStalled
+        expr: >
+          min by (job) (millpond_cluster_degraded_bytes) > 0
+          unless sum by (job) (rate(millpond_pool_repaired_bytes_total[5m])) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B lack a copy, and nothing is being repaired."
+      - alert: MillpondDegraded
+        expr: min by (job) (millpond_cluster_health{health="degraded"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: It is not safe to stop a node. Run `millpond status`.
+      - alert: MillpondNodeDown
+        expr: max by (job, node) (millpond_cluster_node_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is down.
+      - alert: MillpondHostDown
+        expr: max by (job, host) (millpond_cluster_host_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.host }} is down.
+      - alert: MillpondManagerDown
+        expr: max by (job, manager) (millpond_cluster_manager_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The manager at {{ $labels.manager }} is down.
+      - alert: MillpondPoolNearlyFull
+        expr: >
+          max by (job) (millpond_cluster_writable_bytes * millpond_cluster_copies
+          / millpond_cluster_pool_capacity_bytes) < 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the pool is left for writes.
+      - alert: MillpondThrottling
+        expr: millpond_log_share > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Writes reach {{ $labels.node }} faster than they are destaged.
+      - alert: MillpondSlowWrites
+        expr: >
+          histogram_quantile(0.99, sum by (job, le) (rate(millpond_write_latency_seconds_bucket[5m])))
+          > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One write in 100 takes over {{ $value | humanizeDuration }}.

@@ -1,0 +1,148 @@
+"""Metrics and alerts through a real Prometheus, `millpond top`, and quiet logs."""
+
+import json
+import re
+import socket
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+from typing import Any, Callable, Iterator
+from urllib.parse import urlencode
+
+import pytest
+
+from cluster import MIB, Cluster, run, wait_until
+from watching import busy, fetch, setting
+
+ALERTS = Path(__file__).parents[2] / "packaging" / "prometheus" / "alerts.yml"
+ROLES = ("manager", "node", "host")
+
+
+class Prometheus:
+    def __init__(self, cluster: Cluster, directory: Path) -> None:
+        config = tomllib.loads(cluster.config.read_text())
+        self.targets = [each["metrics_address"] for r in ROLES for each in config[r].values()]
+        settings = {
+            "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
+            "rule_files": [str(ALERTS)],
+            "scrape_configs": [
+                {"job_name": "millpond", "static_configs": [{"targets": self.targets}]}
+            ],
+        }
+        (directory / "prometheus.yml").write_text(json.dumps(settings))
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        self.process = subprocess.Popen(
+            [
+                "prometheus",
+                f"--config.file={directory}/prometheus.yml",
+                f"--storage.tsdb.path={directory}/series",
+                f"--web.listen-address={self.address}",
+                "--log.level=warn",
+            ]
+        )
+
+    def query(self, expression: str) -> list[Any]:
+        try:
+            status, body = fetch(self.address, "/api/v1/query?" + urlencode({"query": expression}))
+        except ConnectionRefusedError:
+            assert self.process.poll() is None
+            return []
+        return list(json.loads(body)["data"]["result"]) if status == 200 else []
+
+    def wait_for(self, expression: str) -> Any:
+        return wait_until(lambda: self.query(expression), expression)
+
+
+@pytest.fixture
+def watched(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> Iterator[tuple[Cluster, Prometheus]]:
+    cluster = make_cluster(nodes=4, repair_delay="10s")
+    prometheus = Prometheus(cluster, tmp_path)
+    yield cluster, prometheus
+    prometheus.process.kill()
+    prometheus.process.wait()
+
+
+def test_metrics_alone_tell_of_a_failure_and_its_repair(
+    watched: tuple[Cluster, Prometheus]
+) -> None:
+    cluster, prometheus = watched
+    for index in range(16):
+        cluster.create(f"d{index}")
+        cluster.write(f"d{index}", 0, b"x" * (4 * MIB))
+        cluster.cli("disk", "detach", f"d{index}")
+    prometheus.wait_for(f"sum(up) == {len(prometheus.targets)}")
+    prometheus.wait_for(f"sum(millpond_write_bytes_total) == {64 * MIB}")
+    prometheus.wait_for("sum(millpond_write_latency_seconds_count) == 16")
+    prometheus.wait_for('millpond_cluster_health{health="ok"} == 1')
+    prometheus.wait_for("absent(ALERTS)")
+
+    fullest = max(cluster.status()["nodes"], key=lambda node: node["pool"]["used_bytes"])["name"]
+    cluster.kill(fullest)
+    prometheus.wait_for(f'ALERTS{{alertname="MillpondNodeDown", node="{fullest}"}}')
+    prometheus.wait_for("max_over_time(millpond_cluster_degraded_bytes[5m]) > 0")
+    prometheus.wait_for("sum(rate(millpond_pool_repaired_bytes_total[1m])) > 0")
+    prometheus.wait_for("millpond_cluster_degraded_bytes == 0")
+
+    cluster.kill("manager0")
+    prometheus.wait_for('ALERTS{alertname="MillpondNoManager"}')
+
+
+def test_the_rules_name_only_metrics_that_exist(shared_cluster: Cluster) -> None:
+    run("promtool", "check", "rules", ALERTS)
+    text = ""
+    for role in ROLES:
+        status, body = fetch(setting(shared_cluster, role, "metrics_address"), "/metrics")
+        assert status == 200
+        run("promtool", "check", "metrics", input=body)
+        text += body
+    assert set(re.findall(r"millpond_\w+", ALERTS.read_text())) <= set(re.findall(r"\w+", text))
+
+
+def test_a_role_serves_without_its_metrics_if_their_port_is_taken(cluster: Cluster) -> None:
+    cluster.kill("host0")
+    port = int(setting(cluster, "host", "metrics_address").split(":")[1])
+    with socket.create_server(("127.0.0.1", port)):
+        cluster.start("host0")
+        cluster.create("a")
+        cluster.write("a", 0, b"x" * 512)
+        wait_until(lambda: "going on without metrics" in cluster.log("host0"), "a warning")
+
+
+def test_top_shows_the_busy_and_the_throttled(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("free")
+    cluster.create("capped")
+    cluster.cli("disk", "limit", "capped", "--iops", 10)
+
+    def report_with_both() -> Any:
+        report = cluster.json("top")
+        return len(report["busiest"]) == 2 and report["throttled"] and report
+
+    with busy(cluster, "free"), busy(cluster, "capped"):
+        report = wait_until(report_with_both, "two busy disks")
+        text = cluster.cli("top", "--count", 2).stdout
+    assert "capped" in [disk["name"] for disk in report["throttled"]]
+    assert report["writes"]["per_second"] > 0 and report["writes"]["p99_ms"] > 0
+    assert report["reads"]["per_second"] == 0
+    assert text.count("3 of 3 nodes") == 2 and "\x1b" not in text
+
+
+def test_top_says_when_no_manager_answers(cluster: Cluster) -> None:
+    cluster.kill("manager0")
+    assert "no manager answers" in cluster.cli("top", status=1).stdout
+
+
+def test_logs_are_quiet_while_all_is_well(cluster: Cluster) -> None:
+    cluster.create("a")
+    names = [name for role in ROLES for name in cluster.processes(role)]
+    with busy(cluster, "a"):
+        # The last thing that a new cluster does, and logs.
+        wait_until(lambda: all(node["groups"] for node in cluster.status()["nodes"]), "groups")
+        before = [cluster.log(name) for name in names]
+        cluster.json("top")
+        time.sleep(3)
+    assert "".join(cluster.log(name)[len(old) :] for name, old in zip(names, before)) == ""
