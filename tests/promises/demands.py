@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from .pond import Pond
-from .record import DONE, Demand
+from .record import DONE, REFUSED, Demand
 
 PATIENCE = 120.0
 
@@ -34,4 +34,15 @@ def demand_health(pond: Pond) -> None:
 
 
 def demand_clean_check(pond: Pond) -> None:
-    demand(pond, "check finds nothing wrong", lambda: pond.command("check").outcome == DONE)
+    """One copy of everything is sound, so its first answer must be that all is well.
+
+    If not, it is repeated all the same: no more may be damaged until this has been mended.
+    """
+    def clean() -> bool:
+        check = pond.command("check")
+        if check.outcome == REFUSED:
+            pond.recorder.add(Demand("check reports no fault", check.start, check.end, False,
+                                     check.output))
+        return check.outcome == DONE
+
+    demand(pond, "check mends everything", clean)

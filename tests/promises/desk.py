@@ -61,7 +61,7 @@ class Desk(threading.Thread):
     def run(self) -> None:
         actions = {self._snapshot: 6, self._read_snapshot: 4, self._drop_snapshot: 2,
                    self._move: 2, self._force: 2, self._start_twice: 1, self._detach: 1,
-                   self._roll_back: 1, self._replace: 1}
+                   self._roll_back: 1, self._reset: 1, self._replace: 1}
         self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
             self._tend()
@@ -141,11 +141,18 @@ class Desk(threading.Thread):
 
     def _roll_back(self) -> None:
         for snapshot in self._any(self._snapshots):
-            self._kill_guests()
-            if self._pond.command("disk", "rollback", snapshot).outcome == UNANSWERED:
-                self._replace()  # It may yet happen, at any time.
-            else:
-                self._boot(self._host())
+            self._rewind("rollback", snapshot)
+
+    def _reset(self) -> None:
+        for snapshot in self._any(self._site.snapshots):
+            self._rewind("reset", self._disk, "--to", snapshot)
+
+    def _rewind(self, *words: str) -> None:
+        self._kill_guests()
+        if self._pond.command("disk", *words).outcome == UNANSWERED:
+            self._replace()  # It may yet happen, at any time.
+        else:
+            self._boot(self._host())
 
     def _replace(self) -> None:
         """Goes on to a new disk, mostly a clone, and removes the old one under its clones."""

@@ -41,7 +41,7 @@ class Faults:
         while time.monotonic() < self._deadline:
             if not deck:
                 deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
-                        *[self._etcd_damage] * 2, self._full_pool]
+                        *[self._etcd_damage] * 2, self._drain, self._full_pool]
                 self._rng.shuffle(deck)
             self._free = list(self._pond.ports)
             deck.pop()()
@@ -58,6 +58,14 @@ class Faults:
     def _blackout(self) -> None:
         with self._down("kill all", self._free):
             time.sleep(self._rng.uniform(0, 1))
+
+    def _drain(self) -> None:
+        """Groups move between nodes, under faults."""
+        node = self._rng.choice(self._pond.names("node"))
+        with self._noted("drain", [node]):
+            self._site.insist("node", "drain", node)
+            self._passing()
+            self._site.insist("node", "drain", node, "--cancel")
 
     def _node_damage(self) -> None:
         """Mostly with a host dying at the same instant, and sometimes with everything."""

@@ -19,7 +19,7 @@ class Cut:
 
 @dataclass
 class Life:
-    """A disk from its creation or rollback to the next. It starts as `parent`, or as zeros."""
+    """A disk from its creation or rewinding to the next. It starts as `parent`, or as zeros."""
 
     disk: str
     start: float
@@ -64,6 +64,8 @@ class History:
                 self._lives[disk].append(Life(disk, -math.inf, parent))
             case ["disk", "rollback", snapshot] if command.outcome == DONE:
                 disk = snapshot.partition("@")[0]
+                self._lives[disk].append(Life(disk, command.start, snapshot))
+            case ["disk", "reset", disk, "--to", snapshot] if command.outcome == DONE:
                 self._lives[disk].append(Life(disk, command.start, snapshot))
             case ["snapshot", "create", *names]:
                 for name in names:
