@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "io/task_group.h"
-#include "poolstore/packing.h"
 
 namespace millpond::poolstore {
 
@@ -57,19 +56,18 @@ Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   return watch(file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync));
 }
 
-Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks,
-                           const Bytes& packed) {
+Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks) {
   const uint64_t size = run.count * kBlockBytes;
   co_await limiter_.pass(size, write_limit_);
   co_await smoother_.pass(size,
                           std::max(kGentleBytesPerSecond, backlog_bytes_ * (1s / kBacklogTime)));
   backlog_bytes_ -= size;
-  Bytes piece = packed.empty() ? Bytes::allocate_aligned(size) : packed.slice(position, size);
-  if (packed.empty()) lay_out(blocks, position, {piece.mutable_data(), size});
+  Bytes piece = Bytes::allocate_aligned(size);
+  lay_out(blocks, position, {piece.mutable_data(), size});
   co_await write_blocks(run.first, std::move(piece));
 }
 
-Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks, const Bytes& packed) {
+Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
   for (const Run& run : runs) backlog_bytes_ += run.count * kBlockBytes;
   const Semaphore::Permit turn = co_await window_.acquire(blocks.size());
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
@@ -79,7 +77,7 @@ Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks, const B
     const uint64_t step = ceil_div(run.count, std::max<uint64_t>(1, run.count / kPieceBlocks));
     for (uint64_t first = run.first; first < run.end(); first += step) {
       const Run piece{first, std::min(step, run.end() - first)};
-      pieces.push_back(attempt(write_piece(piece, position, blocks, packed)));
+      pieces.push_back(attempt(write_piece(piece, position, blocks)));
       position += piece.count * kBlockBytes;
     }
   }
@@ -102,35 +100,7 @@ Task<Bytes> Device::read_range(const Runs& runs, uint64_t begin, uint64_t end) {
   co_return flatten(pieces).slice(begin % kBlockBytes, end - begin);
 }
 
-Task<Bytes> Device::read_table(Layout layout) {
-  const Result<Bytes> table =
-      co_await attempt(read_range(layout.runs, 0, table_bytes(layout.blocks)));
-  co_return table ? Bytes::copy(*table) : Bytes();
-}
-
-Task<pool::SealedBlocks> Device::read_packed(const Layout& layout, pool::Address address,
-                                             uint32_t count) {
-  pool::SealedBlocks blocks(count);
-  if (layout.table.empty()) co_return blocks;
-  const auto start_of = [&](uint32_t i) {
-    return load<uint32_t>(layout.table, (address.slot + i) * sizeof(uint32_t));
-  };
-  const uint32_t begin = start_of(0);
-  const uint32_t end = start_of(count);
-  if (begin >= end || end > layout.stored_blocks() * kBlockBytes) co_return blocks;
-  const Result<Bytes> bytes = co_await attempt(read_range(layout.runs, begin, end));
-  for (uint32_t i = 0; bytes && i < count; ++i) {
-    const uint32_t from = start_of(i);
-    const uint32_t to = start_of(i + 1);
-    if (from < begin || to < from || to > end) continue;
-    pool::SealedBlock block = unpack(bytes->slice(from - begin, to - from));
-    if (!block.data.empty() && is_intact(address + i, block)) blocks[i] = std::move(block);
-  }
-  co_return blocks;
-}
-
 Task<pool::SealedBlocks> Device::read(Layout layout, pool::Address address, uint32_t count) {
-  if (layout.packed) co_return co_await read_packed(layout, address, count);
   const uint64_t record = record_bytes(layout.blocks);
   const Result<Bytes> bytes = co_await attempt(
       read_range(layout.runs, address.slot * record, (address.slot + count) * record));

@@ -17,14 +17,6 @@ struct Layout {
   uint32_t blocks = 0;
   Runs runs;
   pool::Seal only_seal;  // of a segment of one block
-  bool packed = false;
-  Bytes table;  // of a packed segment, once it has been read
-
-  uint64_t stored_blocks() const {
-    uint64_t stored = 0;
-    for (const Run& run : runs) stored += run.count;
-    return stored;
-  }
 };
 
 class Device {
@@ -33,8 +25,7 @@ class Device {
   Device(Env& env, File& file, uint64_t write_limit);
 
   // Durable at the next sync.
-  Task<> write(const Runs& runs, const pool::SealedBlocks& blocks, const Bytes& packed);
-  Task<Bytes> read_table(Layout layout);
+  Task<> write(const Runs& runs, const pool::SealedBlocks& blocks);
 
   // One read of the device, unless the blocks lie in several runs. A block that fails its checksum,
   // or cannot be read, comes back empty.
@@ -54,9 +45,7 @@ class Device {
 
  private:
   Task<> watch(Task<> operation);
-  Task<> write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks,
-                     const Bytes& packed);
-  Task<pool::SealedBlocks> read_packed(const Layout& layout, pool::Address address, uint32_t count);
+  Task<> write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks);
   Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
 
   Env& env_;

@@ -54,9 +54,6 @@ struct Name {
 
 inline constexpr size_t kRunsPerEntry = 4;
 
-// Set in `part` of the last entry of a compressed segment.
-inline constexpr uint16_t kEndsPacked = 0x8000;
-
 // One slot of the index: free, or a part of the list of runs that hold one segment.
 struct Entry {
   uint32_t checksum = 0;  // of the rest, the node's id and the slot's number

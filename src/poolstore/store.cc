@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "poolstore/packing.h"
 
 namespace millpond::poolstore {
 
@@ -11,7 +10,6 @@ namespace {
 
 constexpr Duration kSyncInterval = 10ms;
 constexpr Duration kFullFileSystemRetry = 5s;
-constexpr size_t kMostTables = 16384;
 constexpr size_t kDropBatch = 256;
 constexpr Duration kIdleSpacePeriod = 30s;
 constexpr uint64_t kDiscardBlocks = 64 * kMiB / kBlockBytes;
@@ -42,7 +40,6 @@ void Store::check_writable() const {
 Layout Store::layout_of(const Slots& slots) const {
   const Entry& first = index_[slots.front()];
   Layout layout{.blocks = first.blocks, .only_seal = first.only_seal()};
-  layout.packed = index_[slots.back()].part == (kEndsPacked | (slots.size() - 1));
   for (const Slot slot : slots) {
     for (size_t i = 0; i < kRunsPerEntry && index_[slot].run(i).count > 0; ++i) {
       layout.runs.push_back(index_[slot].run(i));
@@ -54,7 +51,7 @@ Layout Store::layout_of(const Slots& slots) const {
 void Store::add_to_catalog(Slots slots) {
   const Entry& entry = index_[slots.front()];
   note_version(entry.group, entry.group_version);
-  groups_[entry.group].bytes += layout_of(slots).stored_blocks() * kBlockBytes;
+  groups_[entry.group].bytes += stored_blocks(entry.blocks) * kBlockBytes;
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -62,7 +59,7 @@ void Store::add_to_catalog(Slots slots) {
 Slots Store::take_from_catalog(const Name& name) {
   auto taken = catalog_.extract(name);
   if (!taken) return {};
-  groups_[name.group].bytes -= layout_of(taken.mapped()).stored_blocks() * kBlockBytes;
+  groups_[name.group].bytes -= stored_blocks(index_[taken.mapped().front()].blocks) * kBlockBytes;
   return std::move(taken.mapped());
 }
 
@@ -94,24 +91,13 @@ Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint3
     if (address.slot + count > layout.blocks) co_return std::nullopt;
     const Slot slot = found->second.front();
     const uint64_t serial = index_[slot].serial;
-    if (const auto known = tables_.find(serial); known != tables_.end()) {
-      layout.table = known->second;
-    } else if (layout.packed) {
-      probe("poolstore.table_read");
-      layout.table = co_await device_.read_table(layout);
-      if (tables_.size() >= kMostTables) tables_.erase(tables_.begin());
-      if (!layout.table.empty()) tables_[serial] = layout.table;
-    }
     pool::SealedBlocks blocks = co_await device_.read(std::move(layout), address, count);
-    if (!is_complete(blocks)) tables_.erase(serial);
     if (index_[slot].serial == serial) co_return blocks;
     probe("poolstore.erased_during_read");
   }
 }
 
 Task<> Store::put(NewSegment segment) {
-  Task<Bytes> packing = compute(env_, [blocks = segment.blocks] { return pack(blocks); });
-  segment.packed = co_await packing;
   check_writable();
   const Name name = segment.name;
   note_version(name.group, segment.group_version);
@@ -121,9 +107,7 @@ Task<> Store::put(NewSegment segment) {
     co_return;
   }
   if (!segment.replace && catalog_.contains(name)) co_return;
-  const uint64_t needed = segment.packed.empty()
-                              ? stored_blocks(static_cast<uint32_t>(segment.blocks.size()))
-                              : segment.packed.size() / kBlockBytes;
+  const uint64_t needed = stored_blocks(static_cast<uint32_t>(segment.blocks.size()));
   if (needed > space_.free_blocks() ||
       used_bytes() + needed * kBlockBytes > std::min(segment.fill_limit, capacity_bytes())) {
     throw Error(Code::kNoSpace, "the pool in {} is full", path_);
@@ -141,7 +125,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
-    co_await device_.write(runs, segment.blocks, segment.packed);
+    co_await device_.write(runs, segment.blocks);
   } catch (const Error& error) {
     probe("poolstore.write_error");
     for (const Slot slot : slots) index_.release(slot);
@@ -171,7 +155,6 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
         entry.set_run(i, runs[part * kRunsPerEntry + i]);
       }
-      if (!segment.packed.empty() && part + 1 == slots.size()) entry.part |= kEndsPacked;
       if (count == 1) entry.set_only_seal(segment.blocks.front().seal);
       index_.set(slots[part], entry);
     }

@@ -23,7 +23,6 @@ struct NewSegment {
   pool::SealedBlocks blocks;  // an empty one is stored as damaged
   uint64_t fill_limit = UINT64_MAX;
   bool replace = false;  // takes the place of a damaged copy
-  Bytes packed;          // set by the store
 };
 
 class Store {
@@ -98,7 +97,6 @@ class Store {
   Allocator space_;
   absl::btree_map<Name, Slots> catalog_;
   std::map<GroupId, Group> groups_;
-  absl::btree_map<uint64_t, Bytes> tables_;  // of packed segments, by serial
 
   std::map<Name, Promise<>> writing_;
   uint64_t queued_bytes_ = 0;

@@ -75,8 +75,9 @@ Task<> Store::recover() {
 // False if the entries are not a whole segment, or a newer one has its name or its space.
 bool Store::adopt(const Slots& slots) {
   const Layout layout = layout_of(slots);
-  const bool whole = layout.packed || layout.stored_blocks() == stored_blocks(layout.blocks);
-  if (layout.blocks > pool::kMaxSegmentBlocks || !whole ||
+  uint64_t stored = 0;
+  for (const Run& run : layout.runs) stored += run.count;
+  if (layout.blocks > pool::kMaxSegmentBlocks || stored != stored_blocks(layout.blocks) ||
       catalog_.contains(index_[slots.front()].name())) {
     return false;
   }
