@@ -30,6 +30,8 @@ inline constexpr rpc::Method<pb::ResetRequest, pb::Outcomes> kReset{0x0619};
 inline constexpr rpc::Method<pb::LimitsRequest, pb::Limits> kSetLimits{0x061a};
 // Lets a disk serve again without the log records that it lost.
 inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AdminDone> kAcceptLoss{0x061b};
+// Lets a host read the disks while they are in use elsewhere, and take each by writing to it.
+inline constexpr rpc::Method<pb::MigrateRequest, pb::Outcomes> kMigrate{0x061c};
 
 inline constexpr rpc::Method<pb::SnapshotRequest, pb::AdminDone> kCreateSnapshot{0x0620};
 inline constexpr rpc::Method<pb::DiskInfoRequest, pb::SnapshotList> kListSnapshots{0x0621};

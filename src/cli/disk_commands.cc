@@ -138,6 +138,24 @@ void add_attach(CLI::App& family, Context& context) {
   command.callback([&] { attach(context, arguments); });
 }
 
+void add_migrate(CLI::App& family, Context& context) {
+  auto& names = context.make<Names>();
+  auto& request = context.make<pb::MigrateRequest>();
+  CLI::App& command =
+      add_command(family, "migrate", "Let a running VM's disks follow it to another host",
+                  {"disk migrate alice --to host1", "disk migrate alice --cancel"});
+  add_operands(command, "NAME", names, "The disks");
+  CLI::Option* to =
+      command.add_option("--to", *request.mutable_host(),
+                         "May read them from now on, and takes each by writing to it");
+  auto& cancel = context.make<bool>();
+  command.add_flag("--cancel", cancel, "Withdraw that leave")->excludes(to->type_name("HOST"));
+  command.callback([&] {
+    if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
+    call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
+  });
+}
+
 void add_detach_and_remove(CLI::App& family, Context& context) {
   auto& names = context.make<Names>();
   auto& request = context.make<pb::DetachRequest>();
@@ -230,6 +248,7 @@ void add_disk_commands(CLI::App& app, Context& context) {
   add_transfers(family, context);
   add_listings(family, context);
   add_attach(family, context);
+  add_migrate(family, context);
   add_detach_and_remove(family, context);
   add_sized(add_command(family, "resize", "Grow a disk; a client sees it when it next connects",
                         {"disk resize alice --size 80G"}),

@@ -38,6 +38,7 @@ Json disk_json(const pb::DiskInfo& disk) {
           {"size", disk.size()},
           {"parent", or_null(disk.parent())},
           {"owner", or_null(disk.owner())},
+          {"migrating_to", or_null(disk.migrating_to())},
           {"used_bytes", disk.used_bytes()},
           {"exclusive_bytes", exclusive_json(disk)},
           {"snapshots", disk.snapshots()},
@@ -73,6 +74,7 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.add({"Removal frees", exclusive_text(disk)});
   table.add({"Parent", or_dash(disk.parent())});
   table.add({"Owner", or_dash(disk.owner())});
+  if (!disk.migrating_to().empty()) table.add({"Migrating to", disk.migrating_to()});
   table.add({"Snapshots", std::to_string(disk.snapshots())});
   table.add({"Limits", limits_text(disk.limits())});
   table.add({"Created", date_text(disk.created())});

@@ -23,6 +23,8 @@ bool is_barred(const pb::Disk& disk, const std::string& host) {
 
 void displace(pb::Disk& disk, const std::string& host) { add(*disk.mutable_displaced(), host); }
 
+void bar(pb::Disk& disk, const std::string& host) { add(*disk.mutable_barred(), host); }
+
 void unbar(pb::Disk& disk, const std::string& host) {
   Hosts& barred = *disk.mutable_barred();
   barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
@@ -30,7 +32,7 @@ void unbar(pb::Disk& disk, const std::string& host) {
 
 void bar_displaced(pb::Disk& disk, const std::string& server) {
   for (const std::string& host : disk.displaced()) {
-    if (host != server) add(*disk.mutable_barred(), host);
+    if (host != server) bar(disk, host);
   }
   disk.clear_displaced();
 }

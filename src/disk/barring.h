@@ -12,6 +12,7 @@ namespace millpond::disk {
 
 bool is_barred(const pb::Disk& disk, const std::string& host);
 void displace(pb::Disk& disk, const std::string& host);
+void bar(pb::Disk& disk, const std::string& host);
 void unbar(pb::Disk& disk, const std::string& host);
 // Bars every displaced host but `server`.
 void bar_displaced(pb::Disk& disk, const std::string& server);

@@ -93,6 +93,10 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, bool starts_
     co_await progress_.wait();
     if (backpressure) request.note_admitted();
   }
+  // A request that is partly numbered can be neither refused nor finished.
+  if (leaving_) {
+    throw Error(starts_request ? Code::kDenied : Code::kFenced, "the disk is leaving this host");
+  }
   co_return appender_->append(std::move(record));
 }
 
@@ -179,6 +183,7 @@ Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
 }
 
 Task<> Disk::detach() {
+  leaving_ = true;
   const auto settled = [this] {
     return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
   };

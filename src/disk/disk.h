@@ -39,7 +39,8 @@ class Disk {
   Task<> refresh();
   // Commits a change to the record alone.
   Task<> amend(std::function<void(pb::Disk&)> change);
-  // Destages everything and gives up ownership. No read or write may be running.
+  // Destages everything and gives up ownership. From now on writes that have no number yet are
+  // refused, and the caller must start no read: another host may be writing before this returns.
   Task<> detach();
 
  private:
@@ -53,6 +54,7 @@ class Disk {
   Context& context_;
   const bool needs_recovery_;
   Meter meter_;
+  bool leaving_ = false;
   admission::Turnstile turnstile_;
   Tenure tenure_;
   Stack stack_;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "disk/disk.h"
+#include "host/migration.h"
 
 namespace millpond::host {
 
@@ -12,10 +13,19 @@ struct Attachment {
   Promise<> opened;
   Promise<> revoked;  // its clients must go, and it takes no new ones
   Promise<> removed;  // the host may attach the disk anew
+  // It has given way to a migration. Its clients stay connected, and get nothing but flushes.
+  bool yielded = false;
+  uint64_t arrived_by = 0;  // the migration that a client here has used up
+  Semaphore joining;        // keeps `arrived_by` in step with the record for the next new client
 
   int clients = 0;
   int broken_clients = 0;  // of those, the ones that have gone and left requests running
   Condition clients_changed;
+
+  // Whether the clients that came under `migration` may use the disk.
+  bool admits(uint64_t migration) const {
+    return arrived_by == migration || is_pending(disk->record(), migration);
+  }
 
   bool serving() const {
     return disk && opened.settled() && !revoked.settled() && !disk->has_ended();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
 #include "disk/barring.h"
 #include "host/handover.h"
 
@@ -70,7 +71,36 @@ Task<std::shared_ptr<Attachment>> Attachments::owned(DiskId disk) {
   co_return co_await attach(order);
 }
 
+Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t migration) {
+  const std::shared_ptr<Attachment> attachment = co_await owned(disk);
+  if (!attachment->admits(migration)) {
+    co_await see_through(attachment, attachment->disk->refresh());
+    if (!attachment->admits(migration)) throw migration_over(attachment->disk->record());
+  }
+  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving {}", context_.host);
+  co_return attachment;
+}
+
+// The commit decides between this and a cancellation. It also bars this host, so that the source
+// cannot reconnect and take the disk back before the destination has claimed it.
+Task<> Attachments::give_way(DiskId disk, uint64_t migration) {
+  const std::shared_ptr<Attachment> attachment = co_await visited(disk, migration);
+  co_await attachment->disk->amend([&](pb::Disk& record) {
+    if (!is_pending(record, migration)) throw migration_over(record);
+    disk::bar(record, context_.host);
+  });
+  if (!attachment->serving()) {
+    co_await attachment->removed.get();
+    co_return;
+  }
+  probe("host.gave_way");
+  attachment->yielded = true;
+  attachment->revoked.set();
+  co_await attachment->disk->detach();
+}
+
 Task<> Attachments::detach(pb::DetachOrder order) {
+  if (order.migration() != 0) co_return co_await give_way(order.disk(), order.migration());
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
   const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
@@ -170,7 +200,8 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
       throw Error(Code::kBusy, "another process has started as {}", context_.host);
     }
   } else if (!disk.owner().empty() && order.take_from() == 0) {
-    if (co_await ask_for(network_, uplink_, disk) == Handover::kReleased) co_return std::nullopt;
+    if (co_await ask_for(network_, uplink_, disk, order.migration()) == Handover::kReleased)
+      co_return std::nullopt;
   }
   co_return co_await disk::claim(context_, reader, std::move(*seen), order.unbar());
 }

@@ -25,6 +25,8 @@ class Attachments {
   // As attach, but throws kStale unless the metadata names this host as the owner.
   Task<std::shared_ptr<Attachment>> owned(DiskId disk);
   Task<> detach(pb::DetachOrder order);
+  // As owned, but throws kBusy unless the disk admits the clients of `migration`.
+  Task<std::shared_ptr<Attachment>> visited(DiskId disk, uint64_t migration);
 
   // Takes back the disks of this host's last run.
   Task<> reclaim();
@@ -33,6 +35,7 @@ class Attachments {
   Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
 
  private:
+  Task<> give_way(DiskId disk, uint64_t migration);
   Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
   Task<disk::Claim> acquire(pb::AttachOrder order);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order);

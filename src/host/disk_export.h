@@ -10,9 +10,7 @@ namespace millpond::host {
 class DiskExport : public nbd::Export {
  public:
   explicit DiskExport(std::shared_ptr<Attachment> attachment)
-      : attachment_(std::move(attachment)),
-        disk_(*attachment_->disk),
-        size_(disk_.record().size()) {
+      : attachment_(std::move(attachment)), size_(attachment_->disk->record().size()) {
     ++attachment_->clients;
   }
   ~DiskExport() override {
@@ -22,24 +20,32 @@ class DiskExport : public nbd::Export {
   }
 
   nbd::ExportInfo info() const override { return {.size = size_}; }
-  Task<Rope> read(uint64_t offset, uint32_t length) override { return disk_.read(offset, length); }
+  Task<Rope> read(uint64_t offset, uint32_t length) override { return disk().read(offset, length); }
   Task<> write(uint64_t offset, Bytes data) override {
-    return disk_.write(offset, std::move(data));
+    return disk().write(offset, std::move(data));
   }
-  Task<> zero(uint64_t offset, uint64_t length) override { return disk_.zero(offset, length); }
+  Task<> zero(uint64_t offset, uint64_t length) override { return disk().zero(offset, length); }
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
-    return disk_.allocation(offset, length);
+    return disk().allocation(offset, length);
   }
 
-  Task<> revoked() override { co_await attachment_->revoked.get(); }
+  Task<> revoked() override {
+    co_await attachment_->revoked.get();
+    // The source of a migration flushes once more as it quits, and would wait to reconnect.
+    if (attachment_->yielded) co_await Promise<>().get();
+  }
   void disconnected() override {
     if (!std::exchange(broken_, true)) ++attachment_->broken_clients;
     attachment_->clients_changed.notify_all();
   }
 
  private:
+  disk::Disk& disk() const {
+    if (attachment_->yielded) throw Error(Code::kDenied, "the disk has migrated to another host");
+    return *attachment_->disk;
+  }
+
   const std::shared_ptr<Attachment> attachment_;
-  disk::Disk& disk_;
   const uint64_t size_;
   bool broken_ = false;
 };

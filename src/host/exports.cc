@@ -4,6 +4,7 @@
 #include "disk/barring.h"
 #include "host/disk_export.h"
 #include "host/snapshot_export.h"
+#include "host/visit.h"
 
 namespace millpond::host {
 namespace {
@@ -87,21 +88,37 @@ Task<pb::Snapshot> Exports::find_snapshot(meta::Path path) {
 Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name) {
   const meta::Versioned<pb::Disk> seen = co_await find_disk(std::move(name));
   check_not_barred(seen.record);
+  const auto join_under = [&](uint64_t migration) {
+    return std::bind_front(&Exports::join, this, seen.record.id(), seen.revision, migration);
+  };
+  const pb::Migration& migration = seen.record.migration();
+  if (migration.to() != context_.host) co_return co_await join_under(0)();
+  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, seen.record,
+                                    join_under(migration.id()));
+}
+
+// Makes a client of the disk, as it is at the revision `seen` or later. Uses up `migration`, if
+// any.
+Task<std::unique_ptr<nbd::Export>> Exports::join(DiskId id, Revision seen, uint64_t migration) {
   pb::AttachOrder order;
-  order.set_disk(seen.record.id());
+  order.set_disk(id);
+  order.set_migration(migration);
   const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
   disk::Disk& disk = *attachment->disk;
-  if (seen.revision > disk.revision())
-    co_await attachments_.see_through(attachment, disk.refresh());
+  if (seen > disk.revision()) co_await attachments_.see_through(attachment, disk.refresh());
   check_not_barred(disk.record());
   if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
 
   auto client = std::make_unique<DiskExport>(attachment);
-  if (!disk.record().displaced().empty()) {
-    const auto bar = [host = context_.host](pb::Disk& record) {
+  const Semaphore::Permit turn = co_await attachment->joining.acquire();
+  if (!disk.record().displaced().empty() || migration != 0) {
+    const auto settle = [host = context_.host, migration, &here = *attachment](pb::Disk& record) {
+      if (migration != 0 && !here.admits(migration)) throw migration_over(record);
+      if (is_pending(record, migration)) record.mutable_migration()->clear_to();
       disk::bar_displaced(record, host);
     };
-    co_await attachments_.see_through(attachment, disk.amend(bar));
+    co_await attachments_.see_through(attachment, disk.amend(settle));
+    if (migration != 0) attachment->arrived_by = migration;
   }
   // A write of a broken connection must not land after its replacement's.
   while (attachment->broken_clients > 0) {

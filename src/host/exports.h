@@ -9,8 +9,8 @@ namespace millpond::host {
 
 class Exports : public nbd::Exports {
  public:
-  Exports(disk::Context& context, Attachments& attachments)
-      : context_(context), attachments_(attachments) {}
+  Exports(rpc::Network& network, disk::Context& context, Attachments& attachments)
+      : network_(network), context_(context), attachments_(attachments) {}
 
   Task<std::vector<std::string>> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
@@ -23,8 +23,10 @@ class Exports : public nbd::Exports {
   Task<meta::Versioned<pb::Disk>> find_disk(std::string name);
   Task<pb::Snapshot> find_snapshot(meta::Path path);
   Task<std::unique_ptr<nbd::Export>> open_disk(std::string name);
+  Task<std::unique_ptr<nbd::Export>> join(DiskId id, Revision seen, uint64_t migration);
   void check_not_barred(const pb::Disk& disk) const;
 
+  rpc::Network& network_;
   disk::Context& context_;
   Attachments& attachments_;
   Condition snapshots_changed_;

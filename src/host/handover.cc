@@ -13,20 +13,22 @@ constexpr Duration kDetachTimeout = 30s;
 constexpr Duration kUnreachableFor = 5s;
 constexpr Duration kPoll = 100ms;
 
-Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk) {
+Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
+                    uint64_t migration) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   const auto owner = co_await reader.get(meta::hosts() / disk.owner());
   if (!owner) throw Error(Code::kUnavailable, "it is not registered");
   pb::DetachOrder order;
   order.set_disk(disk.id());
+  order.set_migration(migration);
   co_await network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout);
 }
 
 Task<> keep_asking(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                   Promise<Handover> outcome) {
+                   uint64_t migration, Promise<Handover> outcome) {
   const Time deadline = network.env().now() + kUnreachableFor;
   for (;;) {
-    const Result<> detached = co_await attempt(order_detach(network, meta, disk));
+    const Result<> detached = co_await attempt(order_detach(network, meta, disk, migration));
     const Code code = detached ? Code::kStale : detached.error().code();
     if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
       co_return outcome.set(Handover::kReleased);
@@ -53,10 +55,11 @@ Task<> watch_for_silence(Env& env, cluster::Uplink& uplink, SessionId owner,
 
 }  // namespace
 
-Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk) {
+Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
+                       uint64_t migration) {
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
-  askers.spawn(keep_asking(network, uplink.meta(), disk, outcome));
+  askers.spawn(keep_asking(network, uplink.meta(), disk, migration, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();
 }

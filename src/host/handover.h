@@ -11,7 +11,8 @@ enum class Handover : uint8_t {
 };
 
 // Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
-// reach.
-Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk);
+// reach. Under a `migration` that is pending, the owner gives way in spite of its client.
+Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
+                       uint64_t migration);
 
 }  // namespace millpond::host

@@ -21,7 +21,7 @@ class Host {
         context_(network, uplink_.directory(), uplink_.meta(), options_.name,
                  network.env().random() | 1, options_.memory_bytes),
         attachments_(network, uplink_, context_),
-        exports_(context_, attachments_),
+        exports_(network, context_, attachments_),
         orders_(context_, attachments_, exports_),
         tasks_(network.env()) {
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));

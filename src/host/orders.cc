@@ -3,6 +3,7 @@
 #include "cleaner/rewrite.h"
 #include "control/host_methods.h"
 #include "disk/barring.h"
+#include "host/visit.h"
 
 namespace millpond::host {
 namespace {
@@ -32,6 +33,12 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(control::kRefresh, &Orders::refresh);
+  router_.on(control::kVisitRead, [this](pb::VisitOrder order) {
+    return as_owner(read_for_visitor(attachments_, std::move(order)));
+  });
+  router_.on(control::kVisitAllocation, [this](pb::VisitOrder order) {
+    return as_owner(allocation_for_visitor(attachments_, std::move(order)));
+  });
 }
 
 Task<pb::Done> Orders::attach(pb::AttachOrder order) {

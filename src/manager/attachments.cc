@@ -39,8 +39,10 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (host.empty() && is_served(context, disk)) host = disk.owner();
   if (host.empty()) host = std::exchange(attachment.planned, {});
   if (host.empty()) host = context.hosts.place({&disk, 1}).front();
-  // Any host serves a snapshot when it is opened.
-  if (attachment.snapshot.empty()) {
+  // Any host serves a snapshot when it is opened, and a migrating disk moves when it is written.
+  const bool visits = host == disk.migration().to() && !request.force() &&
+                      std::ranges::count(disk.barred(), host) == 0;
+  if (attachment.snapshot.empty() && !visits) {
     pb::AttachOrder order;
     order.set_disk(disk.id());
     order.set_unbar(true);
@@ -93,14 +95,42 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   co_return true;
 }
 
+Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  auto [disk, revision] = co_await reread(reader, seen);
+  pb::Migration& migration = *disk.mutable_migration();
+  const uint64_t intent = request.intent().id();
+  // Sent again, the command must not renew a leave that has been used since.
+  if (migration.id() == intent) co_return true;
+  if (request.host().empty() || request.host() == disk.owner()) {
+    migration.clear_to();
+  } else if (migration.to() != request.host()) {
+    migration.set_id(intent);
+    migration.set_to(request.host());
+  }
+  auto& barred = *disk.mutable_barred();
+  barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
+
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  transaction.expect(meta::disks() / disk.id(), revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  if (!co_await transaction.commit()) co_return false;
+  const DiskId id = disk.id();
+  co_await context.hosts.nudge(disk.owner(), {&id, 1});
+  co_return true;
+}
+
+// An empty name passes.
+Task<> require_host(Context& context, std::string name) {
+  if (name.empty() || context.roster.host(name) != nullptr) co_return;
+  co_await context.roster.refresh(kOperatorPatience);
+  if (context.roster.host(name) == nullptr) throw no_such_member("host", name);
+}
+
 }  // namespace
 
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
-  if (!request.host().empty() && context.roster.host(request.host()) == nullptr) {
-    co_await context.roster.refresh(kOperatorPatience);
-    if (context.roster.host(request.host()) == nullptr)
-      throw no_such_member("host", request.host());
-  }
+  co_await require_host(context, request.host());
   std::vector<Attachment> attachments;
   std::vector<std::string> disk_names;
   for (const std::string& name : request.names()) {
@@ -126,6 +156,15 @@ Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
     return converge(context,
                     [&, i] { return try_detach(context, unwrap(disks[i]), request.force()); });
+  });
+}
+
+Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request) {
+  co_await require_host(context, request.host());
+  const std::vector names = to_vector(request.names());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+    return converge(context, [&, i] { return try_migrate(context, request, unwrap(disks[i])); });
   });
 }
 

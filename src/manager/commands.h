@@ -22,6 +22,7 @@ Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request);
 // attachments.cc
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request);
 Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request);
+Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request);
 Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request);
 
 // snapshots.cc

@@ -73,6 +73,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage) {
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
   *info.mutable_barred() = disk.barred();
+  info.set_migrating_to(disk.migration().to());
   uint64_t used = usage.bytes_of(disk.layer());
   for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
   info.set_used_bytes(used);

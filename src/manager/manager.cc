@@ -131,6 +131,7 @@ void Manager::add_routes() {
   on(admin::kReset, reset);
   on(admin::kSetLimits, set_limits);
   on(admin::kAcceptLoss, accept_loss);
+  on(admin::kMigrate, migrate);
   on(admin::kCreateSnapshot, create_snapshot);
   on(admin::kListSnapshots, list_snapshots);
   on(admin::kRemoveSnapshots, remove_snapshots);

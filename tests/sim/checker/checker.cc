@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sim/checker/contents.h"
+#include "sim/checker/visits.h"
 
 namespace millpond::sim {
 
@@ -16,10 +17,11 @@ using Session = History::Session;
 
 class Checker {
  public:
-  explicit Checker(const History& history) : history_(history), contents_(history) {}
+  explicit Checker(const History& history)
+      : history_(history), contents_(history), visits_(history) {}
 
   std::vector<Violation> run() {
-    for (const Session& session : history_.sessions) {
+    for (size_t session = 0; session < history_.sessions.size(); ++session) {
       overtaken_.push_back(overtaken_at(session));
       check_not_barred(session);
     }
@@ -47,16 +49,20 @@ class Checker {
   }
 
   // A disk has one host at a time, and there a new connection waits out the writes of a closed one.
-  static bool overtakes(const Session& later, const Session& earlier) {
-    return writes_same_disk(later, earlier) &&
-           later.dialled > (later.host == earlier.host ? earlier.closed : earlier.opened);
+  bool overtakes(size_t later, size_t earlier) const {
+    const Session& a = history_.sessions[later];
+    const Session& b = history_.sessions[earlier];
+    if (!writes_same_disk(a, b)) return false;
+    return a.host == b.host ? a.dialled > b.closed
+                            : visits_.claim(later).start > visits_.claim(earlier).end;
   }
 
-  // The time after which nothing that `session` sent may take effect.
-  Tick overtaken_at(const Session& session) const {
+  // The time after which nothing that the session sent may take effect.
+  Tick overtaken_at(size_t index) const {
+    const Session& session = history_.sessions[index];
     Tick time = kForever;
-    for (const Session& later : history_.sessions) {
-      if (overtakes(later, session)) time = std::min(time, later.opened);
+    for (size_t later = 0; later < history_.sessions.size(); ++later) {
+      if (overtakes(later, index)) time = std::min(time, visits_.claim(later).end);
     }
     for (const History::Restore& restore : history_.restores) {
       if (restore.disk != session.disk || restore.time.end == kForever) continue;
@@ -67,19 +73,24 @@ class Checker {
   }
 
   // A host that still had a client cannot have given its disk up willingly.
-  void check_not_barred(const Session& zombie) {
-    for (const Session& taker : history_.sessions) {
-      if (!overtakes(taker, zombie) || taker.opened > zombie.closed) continue;
+  void check_not_barred(size_t index) {
+    const Session& zombie = history_.sessions[index];
+    for (size_t other = 0; other < history_.sessions.size(); ++other) {
+      const Session& taker = history_.sessions[other];
+      const Tick taken = visits_.claim(other).end;
+      if (!overtakes(other, index) || taken > zombie.closed) continue;
       for (const Session& back : history_.sessions) {
-        if (back.host != zombie.host || !overtakes(back, taker)) continue;
-        if (std::ranges::none_of(history_.attaches, [&](const History::Attach& attach) {
-              return attach.disk == back.disk && attach.host.value_or(back.host) == back.host &&
-                     attach.time.end > zombie.dialled && attach.time.start < back.opened;
-            })) {
-          report(Guarantee::kOneWriter, back.opened, back,
-                 fmt::format("was opened with no attach, after host{} took the disk at {}",
-                             taker.host, seconds(taker.opened)));
-          return;
+        if (back.host != zombie.host || !writes_same_disk(back, taker) || back.dialled < taken) {
+          continue;
+        }
+        const auto lets_back = [&](const History::Attach& attach) {
+          return attach.disk == back.disk && attach.host.value_or(back.host) == back.host &&
+                 attach.time.end > zombie.dialled && attach.time.start < back.opened;
+        };
+        if (std::ranges::none_of(history_.attaches, lets_back)) {
+          return report(Guarantee::kOneWriter, back.opened, back,
+                        fmt::format("was opened with no attach, after host{} took the disk at {}",
+                                    taker.host, seconds(taken)));
         }
       }
     }
@@ -96,6 +107,10 @@ class Checker {
       report(write ? Guarantee::kOverload : Guarantee::kFresh, access,
              access.outcome == Outcome::kFailed ? "failed" : "was refused for want of space");
     }
+    if (access.outcome == Outcome::kDenied &&
+        !visits_.may_have_yielded(access.session, access.time.end)) {
+      report(Guarantee::kOneWriter, access, "was denied, though the disk had not migrated");
+    }
     if (!write || access.outcome != Outcome::kDone) return;
     if (access.time.start > overtaken_[access.session]) {
       report(Guarantee::kOneWriter, access,
@@ -109,6 +124,7 @@ class Checker {
 
   void add_write(const Access& access) {
     const Tick overtaken = overtaken_[access.session];
+    if (access.outcome == Outcome::kDenied) return;
     contents_.add_write(
         history_.sessions[access.session].disk, access.first, access.count,
         {.time = {access.time.start, std::min(access.time.end, overtaken)},
@@ -140,7 +156,9 @@ class Checker {
     for (const Access& write : history_.accesses) {
       if (stamp == kZeros || write.stamp != stamp) continue;
       if (history_.sessions[write.session].disk != reader.disk) return Guarantee::kSnapshots;
-      broken = write.outcome == Outcome::kUnanswered ? Guarantee::kOneWriter : Guarantee::kFresh;
+      const bool shut_out =
+          write.outcome == Outcome::kUnanswered || write.outcome == Outcome::kDenied;
+      broken = shut_out ? Guarantee::kOneWriter : Guarantee::kFresh;
     }
     return broken;
   }
@@ -164,6 +182,7 @@ class Checker {
 
   const History& history_;
   Contents contents_;
+  Visits visits_;
   std::vector<Tick> overtaken_;  // for each session
   std::vector<Violation> violations_;
 };

@@ -49,6 +49,9 @@ struct History {
     Interval time;
   };
 
+  // An operator's leave for a host to take a disk by writing to it. With no host, its withdrawal.
+  using Migration = Attach;
+
   // An NBD connection whose handshake succeeded.
   struct Session {
     size_t disk = 0;
@@ -60,7 +63,7 @@ struct History {
   };
 
   enum class Kind : uint8_t { kRead, kWrite };
-  enum class Outcome : uint8_t { kUnanswered, kDone, kNoSpace, kFailed };
+  enum class Outcome : uint8_t { kUnanswered, kDone, kNoSpace, kDenied, kFailed };
 
   // One sending of one request. Zeroing is a write of kZeros, and a reported hole a read of them.
   struct Access {
@@ -81,6 +84,7 @@ struct History {
   std::deque<Snapshot> snapshots;
   std::deque<Restore> restores;
   std::deque<Attach> attaches;
+  std::deque<Migration> migrations;
   std::deque<Session> sessions;
   std::deque<Access> accesses;
 };

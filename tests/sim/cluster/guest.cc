@@ -124,6 +124,7 @@ void Guest::record(const Pending& pending, const NbdClient::Reply& reply) {
     if (full) probe("sim.guest_saw_no_space");
     spdlog::warn("{} on host{}: error {}: {}", name_, target_.host, reply.error, reply.message);
     access.outcome = full ? History::Outcome::kNoSpace : History::Outcome::kFailed;
+    if (reply.error == nbd::kEPerm) access.outcome = History::Outcome::kDenied;
     return;
   }
   access.outcome = History::Outcome::kDone;

@@ -38,7 +38,7 @@ Task<> Operator::run() {
         &Operator::snapshot, &Operator::roll_back, &Operator::reset, &Operator::resize,
         &Operator::set_limits, &Operator::detach, &Operator::move, &Operator::remove_disk,
         &Operator::remove_snapshot, &Operator::remove_snapshot, &Operator::read_snapshot,
-        &Operator::check}) {
+        &Operator::check, &Operator::migrate, &Operator::migrate}) {
     if (random_.chance(0.6)) enabled.push_back(choice);
   }
   co_await create();
@@ -212,6 +212,34 @@ Task<> Operator::move_disk(size_t disk) {
   if (co_await attach(disk, host, true) && !stage_.calm) {
     tasks_.spawn(live(stage_, {.disk = disk, .host = host}));
   }
+}
+
+Task<bool> Operator::allow_migration(size_t disk, std::optional<size_t> host) {
+  pb::MigrateRequest request;
+  request.add_names(stage_.history.disks[disk].name);
+  if (host) request.set_host(Cluster::host_name(*host));
+  History::Migration& record = stage_.history.migrations.emplace_back(
+      History::Migration{disk, host, {.start = stage_.tick()}});
+  // It lifts a bar, as an attach does.
+  History::Attach* lifted = host ? &stage_.history.attaches.emplace_back(record) : nullptr;
+  const Fate fate = co_await command(admin::kMigrate, request, {Code::kNotFound});
+  if (fate != Fate::kDone) co_return false;
+  record.time.end = stage_.tick();
+  if (lifted != nullptr) lifted->time = record.time;
+  co_return true;
+}
+
+Task<> Operator::migrate() {
+  const size_t disk = random_.pick(disks_);
+  const size_t host = any_host();
+  if (!co_await allow_migration(disk, host) || stage_.calm) co_return;
+  const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
+  for (uint64_t connections = random_.one_of({1, 1, 1, 2}); connections > 0; --connections) {
+    tasks_.spawn(live(stage_, {.disk = disk, .host = host}, stage_.env.now() + copying));
+  }
+  if (random_.chance(0.7)) co_return;
+  co_await stage_.idle(copying);
+  co_await allow_migration(disk, std::nullopt);
 }
 
 Task<> Operator::remove_disk() {

@@ -44,6 +44,9 @@ class Operator {
   Task<> detach();
   Task<> move();
   Task<> move_disk(size_t disk);
+  // Names a destination and starts a machine there, whether or not the source is going to stop.
+  Task<> migrate();
+  Task<bool> allow_migration(size_t disk, std::optional<size_t> host);
   // Starts machines again elsewhere when a host seems dead, as a hasty hypervisor would.
   Task<> restart_stranded();
   Task<> remove_disk();

@@ -51,7 +51,7 @@ std::vector<Request> windows_of(const Plan& plan, uint64_t size) {
   return windows;
 }
 
-Task<> live(Stage& stage, Target target) {
+Task<> live(Stage& stage, Target target, Time writes_from) {
   Random& random = stage.random;
   const Time end = stage.env.now() + random.between(50ms, stage.plan.longest_life);
   const double read_share = target.snapshot ? 1 : random.one_of({0.2, 0.5, 0.8});
@@ -68,7 +68,8 @@ Task<> live(Stage& stage, Target target) {
     for (uint64_t left = random.between(1, 16); left > 0; --left) {
       // A stalled guest keeps a few requests coming, for a zombie host to answer wrongly.
       if (!co_await guest.settle(depth - 1, stage.env.now() + 500ms)) left = 1;
-      guest.submit(draw_request(stage, random.pick(windows), draw_command(random, read_share)));
+      const uint16_t command = draw_command(random, stage.env.now() < writes_from ? 1 : read_share);
+      guest.submit(draw_request(stage, random.pick(windows), command));
       if (random.chance(0.3)) co_await stage.idle(300us);
     }
     if (stage.calm || stage.env.now() >= end) break;

@@ -12,7 +12,8 @@ uint64_t draw_disk_size(Stage& stage);
 // The only ranges of a disk of this size that guests touch, as reads.
 std::vector<Request> windows_of(const Plan& plan, uint64_t size);
 
-// One virtual machine's life: bursts of random requests, then a shutdown or a crash.
-Task<> live(Stage& stage, Target target);
+// One virtual machine's life: bursts of random requests, then a shutdown or a crash. Like the
+// destination of a migration, it may only read at first.
+Task<> live(Stage& stage, Target target, Time writes_from = Time::min());
 
 }  // namespace millpond::sim

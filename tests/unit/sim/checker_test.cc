@@ -24,6 +24,9 @@ class Story {
   }
   void close(size_t session) { history.sessions[session].closed = ++now_; }
   void attach(size_t host) { history.attaches.push_back({0, host, {++now_, ++now_}}); }
+  void migrate(std::optional<size_t> host) {
+    history.migrations.push_back({0, host, {++now_, ++now_}});
+  }
 
   History::Access& send(size_t session, Stamp stamp, uint64_t sector = 0) {
     return history.accesses.emplace_back(History::Access{History::Kind::kWrite,
@@ -101,6 +104,35 @@ TEST_F(CheckerTest, AnAcknowledgementNeedsEveryCopy) {
   EXPECT_EQ(verdict(), kAllowed);
   history.accesses.back().copies = 1;
   EXPECT_EQ(verdict(), kDurable);
+}
+
+TEST_F(CheckerTest, AVisitorTakesTheDiskOnlyByWriting) {
+  migrate(1);
+  const size_t visitor = open(1);
+  write(vm, 1);
+  EXPECT_EQ(reading(visitor, {1}), kAllowed);
+  EXPECT_EQ(reading(visitor, {kZeros}), kFresh);
+  write(visitor, 2);
+  answer(send(vm, 3), Outcome::kDenied);
+  EXPECT_EQ(reading(visitor, {2}), kAllowed);
+  EXPECT_EQ(reading(visitor, {3}), kOneWriter);
+  write(vm, 4);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(CheckerTest, TheSourceIsDeniedNothingBeforeTheVisitorWrites) {
+  migrate(1);
+  open(1);
+  answer(send(vm, 1), Outcome::kDenied);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(CheckerTest, ACancelledMigrationMakesNoVisitors) {
+  migrate(1);
+  migrate(std::nullopt);
+  open(1);
+  write(vm, 1);
+  EXPECT_EQ(verdict(), kOneWriter);
 }
 
 TEST_F(CheckerTest, AReadGivesTheLatestAcknowledgedWrite) {

@@ -1,0 +1,61 @@
+#include "sim/checker/visits.h"
+
+#include <algorithm>
+
+namespace millpond::sim {
+
+Visits::Visits(const History& history)
+    : history_(history),
+      first_sent_(history.sessions.size(), kForever),
+      first_done_(history.sessions.size(), {.start = kForever}) {
+  for (const History::Access& access : history.accesses) {
+    if (access.kind != History::Kind::kWrite) continue;
+    first_sent_[access.session] = std::min(first_sent_[access.session], access.time.start);
+    Interval& first = first_done_[access.session];
+    if (access.outcome == History::Outcome::kDone && access.time.end < first.end) {
+      first = access.time;
+    }
+  }
+  for (const History::Session& session : history.sessions) {
+    visitors_.push_back(may_visit(session));
+    claims_.push_back(visitors_.back() ? first_done_[claims_.size()]
+                                       : Interval{session.dialled, session.opened});
+  }
+}
+
+bool Visits::may_visit(const History::Session& session) const {
+  return !session.snapshot &&
+         std::ranges::any_of(history_.migrations, [&](const History::Migration& migration) {
+           return migration.disk == session.disk && migration.host == session.host &&
+                  migration.time.start < session.opened && !is_over(migration, session.dialled);
+         });
+}
+
+// Whether it had surely been withdrawn, replaced or used up.
+bool Visits::is_over(const History::Migration& migration, Tick by) const {
+  for (size_t i = 0; i < history_.sessions.size(); ++i) {
+    const History::Session& user = history_.sessions[i];
+    if (user.disk == migration.disk && user.host == migration.host &&
+        user.dialled > migration.time.end && first_done_[i].end < by) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(history_.migrations, [&](const History::Migration& later) {
+    return later.disk == migration.disk && later.host != migration.host &&
+           later.time.start > migration.time.end && later.time.end < by;
+  });
+}
+
+bool Visits::may_have_yielded(size_t session, Tick by) const {
+  const History::Session& source = history_.sessions[session];
+  for (size_t i = 0; i < history_.sessions.size(); ++i) {
+    const History::Session& other = history_.sessions[i];
+    if (visitors_[i] && other.disk == source.disk && other.host != source.host &&
+        first_sent_[i] < by && !source.snapshot) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace millpond::sim
