@@ -38,6 +38,8 @@ inline constexpr rpc::Method<pb::DiskInfoRequest, pb::SnapshotList> kListSnapsho
 inline constexpr rpc::Method<pb::RemoveRequest, pb::Outcomes> kRemoveSnapshots{0x0622};
 // If any of the names is taken, throws kExists and makes none.
 inline constexpr rpc::Method<pb::CloneRequest, pb::CloneReply> kClone{0x0623};
+// Takes all at one instant, or none. Throws kBusy if their writes cannot all be paused together.
+inline constexpr rpc::Method<pb::GroupSnapshotRequest, pb::AdminDone> kCreateSnapshots{0x0624};
 
 // Answers while etcd is down too. It also serves `node ls`.
 inline constexpr rpc::Method<pb::StatusRequest, pb::ClusterStatus> kStatus{0x0630};

@@ -5,13 +5,23 @@ namespace millpond::cli {
 namespace {
 
 void add_create(CLI::App& family, Context& context) {
-  auto& request = context.make<pb::SnapshotRequest>();
+  auto& names = context.make<std::vector<std::string>>();
   CLI::App& command =
-      add_command(family, "create", "Freeze a disk's contents, without pausing its writes",
-                  {"snapshot create golden@v1"});
-  add_operand(command, "NAME@SNAP", *request.mutable_snapshot(),
-              "The disk, and a name for the snapshot");
-  command.callback([&] { context.call(admin::kCreateSnapshot, request); });
+      add_command(family, "create", "Freeze a disk's contents, or those of several at one instant",
+                  {"snapshot create golden@v1", "snapshot create db@nightly db-log@nightly"});
+  add_operands(command, "NAME@SNAP", names, "Each disk, and a name for its snapshot");
+  command.callback([&] {
+    // One disk needs no pause.
+    if (names.size() == 1) {
+      pb::SnapshotRequest request;
+      request.set_snapshot(names.front());
+      context.call(admin::kCreateSnapshot, request);
+    } else {
+      pb::GroupSnapshotRequest request;
+      request.mutable_names()->Assign(names.begin(), names.end());
+      context.call(admin::kCreateSnapshots, request);
+    }
+  });
 }
 
 void add_list(CLI::App& family, Context& context) {

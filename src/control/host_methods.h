@@ -18,5 +18,7 @@ inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};
+// Throws kStale once the owner has stopped waiting for the step.
+inline constexpr rpc::Method<pb::CutOrder, pb::CutReply> kCut{0x0512};
 
 }  // namespace millpond::control

@@ -5,12 +5,6 @@
 #include "meta/catalog.h"
 
 namespace millpond::disk {
-namespace {
-
-// Bounds the disk's record, and the layers that a takeover reads.
-constexpr int kMostCuts = 16;
-
-}  // namespace
 
 Disk::Disk(Context& context, Claim claim)
     : context_(context),
@@ -88,7 +82,7 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, bool starts_
     co_await turnstile_.admit_write(record.header, starts_request);
     request.note_admitted();
   }
-  while (!tenure_.has_ended() && (!appender_->has_room() || destager_.tail_is_full())) {
+  while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
     const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();
     if (backpressure) request.note_admitted();
@@ -118,29 +112,6 @@ void Disk::on_end() {
   turnstile_.close();
   if (appender_) appender_->stop();
   progress_.notify_all();
-}
-
-Task<> Disk::snapshot(std::string name, uint64_t intent) {
-  Tenure::Lock lock = co_await tenure_.lock();
-  while (record().cuts_size() >= kMostCuts && !tenure_.has_ended()) {
-    lock = {};
-    co_await progress_.wait();
-    lock = co_await tenure_.lock();
-  }
-  pb::Layer next;
-  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
-    const VersionedLayer& top = stack_.writable();
-    pb::Cut& cut = *disk.add_cuts();
-    cut.set_layer(top.record.id());
-    cut.set_through(appender_->acknowledged());
-    transaction.expect(meta::layers() / top.record.id(), top.revision);
-    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent);
-  };
-  const std::optional<Revision> revision =
-      co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit);
-  if (!revision) throw Error(Code::kExists, "snapshot {}@{} already exists", record().name(), name);
-  stack_.push({std::move(next), *revision});
-  destager_.on_cut();
 }
 
 Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {

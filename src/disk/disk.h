@@ -9,6 +9,7 @@
 #include "cleaner/cleaner.pb.h"
 #include "disk/destager.h"
 #include "disk/reading.h"
+#include "disk/shared_cut.h"
 #include "disk/takeover.h"
 
 namespace millpond::disk {
@@ -33,6 +34,7 @@ class Disk {
   Task<> zero(uint64_t offset, uint64_t length);
 
   Task<> snapshot(std::string name, uint64_t intent);
+  Task<> share_cut(SharedCut cut);
   // Throws kStale unless the order is for the layer that is filling.
   Task<pb::Cleaned> clean(pb::Cleaning order);
   // Picks up an operator's changes to the record, or learns of a takeover.
@@ -45,6 +47,9 @@ class Disk {
 
  private:
   Task<Seq> append(log::Record record, Meter::Request& request, bool starts_request = true);
+  Task<Tenure::Lock> lock_for_cut();
+  Task<Seq> pause_writes(const SharedCut& cut);
+  Task<> settle_shared_cut(const Tenure::Lock& lock);
   void on_destaged();
   void on_acknowledged(log::Record record);
   void on_end();
@@ -55,6 +60,7 @@ class Disk {
   const bool needs_recovery_;
   Meter meter_;
   bool leaving_ = false;
+  bool paused_ = false;
   admission::Turnstile turnstile_;
   Tenure tenure_;
   Stack stack_;
@@ -62,7 +68,8 @@ class Disk {
   Destager destager_;
   Reading reading_;
   std::optional<appender::Appender> appender_;
-  Condition progress_;  // a record was acknowledged, a batch destaged, or the tenure ended
+  Condition
+      progress_;  // a record was acknowledged, a batch destaged, or a pause or the tenure ended
   TaskGroup tasks_;
 };
 

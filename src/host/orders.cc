@@ -22,7 +22,10 @@ Task<Reply> as_owner(Task<Reply> work) {
 }  // namespace
 
 Orders::Orders(disk::Context& context, Attachments& attachments, Exports& exports)
-    : context_(context), attachments_(attachments), exports_(exports) {
+    : context_(context),
+      attachments_(attachments),
+      exports_(exports),
+      cuts_(context.env, attachments) {
   const auto handle = [this](auto method, auto handler) {
     router_.on(method, [this, handler](auto order) {
       return as_owner((this->*handler)(std::move(order)));
@@ -33,6 +36,8 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(control::kRefresh, &Orders::refresh);
+  router_.on(control::kCut,
+             [this](pb::CutOrder order) { return as_owner(cuts_.take_step(std::move(order))); });
   router_.on(control::kVisitRead, [this](pb::VisitOrder order) {
     return as_owner(read_for_visitor(attachments_, std::move(order)));
   });

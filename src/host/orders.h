@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/exports.h"
+#include "host/shared_cuts.h"
 
 namespace millpond::host {
 
@@ -21,6 +22,7 @@ class Orders {
   disk::Context& context_;
   Attachments& attachments_;
   Exports& exports_;
+  SharedCuts cuts_;
   rpc::Router router_;
 };
 

@@ -31,6 +31,9 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
 Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request);
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request);
 
+// group_snapshot.cc
+Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request);
+
 // listing.cc
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request);
 Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request);

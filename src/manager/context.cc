@@ -147,6 +147,14 @@ Task<> release(Context& context, pb::Disk disk, bool force) {
   co_await context.hosts.order(disk.owner(), control::kDetach, order);
 }
 
+Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot) {
+  const auto existing = co_await reader.get(meta::snapshots(disk.id()) / snapshot);
+  if (!existing) co_return false;
+  if (intent != 0 && existing->record.intent() == intent) co_return true;
+  throw Error(Code::kExists, "the snapshot {}@{} exists; remove it, or choose another name",
+              disk.name(), snapshot);
+}
+
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer) {
   layer.record.clear_disk();
   meta::next_term(layer.record);

@@ -61,6 +61,9 @@ Task<bool> rescue(Context& context, pb::Disk disk);
 // One step towards a disk with no owner. Throws kBusy if it has a client, unless `force`.
 Task<> release(Context& context, pb::Disk disk, bool force);
 
+// Whether the command has taken that snapshot already. Throws kExists if another has.
+Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);
+
 // Marks a writable layer as one that its disk will write no more.
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer);
 

@@ -99,7 +99,7 @@ void Hosts::check_can_serve(const pb::Host& host) const {
   }
 }
 
-Task<> Hosts::send(std::string name, uint16_t method, Rope order) {
+Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   const pb::Host* known = roster_.host(name);
   if (known == nullptr) throw Error(Code::kUnavailable, "host {} has not registered", name);
   const pb::Host host = *known;
@@ -116,7 +116,7 @@ Task<> Hosts::send(std::string name, uint16_t method, Rope order) {
     if (answer) break;
     check_can_serve(host);
   }
-  unwrap(std::move(*answer));
+  co_return unwrap(std::move(*answer));
 }
 
 Task<> Hosts::nudge(std::string host, std::span<const DiskId> disks) {

@@ -32,9 +32,13 @@ class Hosts {
   std::vector<std::string> place(std::span<const pb::Disk> disks);
 
   // An order may take long. It ends with kUnavailable, and the reason, once it cannot succeed.
+  template <class Order, class Reply>
+  Task<Reply> ask(std::string host, rpc::Method<Order, Reply> method, Order order) {
+    co_return rpc::decode<Reply>(co_await send(std::move(host), method.id, rpc::encode(order)));
+  }
   template <class Order>
-  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, const Order& order) {
-    return send(std::move(host), method.id, rpc::encode(order));
+  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, Order order) {
+    co_await ask(std::move(host), method, std::move(order));
   }
   // Tells the host, if there is one and it answers soon, that these disks' records have changed.
   Task<> nudge(std::string host, std::span<const DiskId> disks);
@@ -48,7 +52,7 @@ class Hosts {
     std::set<LayerId> images;
   };
 
-  Task<> send(std::string name, uint16_t method, Rope order);
+  Task<Bytes> send(std::string name, uint16_t method, Rope order);
   void check_can_serve(const pb::Host& host) const;
   Load& load_of(const pb::Host& host);
 

@@ -133,6 +133,7 @@ void Manager::add_routes() {
   on(admin::kAcceptLoss, accept_loss);
   on(admin::kMigrate, migrate);
   on(admin::kCreateSnapshot, create_snapshot);
+  on(admin::kCreateSnapshots, create_snapshots);
   on(admin::kListSnapshots, list_snapshots);
   on(admin::kRemoveSnapshots, remove_snapshots);
   on(admin::kClone, clone);

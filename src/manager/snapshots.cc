@@ -56,11 +56,7 @@ Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot sna
 
 Task<bool> try_snapshot(Context& context, pb::Disk seen, std::string name, uint64_t intent) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  if (const auto existing = co_await reader.get(meta::snapshots(seen.id()) / name)) {
-    if (intent != 0 && existing->record.intent() == intent) co_return true;
-    throw Error(Code::kExists, "the snapshot {}@{} exists; remove it, or choose another name",
-                seen.name(), name);
-  }
+  if (co_await has_taken(reader, intent, seen, name)) co_return true;
   auto [disk, revision] = co_await reread(reader, seen);
   if (!disk.owner().empty()) {
     if (co_await rescue(context, disk)) co_return false;

@@ -103,9 +103,15 @@ bool Contents::read_snapshot(size_t snapshot, uint64_t sector, Stamp stamp) {
 }
 
 std::vector<std::string> Contents::torn_snapshots() {
+  // A group is as late as the latest write that any of its members holds.
+  for (size_t i = 0; i < snapshots_.size(); ++i) {
+    Tick& start = snapshots_[history_.snapshots[i].group.value_or(i)].point.start;
+    start = std::max(start, snapshots_[i].point.start);
+  }
   std::vector<std::string> torn;
   for (size_t i = 0; i < snapshots_.size(); ++i) {
-    const Snapshot& state = snapshots_[i];
+    Snapshot& state = snapshots_[i];
+    state.point.start = snapshots_[history_.snapshots[i].group.value_or(i)].point.start;
     if (state.point.start == history_.snapshots[i].taken.start) continue;
     for (const auto& [sector, stamp] : state.seen) {
       if (!sources(state.disk, sector, state.point, stamp).empty()) continue;

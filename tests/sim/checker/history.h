@@ -33,6 +33,7 @@ struct History {
     size_t disk = 0;
     Interval taken;
     Tick removal_asked = kForever;
+    std::optional<size_t> group = std::nullopt;  // the first of those taken at the same instant
   };
 
   // A rollback or reset that was not refused.

@@ -33,12 +33,26 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
 
 Task<> Operator::run() {
   std::vector<Command> enabled{&Operator::create};
-  for (const Command choice :
-       {&Operator::clone, &Operator::clone, &Operator::snapshot, &Operator::snapshot,
-        &Operator::snapshot, &Operator::roll_back, &Operator::reset, &Operator::resize,
-        &Operator::set_limits, &Operator::detach, &Operator::move, &Operator::remove_disk,
-        &Operator::remove_snapshot, &Operator::remove_snapshot, &Operator::read_snapshot,
-        &Operator::check, &Operator::migrate, &Operator::migrate}) {
+  for (const Command choice : {&Operator::clone,
+                               &Operator::clone,
+                               &Operator::snapshot,
+                               &Operator::snapshot,
+                               &Operator::snapshot,
+                               &Operator::roll_back,
+                               &Operator::reset,
+                               &Operator::resize,
+                               &Operator::set_limits,
+                               &Operator::detach,
+                               &Operator::move,
+                               &Operator::remove_disk,
+                               &Operator::remove_snapshot,
+                               &Operator::remove_snapshot,
+                               &Operator::read_snapshot,
+                               &Operator::check,
+                               &Operator::snapshot_group,
+                               &Operator::snapshot_group,
+                               &Operator::migrate,
+                               &Operator::migrate}) {
     if (random_.chance(0.6)) enabled.push_back(choice);
   }
   co_await create();
@@ -134,9 +148,37 @@ Task<> Operator::snapshot() {
   stage_.history.snapshots.push_back({request.snapshot(), disk, {.start = stage_.tick()}});
   if (co_await command(admin::kCreateSnapshot, request, {Code::kNotFound}) != Fate::kDone)
     co_return;
-  stage_.history.snapshots[index].taken.end = stage_.tick();
+  add_snapshot(index);
+}
+
+void Operator::add_snapshot(size_t index) {
+  History::Snapshot& snapshot = stage_.history.snapshots[index];
+  snapshot.taken.end = stage_.tick();
   snapshots_.insert(index);
-  snapshot_sizes_[index] = tenancies_.at(disk).size;
+  snapshot_sizes_[index] = tenancies_.at(snapshot.disk).size;
+}
+
+Task<> Operator::snapshot_group() {
+  if (snapshots_.size() >= stage_.plan.max_snapshots) co_return;
+  co_await stage_.writing.wait_until(stage_.env.now() + 1s);
+  const size_t first = stage_.history.snapshots.size();
+  pb::GroupSnapshotRequest request;
+  for (const size_t disk : disks_) {
+    if (random_.chance(0.2)) continue;
+    const std::string name =
+        fmt::format("{}@s{}", stage_.history.disks[disk].name, stage_.history.snapshots.size());
+    request.add_names(name);
+    stage_.history.snapshots.push_back({name, disk, {.start = stage_.tick()}, kForever, first});
+  }
+  if (request.names().empty()) co_return;
+  // Guests are mostly idle, and only writes that race with the pause can show a torn group.
+  stage_.hurry_until = stage_.env.now() + 50ms;
+  stage_.hurried.notify_all();
+  if (co_await command(admin::kCreateSnapshots, request, {Code::kNotFound, Code::kBusy}) !=
+      Fate::kDone) {
+    co_return;
+  }
+  for (int i = 0; i < request.names_size(); ++i) add_snapshot(first + i);
 }
 
 void Operator::record_restore(History::Restore restore, Fate fate) {

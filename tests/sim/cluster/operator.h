@@ -37,6 +37,8 @@ class Operator {
   Task<> create();
   Task<> clone();
   Task<> snapshot();
+  Task<> snapshot_group();
+  void add_snapshot(size_t index);
   Task<> roll_back();
   Task<> reset();
   Task<> resize();

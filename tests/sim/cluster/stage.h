@@ -35,6 +35,9 @@ struct Stage {
   // Faults wait for these, since a fault at a random time would mostly strike an idle cluster.
   Condition writing;
   Condition commanding;
+  // Guests do not rest between bursts until then.
+  Time hurry_until;
+  Condition hurried;
   // A host runs on, and may not know for a while that its disks have been taken.
   Condition host_stranded;
 };

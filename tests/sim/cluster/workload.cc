@@ -73,7 +73,9 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
       if (random.chance(0.3)) co_await stage.idle(300us);
     }
     if (stage.calm || stage.env.now() >= end) break;
-    co_await stage.idle(stage.plan.burst_gap);
+    if (stage.env.now() < stage.hurry_until) continue;
+    co_await stage.hurried.wait_until(stage.env.now() +
+                                      random.between(0ns, 2 * stage.plan.burst_gap));
   }
   co_await guest.settle(0, stage.env.now() + (random.chance(0.3) ? random.between(0ms, 1ms) : 1s));
 }

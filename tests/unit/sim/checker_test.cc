@@ -135,6 +135,24 @@ TEST_F(CheckerTest, ACancelledMigrationMakesNoVisitors) {
   EXPECT_EQ(verdict(), kOneWriter);
 }
 
+TEST_F(CheckerTest, AGroupHoldsNoWriteWithoutThoseBeforeItOnOtherDisks) {
+  history.disks.push_back({.name = "d1"});
+  const size_t other = open(1, 1);
+  const size_t first = begin_snapshot();
+  const size_t second = begin_snapshot();
+  history.snapshots[second].disk = 1;
+  write(vm, 1);
+  write(other, 2);
+  end_snapshot(first);
+  end_snapshot(second);
+  read(open(0, 1, second), 2);
+  const size_t reader = open(0, 0, first);
+  EXPECT_EQ(reading(reader, {kZeros}), kAllowed);
+  history.snapshots[second].group = first;
+  EXPECT_EQ(reading(reader, {kZeros}), kSnapshots);
+  EXPECT_EQ(reading(reader, {1}), kAllowed);
+}
+
 TEST_F(CheckerTest, AReadGivesTheLatestAcknowledgedWrite) {
   EXPECT_EQ(reading(vm, {kZeros}), kAllowed);
   write(vm, 1);
