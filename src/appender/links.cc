@@ -64,12 +64,15 @@ Task<> Links::keep_choosing() {
   }
 }
 
-// Rendezvous hashing: a node that comes or goes moves only the hosts that would choose it.
+// The logs that the managers dealt to this host, and then the rest by rendezvous hashing, which
+// scatters the hosts of a failed node.
 std::vector<const pb::NodeView*> Links::ranked_nodes() const {
   std::vector<const pb::NodeView*> nodes;
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
   std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
-    return std::pair(view->node().draining(), mix(rank_seed_, view->node().id()));
+    const pb::Node& node = view->node();
+    const bool dealt = std::ranges::count(directory().view().first_logs(), node.id()) != 0;
+    return std::tuple(node.draining(), !dealt, mix(rank_seed_, node.id()));
   });
   return nodes;
 }

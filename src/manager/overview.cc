@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/mix.h"
 
 namespace millpond::manager {
 namespace {
@@ -69,6 +70,7 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   reply.set_groups_tag(groups_tag_);
   pb::ClusterView& view = *reply.mutable_view() = nodes_;
   view.set_revision(revision_);
+  for (const NodeId node : deal_.of(pulse.heartbeat().host().name())) view.add_first_logs(node);
   if (pulse.groups_tag() != groups_tag_) *view.mutable_groups() = groups_.groups();
   return reply;
 }
@@ -102,19 +104,24 @@ void Overview::update() {
     add_groups(groups_);
     const uint64_t tag = tag_of(groups_, true);
     changed |= std::exchange(groups_tag_, tag) != tag;
+    changed |= deal_.update(roster_.records());
   }
   if (!changed) return;
   published_ = env_.now();
   nodes_ = next;
-  nodes_tag_ = tag_of(nodes_, informed);
+  nodes_tag_ = tag_of_nodes(nodes_);
   log_changes(directory_, next, informed);
   *next.mutable_groups() = groups_.groups();
   next.set_revision(revision_);
   directory_.update(std::move(next), informed);
 }
 
+uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
+  return mix(deal_.tag(), tag_of(part, informed_));
+}
+
 bool Overview::worth_sending(const pb::ClusterView& next) const {
-  if (env_.now() - published_ >= kUsageInterval) return tag_of(next, informed_) != nodes_tag_;
+  if (env_.now() - published_ >= kUsageInterval) return tag_of_nodes(next) != nodes_tag_;
   return next.cluster() != nodes_.cluster() || next.hosts() > nodes_.hosts() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }

@@ -4,6 +4,7 @@
 #include "cluster/directory.h"
 #include "io/task_group.h"
 #include "manager/liveness.h"
+#include "manager/log_deal.h"
 #include "manager/roster.h"
 
 namespace millpond::manager {
@@ -28,6 +29,7 @@ class Overview {
   void update();
   pb::ClusterView nodes_part() const;
   void add_groups(pb::ClusterView& view) const;
+  uint64_t tag_of_nodes(const pb::ClusterView& part) const;
   bool worth_sending(const pb::ClusterView& next) const;
 
   Env& env_;
@@ -40,6 +42,7 @@ class Overview {
   Revision revision_ = 0;
   pb::ClusterView nodes_;
   pb::ClusterView groups_;
+  LogDeal deal_;
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;
   Time published_;

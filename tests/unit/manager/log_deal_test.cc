@@ -1,0 +1,75 @@
+#include "manager/log_deal.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace millpond::manager {
+namespace {
+
+Roster::Records site_of(int hosts, int nodes, int domains = 1000) {
+  Roster::Records records;
+  records.cluster.set_copies(2);
+  for (int i = 0; i < hosts; ++i) records.hosts[fmt::format("host{}", i)] = {};
+  for (int i = 0; i < nodes; ++i) {
+    pb::Node& node = records.nodes.emplace_back();
+    node.set_id(i + 1);
+    node.set_domain(fmt::format("rack{}", i % domains));
+  }
+  return records;
+}
+
+std::map<NodeId, int> loads_of(const Roster::Records& records) {
+  LogDeal deal;
+  deal.update(records);
+  std::map<NodeId, int> loads;
+  for (const auto& [name, host] : records.hosts) {
+    for (const NodeId node : deal.of(name)) ++loads[node];
+  }
+  return loads;
+}
+
+int hosts_moved(const Roster::Records& before, const Roster::Records& after) {
+  LogDeal deal;
+  deal.update(before);
+  const LogDeal old = deal;
+  deal.update(after);
+  return static_cast<int>(std::ranges::count_if(
+      before.hosts, [&](const auto& host) { return old.of(host.first) != deal.of(host.first); }));
+}
+
+TEST(LogDeal, NoLogGetsMoreThanOneHostAboveItsShare) {
+  for (const int nodes : {3, 6, 24, 100, 1000}) {
+    const auto loads = loads_of(site_of(4 * nodes, nodes));
+    EXPECT_LE(std::ranges::max(loads | std::views::values), 9) << nodes << " nodes";
+  }
+}
+
+TEST(LogDeal, CopiesGoToDifferentDomainsEvenIfThatOverloadsOne) {
+  EXPECT_EQ(loads_of(site_of(30, 3, 2)).at(2), 30);
+}
+
+TEST(LogDeal, LeavesOutDrainingNodes) {
+  Roster::Records records = site_of(30, 4);
+  records.nodes[0].set_draining(true);
+  EXPECT_FALSE(loads_of(records).contains(1));
+}
+
+TEST(LogDeal, MostHostsKeepTheirLogsWhenTheClusterGrows) {
+  EXPECT_LT(hosts_moved(site_of(400, 90), site_of(401, 90)), 40);
+  EXPECT_LT(hosts_moved(site_of(400, 90), site_of(400, 91)), 80);
+}
+
+TEST(LogDeal, GivesWhatThereIs) {
+  LogDeal deal;
+  deal.update(site_of(1, 0));
+  EXPECT_TRUE(deal.of("host0").empty());
+  deal.update(site_of(1, 1));
+  EXPECT_EQ(deal.of("host0"), std::vector<NodeId>{1});
+  EXPECT_TRUE(deal.of("stranger").empty());
+}
+
+}  // namespace
+}  // namespace millpond::manager
