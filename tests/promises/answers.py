@@ -9,7 +9,10 @@ from .record import DONE, ENDING, REFUSED, UNANSWERED, Shape
 
 
 def check_errors(history: History, findings: Findings) -> None:
-    """The only errors are a write's ENOSPC, and any on a snapshot that is being removed."""
+    """The only errors are a write's ENOSPC, and any on a snapshot that is being removed.
+
+    EPERM on a disk is for `Ownership` to judge.
+    """
     removals: dict[str, float] = {}
     for command in history.runs_of("snapshot", "rm"):
         removals.setdefault(command.words[2], command.start)
@@ -18,7 +21,7 @@ def check_errors(history: History, findings: Findings) -> None:
         if sent.outcome == "ENOSPC":
             if sent.kind != "write":
                 findings.broken(Promise.OVERLOAD, export, "refused", sent)
-        elif sent.outcome != UNANSWERED:
+        elif sent.outcome != UNANSWERED and (sent.outcome != "EPERM" or "@" in export):
             excused = sent.outcome == DONE or removals.get(export, sent.end) < sent.end
             findings.check(Promise.NO_ERRORS, excused, export, sent)
 
@@ -50,9 +53,7 @@ def check_names(history: History, findings: Findings) -> None:
                 made.setdefault(name, set()).add(command.outcome)
             case ["snapshot", "create", *names]:
                 for name in names:
-                    # Each of several may fail by itself.
-                    partly = len(names) > 1 and command.outcome == REFUSED
-                    made.setdefault(name, set()).add(UNANSWERED if partly else command.outcome)
+                    made.setdefault(name, set()).add(command.outcome)
             case ["disk" | "snapshot", "rm", name]:
                 removed.setdefault(name, set()).add(command.outcome)
             case ["disk", "ls", "--json"] if command.outcome == DONE:

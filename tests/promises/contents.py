@@ -6,7 +6,6 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import Cut, History, Life
-from .ownership import fenced_at
 from .record import DONE, UNANSWERED, Request, Run
 from .register import Register, Span
 from .stamp import GARBAGE, ZERO
@@ -27,13 +26,12 @@ class Contents:
             self._earliest[cut.start] = min(
                 cut.end, max([self._earliest[cut.start], cut.start, *starts]))
 
-    def check(self, life: Life) -> None:
+    def check(self, life: Life, fences: dict[int, float]) -> None:
         if life.parent is not None and not self._images[life.parent]:
             return  # Only in a run that was cut short, which is a violation itself.
         base = self._images[life.parent] if life.parent else [(0, 1 << 62, ZERO)]
         writes: list[tuple[Run, Span]] = [
             (run, Span(-math.inf, -math.inf, run[2], life)) for run in base]
-        fences = fenced_at(life)
         reads: list[tuple[Run, Span]] = []
         for sent in life.requests:
             if sent.kind == "read":
@@ -69,8 +67,8 @@ class Contents:
                 checked.update([Promise.FRESH, Promise.INTACT])
                 checked[Promise.CLONES] += life.parent is not None
             elif sent.kind != "read":
-                checked[{DONE: Promise.DURABLE, UNANSWERED: Promise.ONE_WRITER}.get(
-                    sent.outcome, Promise.OVERLOAD)] += 1
+                checked[{DONE: Promise.DURABLE, "ENOSPC": Promise.OVERLOAD}.get(
+                    sent.outcome, Promise.ONE_WRITER)] += 1
         checked[Promise.SNAPSHOT] += sum(bool(cut.reads) for cut in life.cuts)
 
     def _blame(self, life: Life, read: Span, write: Span | None, hider: Span | None) -> Promise:
@@ -78,13 +76,13 @@ class Contents:
         origin = self._writes.get(read.stamp)
         if read.stamp == GARBAGE or (read.stamp != ZERO and not origin):
             return Promise.INTACT
-        if origin and origin.outcome not in (DONE, UNANSWERED):
+        if origin and origin.outcome == "ENOSPC":
             return Promise.OVERLOAD
         if isinstance(read.source, Cut) or (hider and isinstance(hider.source, Cut)):
             return Promise.SNAPSHOT
         if not write and not any(origin is sent for sent in life.requests):
             return Promise.CLONES
-        if origin and origin.outcome == UNANSWERED:
+        if origin and origin.outcome != DONE:
             return Promise.ONE_WRITER
         if hider and _acknowledged(hider) and not _same_link(hider, read):
             return Promise.DURABLE

@@ -23,6 +23,7 @@ class Site:
     edges: list[int]
     disks: list[str] = field(default_factory=list)
     snapshots: list[str] = field(default_factory=list)
+    desks: list["Desk"] = field(default_factory=list)
     calm: threading.Event = field(default_factory=threading.Event)  # Start nothing new.
     over: threading.Event = field(default_factory=threading.Event)  # Give up what was started.
 
@@ -56,20 +57,24 @@ class Desk(threading.Thread):
         self._snapshots: list[str] = []
         self._unread: set[str] = set()
         self._litter: list[str] = []
+        self._turn = threading.Lock()  # Another desk holds it while it snapshots this one's disk.
         self.guests: list[Guest] = []  # The last is the VM, and the others are its zombies.
 
     def run(self) -> None:
         actions = {self._snapshot: 6, self._read_snapshot: 4, self._drop_snapshot: 2,
                    self._move: 2, self._force: 2, self._start_twice: 1, self._detach: 1,
-                   self._roll_back: 1, self._reset: 1, self._replace: 1}
-        self._replace()
+                   self._roll_back: 1, self._reset: 1, self._replace: 1, self._migrate: 2}
+        with self._turn:
+            self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
-            self._tend()
-            if self._rng.random() < 0.6:
-                self._rng.choices(list(actions), list(actions.values()))[0]()
-        self._kill_guests(spare=1)
-        for snapshot in list(self._unread):
-            self._learn(snapshot)
+            with self._turn:
+                self._tend()
+                if self._rng.random() < 0.6:
+                    self._rng.choices(list(actions), list(actions.values()))[0]()
+        with self._turn:
+            self._kill_guests(spare=1)
+            for snapshot in list(self._unread):
+                self._learn(snapshot)
 
     def stop(self) -> None:
         self._kill_guests()
@@ -95,13 +100,20 @@ class Desk(threading.Thread):
                 self._litter.pop(0)
 
     def _snapshot(self) -> None:
-        if len(self._snapshots) >= 3:
+        """Sometimes with other desks' disks, at one instant."""
+        while len(self._snapshots) >= 3:
             self._drop_snapshot()
-        snapshot = f"{self._disk}@{next(self._names)}"
-        if self._site.make("snapshot", "create", snapshot):
-            self._snapshots.append(snapshot)
-            self._unread.add(snapshot)
-            self._site.snapshots.append(snapshot)
+        others = self._rng.sample(self._site.desks, self._rng.choice([0, 0, 0, 3]))
+        others = [desk for desk in others if desk._disk and desk._turn.acquire(blocking=False)]
+        name = next(self._names)
+        snapshots = {desk: f"{desk._disk}@{name}" for desk in [self, *others]}
+        if self._site.make("snapshot", "create", *snapshots.values()):
+            for desk, snapshot in snapshots.items():
+                desk._snapshots.append(snapshot)
+                desk._unread.add(snapshot)
+                self._site.snapshots.append(snapshot)
+        for desk in others:
+            desk._turn.release()
 
     def _read_snapshot(self) -> None:
         for snapshot in self._any(self._site.snapshots):
@@ -128,6 +140,19 @@ class Desk(threading.Thread):
         self.guests.pop().kill()
         time.sleep(self._rng.choice([0, 0, 0.6]))
         self._boot(self._host())
+
+    def _migrate(self) -> None:
+        """The destination reads beside the source, and then writes or is cancelled."""
+        host = self._host(but=self.guests[-1].host)
+        if self._pond.command("disk", "migrate", self._disk, "--to", host).outcome == DONE:
+            destination = self._start_guest(host, writing=False)
+            time.sleep(self._rng.uniform(0, 1.5))
+            if self._rng.random() < 0.2:
+                self.guests.pop().kill()
+            else:
+                destination.writing = True
+                time.sleep(self._rng.uniform(0, 1.5))
+        self._site.insist("disk", "migrate", self._disk, "--cancel")
 
     def _force(self) -> None:
         self._boot(self._host(but=self.guests[-1].host), "--force")
@@ -176,10 +201,12 @@ class Desk(threading.Thread):
         self._pond.command("disk", "attach", self._disk, "--host", host, *options)
         self._start_guest(host)
 
-    def _start_guest(self, host: str) -> None:
+    def _start_guest(self, host: str, writing: bool = True) -> Guest:
         guest = Guest(self._pond, self._disk, host, self._site.edges, self._rng.random())
+        guest.writing = writing
         guest.start()
         self.guests.append(guest)
+        return guest
 
     def _kill_guests(self, spare: int = 0) -> None:
         while len(self.guests) > spare:

@@ -54,6 +54,7 @@ class Guest(threading.Thread):
         self.born = self.last_answer = time.monotonic()
         self.last_write = 0.0
         self.connected = False
+        self.writing = True
         self._pond, self._disk, self._edges = pond, disk, edges
         self._rng = random.Random(seed)
         self._depth = self._rng.choice([1, 4, 16])
@@ -91,13 +92,15 @@ class Guest(threading.Thread):
                     link.send(*(backlog.pop(0) if backlog else self._draw()))
                 due = now + self._pause * burst
             for request in link.collect(max(1, int((due - now) * 1000)) if room > 0 else 50):
-                self.last_answer = request.end
+                if request.outcome != "EPERM":
+                    self.last_answer = request.end
                 if request.kind == "write" and request.outcome == DONE:
                     self.last_write = request.start
 
     def _draw(self) -> Plan:
         rng, cells = self._rng, len(self._edges) - 1
         kind = rng.choices(["read", "write", "zero", "trim"], [45, 47, 4, 4])[0]
+        kind = kind if self.writing else "read"
         first = rng.choice(self._recent) if rng.random() < 0.3 else rng.randrange(cells)
         self._recent = self._recent[-7:] + [first]
         span = rng.randint(1, rng.choices([1, 4, 30, cells], [60, 33, 6.5, 0.5])[0])

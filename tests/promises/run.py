@@ -28,7 +28,7 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool) -> N
         "".join(traceback.format_exception(failure.exc_value))))
     pond = Pond(program, folder / "pond", recorder, marked=cuts)
     site = Site(pond, draw_edges(rng))
-    desks = [Desk(site, f"desk{number}", rng.random()) for number in range(DESKS)]
+    desks = site.desks = [Desk(site, f"desk{number}", rng.random()) for number in range(DESKS)]
     try:
         pond.up(_options(shape, rng))
         faults = Faults(site, Network(pond) if cuts else None, shape.copies, rng.random())

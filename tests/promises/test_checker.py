@@ -162,6 +162,53 @@ def test_zombie_reconnects(planted: bool, dropped: bool) -> None:
 
 
 @both
+def test_source_writes_after_a_migration(planted: bool) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    story.write(story.vm, 1)
+    story.write(destination, 2)
+    story.write(story.vm, 3, DONE if planted else "EPERM")
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
+def test_destination_reads_stale_data(planted: bool) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    story.write(story.vm, 1)
+    story.read(destination, ZERO if planted else 1)
+    story.expect(Promise.DURABLE, planted)
+
+
+@both
+def test_source_is_refused_before_the_destination_writes(planted: bool) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    story.read(destination, ZERO)
+    if not planted:
+        story.write(destination, 1, UNANSWERED)
+    story.write(story.vm, 2, "EPERM")
+    story.expect(Promise.NO_ERRORS, planted)
+
+
+@both
+def test_snapshots_of_two_disks_are_of_two_instants(planted: bool) -> None:
+    story = Story()
+    story.command("disk create b --size 4K")
+    other = story.open("b", "host1")
+    command = story.command("snapshot create a@s b@s")
+    story.write(story.vm, 1)
+    story.write(other, 2)
+    command.end = story.now()
+    story.read(story.open("a@s", "host2"), ZERO if planted else 1)
+    story.read(story.open("b@s", "host2"), 2)
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
 def test_snapshot_lacks_an_earlier_write(planted: bool) -> None:
     story = Story()
     story.write(story.vm, 1)

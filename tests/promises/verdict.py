@@ -6,7 +6,7 @@ from .answers import check_copies, check_errors, check_names
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
-from .ownership import check_ownership
+from .ownership import Ownership
 from .record import Demand, Event, Shape, only
 
 
@@ -16,8 +16,9 @@ def judge(records: Iterable[list[Event]]) -> Findings:
         history = History(events)
         contents = Contents(history, findings)
         for life in history.lives:
-            contents.check(life)
-            check_ownership(history, life, findings)
+            ownership = Ownership(history, life)
+            ownership.check(findings)
+            contents.check(life, ownership.fenced_at())
         check_errors(history, findings)
         check_copies(history, only(Shape, events)[0], findings)
         check_names(history, findings)
