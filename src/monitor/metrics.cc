@@ -1,5 +1,6 @@
 #include "monitor/metrics.h"
 
+#include <absl/strings/str_cat.h>
 #include <google/protobuf/reflection.h>
 #include <prometheus/text_serializer.h>
 
@@ -61,7 +62,7 @@ void Metrics::add_field(const std::string& prefix, const Message& message,
     for (const Message& item : fields.GetRepeatedFieldRef<Message>(message, &field)) {
       Labels own = labels;
       own.push_back({label, item.GetReflection()->GetString(item, item.GetDescriptor()->field(0))});
-      add(prefix + "_" + label, item, own);
+      add(absl::StrCat(prefix, "_", label), item, own);
     }
   }
   if (field.is_repeated() || (field.has_presence() && !fields.HasField(message, &field))) return;

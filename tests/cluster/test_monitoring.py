@@ -7,6 +7,7 @@ import subprocess
 import time
 import tomllib
 from pathlib import Path
+from signal import SIGTERM
 from typing import Any, Callable, Iterator
 from urllib.parse import urlencode
 
@@ -80,7 +81,7 @@ def test_metrics_alone_tell_of_a_failure_and_its_repair(
     prometheus.wait_for('millpond_cluster_health{health="ok"} == 1')
     prometheus.wait_for("absent(ALERTS)")
 
-    fullest = max(cluster.status()["nodes"], key=lambda node: node["pool"]["used_bytes"])["name"]
+    fullest = max(cluster.status()["nodes"], key=lambda n: int(n["pool"]["used_bytes"]))["name"]
     cluster.kill(fullest)
     prometheus.wait_for(f'ALERTS{{alertname="MillpondNodeDown", node="{fullest}"}}')
     prometheus.wait_for("max_over_time(millpond_cluster_degraded_bytes[5m]) > 0")
@@ -112,6 +113,19 @@ def test_a_role_serves_without_its_metrics_if_their_port_is_taken(cluster: Clust
         wait_until(lambda: "going on without metrics" in cluster.log("host0"), "a warning")
 
 
+def test_a_role_stops_cleanly_in_the_middle_of_a_scrape(cluster: Cluster) -> None:
+    host, port = setting(cluster, "manager", "metrics_address").split(":")
+    cluster.freeze("etcd0")  # so that the answers are slow
+    scrapes = [socket.create_connection((host, int(port))) for _ in range(2)]
+    for scrape in scrapes:
+        scrape.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    scrapes[0].close()
+    assert fetch(f"{host}:{port}", "/")[0] == 404
+    cluster.kill("manager0", number=SIGTERM)
+    scrapes[1].close()
+    assert cluster.log("manager0").endswith("stopping on SIGTERM\n")
+
+
 def test_top_shows_the_busy_and_the_throttled(shared_cluster: Cluster) -> None:
     cluster = shared_cluster
     cluster.create("free")
@@ -136,13 +150,33 @@ def test_top_says_when_no_manager_answers(cluster: Cluster) -> None:
     assert "no manager answers" in cluster.cli("top", status=1).stdout
 
 
+def wait_for_groups(cluster: Cluster) -> None:
+    """The last thing that a new cluster does, and logs."""
+    wait_until(lambda: all(node["groups"] for node in cluster.status()["nodes"]), "groups")
+
+
 def test_logs_are_quiet_while_all_is_well(cluster: Cluster) -> None:
     cluster.create("a")
     names = [name for role in ROLES for name in cluster.processes(role)]
     with busy(cluster, "a"):
-        # The last thing that a new cluster does, and logs.
-        wait_until(lambda: all(node["groups"] for node in cluster.status()["nodes"]), "groups")
+        wait_for_groups(cluster)
         before = [cluster.log(name) for name in names]
         cluster.json("top")
         time.sleep(3)
     assert "".join(cluster.log(name)[len(old) :] for name, old in zip(names, before)) == ""
+
+
+def test_the_manager_logs_each_trouble_once_and_its_end(cluster: Cluster) -> None:
+    lines = {
+        "host1": ("host host1 is down", "host host1 is back"),
+        "node1": ("some data in the pool lacks a copy", "has its copies again"),
+    }
+    wait_for_groups(cluster)
+    start = len(cluster.log("manager0"))
+    for name, (beginning, ending) in lines.items():
+        cluster.kill(name)
+        wait_until(lambda: beginning in cluster.log("manager0")[start:], beginning)
+        time.sleep(2)
+        cluster.start(name)
+        wait_until(lambda: ending in cluster.log("manager0")[start:], ending)
+        assert cluster.log("manager0")[start:].count(beginning) == 1

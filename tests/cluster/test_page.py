@@ -1,28 +1,12 @@
 """The manager's web page, in a real browser."""
 
-import os
-import shutil
 from pathlib import Path
 from typing import Any, Iterator
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 
 from cluster import Cluster, wait_until
-from watching import busy, fetch, setting
-
-FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
-    --disable-component-update --disable-sync --window-size=1400,1100""".split()
-
-
-def start_browser(profile: Path) -> Any:
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium") or "chromium"
-    for flag in FLAGS + [f"--user-data-dir={profile}"] + ["--no-sandbox"] * (os.geteuid() == 0):
-        options.add_argument(flag)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    return webdriver.Chrome(service=Service("chromedriver"), options=options)
+from watching import busy, fetch, setting, start_browser
 
 
 @pytest.fixture

@@ -1,12 +1,30 @@
 """What the tests of metrics, `top` and the web page share."""
 
+import os
+import shutil
 import threading
 import tomllib
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
-from typing import Iterator
+from pathlib import Path
+from typing import Any, Iterator
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 
 from cluster import PATIENCE, Cluster
+
+FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+    --disable-component-update --disable-sync --window-size=1400,1100""".split()
+
+
+def start_browser(profile: Path) -> Any:
+    options: Any = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium") or "chromium"
+    for flag in FLAGS + [f"--user-data-dir={profile}"] + ["--no-sandbox"] * (os.geteuid() == 0):
+        options.add_argument(flag)
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    return webdriver.Chrome(service=Service("chromedriver"), options=options)
 
 
 def setting(cluster: Cluster, role: str, key: str) -> str:
