@@ -1,6 +1,7 @@
 #include "os/os.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <malloc.h>
 #include <poll.h>
 #include <sys/resource.h>
 
@@ -32,6 +33,14 @@ void raise_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
+// and the next burst faults every page in again.
+void keep_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
+  mallopt(M_TOP_PAD, kMiB);
+}
+
 std::atomic<int> caught_signal = 0;
 
 // Never destroyed, since a handler may still be running on another thread.
@@ -51,6 +60,7 @@ void on_stop_signal(int number) {
 
 void run(const std::function<Task<>(Env&)>& main, Backend backend) {
   raise_file_limit();
+  keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
   Loop(backend == Backend::kAuto ? backend_from_environment() : backend).drive(main);
 }
