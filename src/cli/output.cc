@@ -11,7 +11,10 @@ void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 
-void complain(std::string_view message) { fmt::print(stderr, "millpond: {}\n", message); }
+// Unlike fmt::print, this does not throw if standard error is what has failed.
+void complain(std::string_view message) {
+  std::fputs(fmt::format("millpond: {}\n", message).c_str(), stderr);
+}
 
 Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 Json or_null(uint64_t number) { return number == 0 ? Json() : Json(number); }

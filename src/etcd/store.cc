@@ -21,6 +21,12 @@ constexpr int kLookAhead = 256;
 // Handling more JSON than this, about 100 us of work, is left to another thread.
 constexpr size_t kInlineBytes = 8 * kKiB;
 
+// A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
+// guest waits for an ordinary commit, so a few of those wait this long for company.
+constexpr Duration kCommitSpacing = 20ms;
+constexpr size_t kEnoughCompany = 16;
+constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
+
 constexpr Duration kUrgentTimeout = 2s;
 constexpr Duration kTimeout = 5s;
 
@@ -64,15 +70,15 @@ struct Shared {
 };
 
 // A queue of requests of one kind and urgency. An idle lane sends a request at once; batches form
-// only from what arrives while its senders are busy.
+// only from what arrives while its senders are busy, or within `spacing` of the last batch.
 template <class Batch>
 class Lane {
  public:
   using Request = Batch::Request;
   using Reply = Batch::Reply;
 
-  Lane(Shared& shared, Duration timeout)
-      : shared_(shared), timeout_(timeout), senders_(shared.env) {
+  Lane(Shared& shared, Duration timeout, Duration spacing = {})
+      : shared_(shared), timeout_(timeout), spacing_(spacing), senders_(shared.env) {
     for (int i = 0; i < kBatchesInFlight; ++i) senders_.spawn(keep_sending());
   }
 
@@ -106,7 +112,11 @@ class Lane {
     while (true) {
       const auto batch = std::make_shared<Batch>();
       Calls calls;
-      while ((calls = fill(*batch)).empty()) co_await arrived_.wait();
+      while (!is_due() || (calls = fill(*batch)).empty()) {
+        co_await arrived_.wait_until(queue_.empty() ? kNever : next_batch_);
+      }
+      next_batch_ =
+          std::max(next_batch_, shared_.env.now() - kUnspacedBatches * spacing_) + spacing_;
       Result<std::vector<Reply>> replies = co_await attempt(exchange(batch));
       if (replies) {
         for (size_t i = 0; i < calls.size(); ++i) calls[i]->settle(std::move((*replies)[i]));
@@ -118,6 +128,10 @@ class Lane {
         for (const auto& call : calls) call->settle(std::unexpected(replies.error()));
       }
     }
+  }
+
+  bool is_due() const {
+    return queue_.size() >= kEnoughCompany || shared_.env.now() >= next_batch_;
   }
 
   Calls fill(Batch& batch) {
@@ -177,6 +191,8 @@ class Lane {
 
   Shared& shared_;
   Duration timeout_;
+  Duration spacing_;
+  Time next_batch_;
   std::list<std::shared_ptr<Call>> queue_;
   Condition arrived_;
   TaskGroup senders_;
@@ -223,7 +239,7 @@ class EtcdStore final : public meta::Store {
   Shared shared_;
   Lane<ReadBatch> reads_{shared_, kTimeout};
   Lane<ReadBatch> urgent_reads_{shared_, kUrgentTimeout};
-  Lane<CommitBatch> commits_{shared_, kTimeout};
+  Lane<CommitBatch> commits_{shared_, kTimeout, kCommitSpacing};
   Lane<CommitBatch> urgent_commits_{shared_, kUrgentTimeout};
   TaskGroup compactor_;
 };
