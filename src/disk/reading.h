@@ -4,6 +4,7 @@
 #include "disk/allocation.h"
 #include "disk/stack.h"
 #include "disk/tail.h"
+#include "pool/prefetcher.h"
 
 namespace millpond::disk {
 
@@ -14,6 +15,7 @@ struct Reading {
   Tenure& tenure;
   Stack& stack;
   const Tail& tail;
+  mutable pool::Prefetcher blocks{context.pool, stack.next_segment()};
 
   Task<Rope> read(uint64_t offset, uint64_t length) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;

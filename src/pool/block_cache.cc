@@ -35,6 +35,11 @@ const SealedBlock* BlockCache::find(Address address) {
   return &found->second.block;
 }
 
+bool BlockCache::holds(Address address) {
+  const Key key{address.segment, address.slot};
+  return shard(key).contains(key);
+}
+
 void BlockCache::insert(Address address, SealedBlock block) {
   const Key key{address.segment, address.slot};
   if (capacity_ == 0 || !shard(key).try_emplace(key, Entry{.block = std::move(block)}).second)

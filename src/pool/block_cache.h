@@ -20,6 +20,8 @@ class BlockCache {
 
   // Valid until the next insert.
   const SealedBlock* find(Address address);
+  // Unlike find, this does not count as a use.
+  bool holds(Address address);
   // Keeps `block.data` itself, which should be a buffer of its own.
   void insert(Address address, SealedBlock block);
 

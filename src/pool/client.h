@@ -39,6 +39,7 @@ class Client : public BlockSource {
   void remember(Address address, Block block);
 
  private:
+  friend class Prefetcher;
   friend class Writer;
   struct State;
   std::unique_ptr<State> state_;

@@ -98,6 +98,14 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, SealedBl
   co_return std::move(round.answers);
 }
 
+std::optional<NodeId> CopyReader::first_choice(Address address) {
+  const pb::GroupView* view = groups_.find(address.group);
+  if (view == nullptr || view->group().nodes().empty()) return std::nullopt;
+  Nodes nodes(view->group().nodes().begin(), view->group().nodes().end());
+  rank(nodes, address);
+  return nodes.front();
+}
+
 void CopyReader::rank(Nodes& nodes, Address address) {
   if (nodes.empty()) return;
   address.slot /= kStretchBlocks;

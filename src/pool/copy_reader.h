@@ -29,6 +29,9 @@ class CopyReader {
   // Asks each of `nodes` at most once, until no block in `blocks` is empty.
   Task<Answers> ask(Nodes nodes, Address address, SealedBlocks& blocks, Purpose purpose);
 
+  // The node that read would ask first, if the group is known.
+  std::optional<NodeId> first_choice(Address address);
+
  private:
   struct Round;
 

@@ -1,5 +1,7 @@
 #include "pool/protocol.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace millpond::pool {
@@ -8,6 +10,19 @@ namespace {
 
 uint32_t checksum_of(const Transfer& transfer) {
   return checksum(bytes_of(transfer).first(offsetof(Transfer, checksum)));
+}
+
+template <Fixed T>
+std::string encode_list(std::span<const T> items) {
+  return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
+}
+
+template <Fixed T>
+std::vector<T> decode_list(const std::string& bytes) {
+  const ByteSpan all(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  std::vector<T> items;
+  for (size_t at = 0; at < all.size(); at += sizeof(T)) items.push_back(load<T>(all, at));
+  return items;
 }
 
 }  // namespace
@@ -50,20 +65,28 @@ SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count) {
 }
 
 std::string encode_segments(std::span<const StoredSegment> segments) {
-  static_assert(Fixed<StoredSegment> && sizeof(StoredSegment) == 24);
-  return {reinterpret_cast<const char*>(segments.data()), segments.size_bytes()};
+  static_assert(sizeof(StoredSegment) == 24);
+  return encode_list(segments);
 }
 
 std::vector<StoredSegment> decode_segments(const std::string& bytes) {
-  const ByteSpan all(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
-  std::vector<StoredSegment> segments;
-  for (size_t at = 0; at < all.size(); at += sizeof(StoredSegment)) {
-    segments.push_back(load<StoredSegment>(all, at));
-    if (segments.back().blocks > kMaxSegmentBlocks) {
+  std::vector<StoredSegment> segments = decode_list<StoredSegment>(bytes);
+  for (const StoredSegment& segment : segments) {
+    if (segment.blocks > kMaxSegmentBlocks) {
       throw Error(Code::kDamaged, "a list of segments is malformed");
     }
   }
   return segments;
+}
+
+std::string encode_steps(std::span<const Step> steps) { return encode_list(steps); }
+
+std::vector<Step> decode_steps(const std::string& bytes) {
+  std::vector<Step> steps = decode_list<Step>(bytes);
+  if (steps.size() > kMostStepsAtOnce || !std::ranges::all_of(steps, &Step::is_valid)) {
+    throw Error(Code::kDamaged, "a list of reads is malformed");
+  }
+  return steps;
 }
 
 pb::SegmentName name_of(SegmentId id) {

@@ -44,6 +44,29 @@ inline constexpr rpc::Method<pb::MendRequest, pb::PoolDone> kMend{0x0406};
 // Copies what the sources have and the node lacks, for a second or two, and says where it stopped.
 inline constexpr rpc::Method<pb::CatchUpRequest, pb::CatchUpReply> kCatchUp{0x0407};
 
+// One short read by a guest.
+struct Step {
+  Address address;
+  uint32_t count = 0;
+  uint32_t unused = 0;
+
+  bool is_valid() const {
+    return count > 0 && count <= 32 && uint64_t{address.slot} + count <= kMaxSegmentBlocks;
+  }
+  bool operator==(const Step&) const = default;
+};
+static_assert(sizeof(Step) == 32);
+
+inline constexpr size_t kMostStepsAtOnce = 96;
+// How much of a disk's way through a layer counts as its boot: about 600 MB.
+inline constexpr size_t kMostBootSteps = 65536;
+
+// What a disk has just read from one layer. The answer is what others read next.
+inline constexpr rpc::Method<pb::Steps, pb::Steps> kFollow{0x0408};
+
+// The answer is the blocks of all the steps. One that is bad or missing is all zeros.
+inline constexpr rpc::Method<pb::ReadStepsRequest, rpc::Raw> kReadSteps{0x0409};
+
 // The decoders throw kDamaged.
 Bytes encode_transfer(Transfer transfer);
 Transfer decode_transfer(const Bytes& message);
@@ -54,6 +77,9 @@ SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count);
 
 std::string encode_segments(std::span<const StoredSegment> segments);
 std::vector<StoredSegment> decode_segments(const std::string& bytes);
+
+std::string encode_steps(std::span<const Step> steps);
+std::vector<Step> decode_steps(const std::string& bytes);
 
 pb::SegmentName name_of(SegmentId id);
 SegmentId id_of(const pb::SegmentName& name);

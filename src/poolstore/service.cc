@@ -7,6 +7,7 @@
 #include "pool/read_through.h"
 #include "pool/space.h"
 #include "poolstore/mender.h"
+#include "poolstore/routes.h"
 
 namespace millpond::poolstore {
 
@@ -14,6 +15,9 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
+constexpr size_t kStepsReadAtOnce = 8;
+// Routes may take 4% as much memory as the cache.
+constexpr uint64_t kCacheBytesPerStep = 2 * kKiB;
 
 // The requests of one run of Service::serve.
 class Handlers {
@@ -29,8 +33,11 @@ class Handlers {
         peers_(network, directory),
         mender_(store, peers_, meta),
         cache_(env_, options.cache_bytes,
-               [this](pool::Address address, uint32_t count) { return load(address, count); }) {
+               [this](pool::Address address, uint32_t count) { return load(address, count); }),
+        routes_(options.cache_bytes / kCacheBytesPerStep) {
     route(pool::kRead, &Handlers::read);
+    route(pool::kReadSteps, &Handlers::read_steps);
+    route(pool::kFollow, &Handlers::follow);
     route(pool::kWrite, &Handlers::write);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
@@ -94,6 +101,37 @@ class Handlers {
       }
     }
     co_return Rope{Bytes::copy(boot_)};
+  }
+
+  Task<pool::SealedBlocks> read_step(pool::Step step) {
+    const pool::Address address = step.address;
+    if (address.slot + step.count <= store_.blocks_in({address.group, address.segment})) {
+      Result<pool::SealedBlocks> blocks = co_await attempt(cache_.read(address, step.count));
+      if (blocks) co_return std::move(*blocks);
+    }
+    co_return pool::SealedBlocks(step.count);
+  }
+
+  Task<Rope> read_steps(pb::ReadStepsRequest request) {
+    check_addressee(request.node());
+    std::vector<Task<pool::SealedBlocks>> reads;
+    for (const pool::Step& step : pool::decode_steps(request.steps())) {
+      mender_.count_guest_request();
+      reads.push_back(read_step(step));
+    }
+    pool::SealedBlocks blocks;
+    for (pool::SealedBlocks& part : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
+      std::ranges::move(part, std::back_inserter(blocks));
+    }
+    Rope reply;
+    append_blocks(reply, blocks);
+    co_return reply;
+  }
+
+  Task<pb::Steps> follow(pb::Steps taken) {
+    pb::Steps ahead;
+    ahead.set_steps(pool::encode_steps(routes_.follow(pool::decode_steps(taken.steps()))));
+    co_return ahead;
   }
 
   Task<pb::PoolDone> write(Bytes request) {
@@ -165,6 +203,7 @@ class Handlers {
   pool::Peers peers_;
   Mender mender_;
   pool::ReadThrough cache_;
+  Routes routes_;
   Semaphore scans_{2};
   rpc::Router router_;
 };

@@ -173,7 +173,8 @@ class Rig {
                                   .count = small32(),
                                   .group_version = small32()};
     const pool::Address& address = transfer.address;
-    switch (input_.up_to(7)) {
+    const std::string steps = pool::encode_steps(std::array{pool::Step{address, transfer.count}});
+    switch (input_.up_to(9)) {
       case 0: {
         auto inventory = addressed<pb::InventoryRequest>();
         inventory.set_group(address.group);
@@ -195,6 +196,16 @@ class Rig {
       case 3:
       case 4:
         return {pool::kRead.id, {pool::encode_transfer(transfer)}};
+      case 5: {
+        auto read = addressed<pb::ReadStepsRequest>();
+        read.set_steps(steps);
+        return {pool::kReadSteps.id, rpc::encode(read)};
+      }
+      case 6: {
+        pb::Steps taken;
+        taken.set_steps(steps);
+        return {pool::kFollow.id, rpc::encode(taken)};
+      }
       default:
         return {pool::kWrite.id, write(transfer)};
     }
