@@ -1,5 +1,7 @@
 #include "pool/placement.h"
 
+#include <cmath>
+
 #include "pool/space.h"
 
 namespace millpond::pool {
@@ -8,6 +10,7 @@ namespace {
 
 // A large cluster is sampled, so that choosing costs the same at any size.
 constexpr size_t kMaxCandidates = 128;
+constexpr double kQueueAversion = 4;
 
 // A group is as fit as its worst node.
 enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kGood };
@@ -33,7 +36,9 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
   return worst;
 }
 
-// Each node's room is shared among its groups, since a new node is in fewer of them.
+// Each node's room is shared among its groups, since a new node is in fewer of them. A node that
+// has more of our segments to write than the others is drawn less often, so that a few large
+// batches keep all of them busy.
 const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>& candidates,
                           Purpose purpose) {
   absl::flat_hash_map<NodeId, double> memberships;
@@ -46,8 +51,10 @@ const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>&
   for (const pb::GroupView* view : candidates) {
     double weight = 1;
     for (const NodeId node : view->group().nodes()) {
-      weight *=
-          static_cast<double>(room_on(*peers.directory().node(node), purpose)) / memberships[node];
+      const double queue =
+          1 + static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
+      weight *= static_cast<double>(room_on(*peers.directory().node(node), purpose)) /
+                memberships[node] / std::pow(queue, kQueueAversion);
     }
     sums.push_back(total += weight);
   }

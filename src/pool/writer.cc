@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "pool/client_state.h"
 #include "pool/placement.h"
@@ -7,7 +9,7 @@ namespace millpond::pool {
 namespace {
 
 // A large commit is spread over a few groups, for bandwidth; each costs it one comparison.
-constexpr uint64_t kBlocksPerGroup = 2 * uint64_t{kMaxSegmentBlocks};
+constexpr uint64_t kBlocksPerGroup = kMaxSegmentBlocks;
 constexpr uint32_t kMaxRotations = 16;
 constexpr size_t kOffloadBlocks = 256;
 constexpr Duration kPingAfter = 250ms;
@@ -81,6 +83,10 @@ Task<> send_copy(Peers& peers, Transfer transfer, const Rope& body) {
 // Whether all succeeded. A failure does not cancel the others, or deleting them could overtake
 // them.
 Task<bool> send_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks) {
+  for (const NodeId node : nodes) peers.health(node).writing_blocks += transfer.count;
+  const absl::Cleanup answered = [&] {
+    for (const NodeId node : nodes) peers.health(node).writing_blocks -= transfer.count;
+  };
   const auto encode = [transfer, blocks] { return seal_and_encode(transfer.address, *blocks); };
   const Rope body =
       blocks->size() < kOffloadBlocks ? encode() : co_await compute(peers.env(), encode);

@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint64_t kPieceBlocks = 64;
 constexpr uint64_t kPiecesInFlight = 2;
+// A batch ends with a few pages of its map, and its disk sends no more until they are written. So
+// they pass the large segments of other disks.
+constexpr uint64_t kSmallSegmentBlocks = 16;
 constexpr uint64_t kGentleBytesPerSecond = 256 * kMiB;
 constexpr Duration kBacklogTime = 15ms;
 constexpr Duration kStall = 2s;
@@ -38,6 +41,7 @@ Device::Device(Env& env, File& file, uint64_t write_limit)
       file_(file),
       write_limit_(write_limit),
       window_(kPieceBlocks * kPiecesInFlight),
+      small_window_(kPieceBlocks),
       limiter_(env, 20ms),
       smoother_(env, 250us) {}
 
@@ -69,7 +73,8 @@ Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks&
 
 Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
   for (const Run& run : runs) backlog_bytes_ += run.count * kBlockBytes;
-  const Semaphore::Permit turn = co_await window_.acquire(blocks.size());
+  Semaphore& window = blocks.size() <= kSmallSegmentBlocks ? small_window_ : window_;
+  const Semaphore::Permit turn = co_await window.acquire(blocks.size());
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
   std::vector<Task<Result<>>> pieces;
   uint64_t position = 0;

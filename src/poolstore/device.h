@@ -52,6 +52,7 @@ class Device {
   File& file_;
   uint64_t write_limit_;
   Semaphore window_;
+  Semaphore small_window_;
   Pacer limiter_;
   Pacer smoother_;
   uint64_t backlog_bytes_ = 0;
