@@ -14,8 +14,9 @@ namespace {
 constexpr Duration kIdleAfter = 8s;
 constexpr double kTrickleBlocksPerSecond = 16;
 constexpr double kTrickleShareOfLive = 1e-5;
-// From the moment when garbage appears until it has been found, moved and deleted.
-constexpr double kReactionSeconds = 1.5;
+// From the moment when garbage appears until it has been found, moved and deleted, and the hosts
+// have heard of the room. With less, guests wait for room while the cleaner sees no need for more.
+constexpr double kReactionSeconds = 2.5;
 
 // A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
 // block that they find dead. The share is smaller when the result is needed.
@@ -35,7 +36,7 @@ constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 // Small segments that were moved one to an order would never merge, and so be moved for ever.
 constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
-constexpr size_t kSmallOrdersPerLarge = 4;
+constexpr size_t kSmallOrdersPerLarge = 16;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 

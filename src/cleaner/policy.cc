@@ -47,7 +47,7 @@ Goal set_goal(const Space& space) {
   // Garbage that waits grows, and so gets cheaper to collect: it may take most of the spare space,
   // but no more than half of what is live, so that a roomy pool does not look full.
   const uint64_t spare = space.room + space.garbage;
-  const uint64_t headroom = std::clamp(space.inflow, spare / 8, spare / 2);
+  const uint64_t headroom = std::clamp(space.inflow, spare / 16, spare / 2);
   const uint64_t allowed = std::min(spare - headroom, space.live / 2);
 
   Goal goal{.blocks = space.garbage - std::min(space.garbage, allowed),

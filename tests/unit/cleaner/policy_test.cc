@@ -24,11 +24,11 @@ TEST(Policy, WorksHarderAsThePoolFills) {
   const auto goal = [](uint64_t garbage) {
     return set_goal({.live = 8000, .garbage = garbage, .room = 2000 - garbage});
   };
-  EXPECT_EQ(goal(1000).blocks, 0U);
-  EXPECT_GT(goal(1800).blocks, 0U);
-  EXPECT_GT(goal(1900).urgency, goal(1800).urgency);
+  EXPECT_EQ(goal(1870).blocks, 0U);
+  EXPECT_GT(goal(1880).blocks, 0U);
+  EXPECT_GT(goal(1900).urgency, goal(1880).urgency);
   EXPECT_EQ(goal(2000).urgency, 1);
-  EXPECT_GT(goal(2000).most_use, goal(1800).most_use);
+  EXPECT_GT(goal(2000).most_use, goal(1880).most_use);
 }
 
 TEST(Policy, ARoomyPoolKeepsGarbageToHalfOfItsLiveData) {
