@@ -5,6 +5,7 @@ churn    Clones of one image overwrite and trim, and snapshots come and go, unti
          pool's capacity has been written. Every read is checked. Reports write amplification, the
          space used once idle, and whether removing everything empties the pool.
 latency  A boot storm's p99 with and without the cleaner at work, alternately.
+removal  How long it takes to remove attached clones that have just been written to.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ import random
 import struct
 import sys
 import time
+from collections import Counter
 from typing import Any
 
 import nbd
@@ -88,18 +90,17 @@ def work(cluster: Cluster, options: Any, worker: int, own: int, shared: Any) -> 
 
     hot = max(1, own * (100 - options.skew) // 100)
     snapshots: list[tuple[Clone, str, list[int]]] = []
-    next_snapshot = time.monotonic()
+    next_snapshot = next_burst = time.monotonic()
     while not stop.is_set():
         clone = chance.choice(clones)
-        clone.change(
-            {
-                chance.randrange(hot)
-                if chance.random() * 100 < options.skew
-                else chance.randrange(own)
-                for _ in range(min(BURST, hot))
-            },
-            trim=chance.random() < 0.02,
-        )
+        blocks = {
+            chance.randrange(hot if chance.random() * 100 < options.skew else own)
+            for _ in range(min(BURST, hot))
+        }
+        time.sleep(max(0, next_burst - time.monotonic()))
+        next_burst = max(next_burst, time.monotonic() - 0.1)
+        next_burst += len(blocks) * BLOCK * options.workers / (options.mib_per_second * MIB)
+        clone.change(blocks, trim=chance.random() < 0.02)
         clone.check_block(chance.randrange(2 * own))
         if time.monotonic() > next_snapshot:
             next_snapshot = time.monotonic() + 2
@@ -126,6 +127,12 @@ def work(cluster: Cluster, options: Any, worker: int, own: int, shared: Any) -> 
     for _, name, _ in snapshots:
         cluster.cli("snapshot", "rm", name)
     cluster.cli("disk", "rm", *(clone.name for clone in clones))
+
+
+def records(cluster: Cluster) -> Counter[str]:
+    """How many keys of each kind etcd holds."""
+    keys = cluster.etcdctl("get", "", "--prefix", "--keys-only").split()
+    return Counter(key.removeprefix("millpond/").split("/")[0] for key in keys)
 
 
 def pool_written(status: Any) -> int:
@@ -164,6 +171,7 @@ def churn(cluster: Cluster, options: Any) -> None:
         node_cache="64M",
         host_memory="256M",
     )
+    print("etcd when new:", dict(records(cluster)))
     capacity = cluster.status()["pool"]["capacity_bytes"] // COPIES
     # A snapshot comes to hold about half as much again as its clone.
     own = int(capacity / BLOCK * options.fill / 100 / (options.clones + options.snapshots / 2 + 2))
@@ -208,6 +216,8 @@ def churn(cluster: Cluster, options: Any) -> None:
     start = time.monotonic()
     wait_until(lambda: used() == 0, "an empty pool")
     print(f"every read was right; empty {time.monotonic() - start:.1f} s after the last removal")
+    wait_until(lambda: not records(cluster)["layer"], "the last layer's record to go")
+    print("etcd at the end:", dict(records(cluster)))
 
 
 def latency(cluster: Cluster, options: Any) -> None:
@@ -251,11 +261,27 @@ def latency(cluster: Cluster, options: Any) -> None:
         cluster.cli("disk", "rm", "old")
 
 
+def removal(cluster: Cluster, options: Any) -> None:
+    cluster.up(hosts=HOSTS, log_size="256M")
+    cluster.create("image")
+    cluster.cli("snapshot", "create", "image@v1")
+    cluster.cli("clone", "image@v1", "c", "--count", options.clones)
+    names = [f"c-{number:04}" for number in range(1, options.clones + 1)]
+    for host in range(HOSTS):
+        cluster.cli("disk", "attach", *names[host::HOSTS], "--host", f"host{host}")
+        for name in names[host::HOSTS]:
+            cluster.write(name, 0, FILLER * 4, host=f"host{host}")
+    start = time.monotonic()
+    cluster.cli("disk", "rm", *names)
+    print(f"{len(names)} attached disks removed in {time.monotonic() - start:.1f} s")
+
+
 def main() -> None:
+    tests = {test.__name__: test for test in (churn, latency, removal)}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("test", choices=["churn", "latency"])
+    parser.add_argument("test", choices=tests)
     parser.add_argument("--clones", type=int, default=2000)
     parser.add_argument("--snapshots", type=int, default=50)
     parser.add_argument("--pool-mib", type=int, default=2048, help="of each of three nodes")
@@ -265,10 +291,11 @@ def main() -> None:
         "--skew", type=int, default=90, help="90: 90%% of writes go to 10%% of blocks"
     )
     parser.add_argument("--turns", type=float, default=10, help="how many capacities to write")
+    parser.add_argument("--mib-per-second", type=float, default=56, help="of all the clones")
     parser.add_argument("--workers", type=int, default=8)
     options = parser.parse_args()
     with scratch_cluster() as cluster:
-        (churn if options.test == "churn" else latency)(cluster, options)
+        tests[options.test](cluster, options)
 
 
 if __name__ == "__main__":

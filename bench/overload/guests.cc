@@ -21,6 +21,7 @@ struct Plan {
   uint32_t depth = 1;
   double rate = 0;  // of each disk, at random times; zero for as fast as they finish
   uint64_t read_span = 0;
+  double side_reads = 0;  // a second, on each disk's connection, beside its other requests
 };
 
 class Guests {
@@ -44,6 +45,7 @@ class Guests {
     std::vector<Task<>> checks;
     for (Disk& disk : disks_) {
       for (uint32_t i = 0; i < plan_.depth; ++i) issuers.push_back(issue(disk));
+      if (plan_.side_reads != 0) issuers.push_back(read_beside(disk));
       if (plan_.read_span == 0) checks.push_back(read_back(disk));
     }
     co_await env_.sleep_until(start_);
@@ -55,6 +57,7 @@ class Guests {
     nlohmann::json report{{"bytes_by_second", bytes_by_second_},
                           {"p50_ms", in_ms(latency_.quantile(0.5))},
                           {"p99_ms", in_ms(latency_.quantile(0.99))},
+                          {"side_p99_ms", in_ms(side_latency_.quantile(0.99))},
                           {"checked", checked_},
                           {"wrong", wrong_}};
     for (const Disk& disk : disks_) report["bytes_by_disk"].push_back(disk.measured_bytes);
@@ -96,6 +99,15 @@ class Guests {
     }
   }
 
+  Task<> read_beside(Disk& disk) {
+    for (Time due = measured_from_; due < end_;
+         due += from_seconds(dice_.exponential(1 / plan_.side_reads))) {
+      co_await env_.sleep_until(due);
+      co_await disk.link->read({place_of(dice_.below(disk.writes + 1)).offset, kBlockBytes});
+      side_latency_.record(env_.now() - due);
+    }
+  }
+
   // Evenly over the disk's writes, starting from its last.
   Task<> read_back(Disk& disk) {
     constexpr uint64_t kSamples = 16;
@@ -116,6 +128,7 @@ class Guests {
   std::deque<Disk> disks_;
   std::vector<uint64_t> bytes_by_second_;
   Histogram latency_;
+  Histogram side_latency_;
   uint64_t checked_ = 0;
   uint64_t wrong_ = 0;
 };
@@ -136,6 +149,7 @@ int run(int argc, char** argv) {
   app.add_option("--depth", plan.depth);
   app.add_option("--rate", plan.rate);
   app.add_option("--read-span", plan.read_span, "Read within this many bytes, and do not write");
+  app.add_option("--side-reads", plan.side_reads);
   CLI11_PARSE(app, argc, argv);
   std::vector<std::string> uris;
   for (std::string uri; std::getline(std::cin, uri);) uris.push_back(uri);

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import threading
 import time
+import tomllib
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any, Callable
@@ -96,6 +97,18 @@ class Cluster:
             )
 
         wait_until(shown, f"{name} being {'up' if up else 'down'}")
+
+    def etcdctl(self, *words: object) -> str:
+        member, certs = tomllib.loads(self.config.read_text())["etcd"]["etcd0"], self.dir / "certs"
+        return run(
+            "etcdctl",
+            *words,
+            f"--endpoints=https://{member['address']}",
+            f"--cacert={certs}/ca.crt",
+            f"--cert={certs}/client.crt",
+            f"--key={certs}/client.key",
+            env=dict(os.environ, ETCDCTL_API="3"),
+        ).stdout
 
     # Processes
 

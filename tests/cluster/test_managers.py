@@ -117,10 +117,7 @@ def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_pa
     cluster.cli("disk", "detach", "a")
     backup = tmp_path / "backup.db"
     member = tomllib.loads(cluster.config.read_text())["etcd"]["etcd0"]
-    certs, etcd_v3 = cluster.dir / "certs", dict(os.environ, ETCDCTL_API="3")
-    run("etcdctl", "snapshot", "save", backup, f"--endpoints=https://{member['address']}",
-        f"--cacert={certs}/ca.crt", f"--cert={certs}/client.crt", f"--key={certs}/client.key",
-        env=etcd_v3)
+    cluster.etcdctl("snapshot", "save", backup)
     cluster.write("a", 0, os.urandom(MIB))
     cluster.cli("disk", "detach", "a")
     cluster.create("later")
@@ -130,7 +127,7 @@ def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_pa
     peer = f"https://{member['peer_address']}"
     run("etcdctl", "snapshot", "restore", backup, "--name=etcd0", f"--data-dir={cluster.dir}/etcd0",
         f"--initial-cluster=etcd0={peer}", f"--initial-advertise-peer-urls={peer}",
-        "--initial-cluster-token=restored", env=etcd_v3)
+        "--initial-cluster-token=restored", env=dict(os.environ, ETCDCTL_API="3"))
     cluster.up()
     assert "back in time" in str(cluster.status()["problems"])
     assert disk_names(cluster) == {"a"}
