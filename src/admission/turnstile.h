@@ -12,6 +12,12 @@
 
 namespace millpond::admission {
 
+// Where a record lies in its request, by the bytes of the request's other records.
+struct Position {
+  uint64_t before = 0;
+  uint64_t after = 0;
+};
+
 class Turnstile {
  public:
   Turnstile(Env& env, Credits& credits, PoolGuard& pool)
@@ -29,7 +35,7 @@ class Turnstile {
   // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
   // zeroing. A request counts as one operation, with its first record.
   bool try_admit_write(const log::RecordHeader& header);
-  Task<> admit_write(log::RecordHeader header, bool starts_request);
+  Task<> admit_write(log::RecordHeader header, Position position);
 
  private:
   Limiter limiter_;

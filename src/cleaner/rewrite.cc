@@ -116,6 +116,17 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
   co_return {std::move(layer), std::move(cleaned)};
 }
 
+uint64_t memory_for(const pb::Cleaning& order) {
+  // An extent is in a list or two, and then in a row of a page.
+  constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
+  uint64_t blocks = 0;
+  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
+    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
+  }
+  return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * kBlockBytes +
+         (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
+}
+
 bool is_settled(const pb::Layer& layer, pool::SegmentId segment) {
   if (segment.layer != layer.id()) return std::ranges::count(layer.absorbed(), segment.layer) > 0;
   return std::pair(segment.term, segment.counter) < std::pair(layer.term(), layer.floor());

@@ -31,6 +31,9 @@ struct Rewritten {
 Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
                         meta::Transaction& transaction);
 
+// About the most bytes that rewrite() holds for `order`.
+uint64_t memory_for(const pb::Cleaning& order);
+
 // Whether `segment` belongs to `layer`, and can no longer be committed. If so, and that record's
 // map does not name it, no map ever will.
 bool is_settled(const pb::Layer& layer, pool::SegmentId segment);

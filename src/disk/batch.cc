@@ -60,8 +60,7 @@ class Assembler {
 
   void add_whole(uint64_t first, const Bytes& data, bool cacheable) {
     for (uint64_t i = 0; i < data.size() / kBlockBytes; ++i) {
-      const Bytes block = data.slice(i * kBlockBytes, kBlockBytes);
-      add_block({first + i, cacheable ? Bytes::copy(block) : block}, cacheable);
+      add_block({first + i, data.slice(i * kBlockBytes, kBlockBytes)}, cacheable);
     }
   }
 

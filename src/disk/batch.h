@@ -21,7 +21,7 @@ Survivors find_survivors(const std::vector<TailRecord>& records);
 
 struct Batch {
   std::vector<pool::Block> blocks;  // in order, and none of them all zeros
-  std::vector<bool> cacheable;      // for each block: it has a buffer of its own
+  std::vector<bool> cacheable;      // for each block: it is worth a place in the cache
   map::Extents zeros;
 };
 

@@ -5,6 +5,7 @@
 
 #include "admission/pool_guard.h"
 #include "appender/links.h"
+#include "disk/budget.h"
 #include "disk/meter.h"
 #include "io/sync.h"
 #include "map/chain.h"
@@ -12,10 +13,11 @@
 
 namespace millpond::disk {
 
-// Memory for the data of records that are acknowledged and not yet destaged.
+// Memory for records that are acknowledged and not yet destaged.
 struct TailMemory {
   uint64_t limit = 0;
   uint64_t used = 0;
+  uint64_t records = 0;
   uint64_t holders = 0;  // disks that use some
 };
 
@@ -26,26 +28,27 @@ struct Totals {
 };
 
 struct Context {
-  // Divides `memory_bytes` among the caches and buffers.
   Context(rpc::Network& network, cluster::Directory& directory, meta::Client meta_client,
           std::string host_name, SessionId host_session, uint64_t memory_bytes)
       : env(network.env()),
         meta(meta_client),
         host(std::move(host_name)),
         session(host_session),
+        budget(memory_bytes),
         links(network, directory, host, session),
         pool_guard(env, directory),
-        pool(network, directory, meta, memory_bytes / 4),
-        pages(env, pool, memory_bytes / 8),
+        pool(network, directory, meta, budget.blocks),
+        pages(env, pool, budget.pages),
         chains(pages),
-        tails{.limit = memory_bytes / 4},
-        batch_bytes(std::min(memory_bytes / 32, 32 * kMiB)),
-        destaging(2 * batch_bytes) {}
+        tails{.limit = budget.tails},
+        destaging(budget.destaging()),
+        cleaning(budget.cleaning) {}
 
   Env& env;
   const meta::Client meta;
   const std::string host;
   const SessionId session;
+  const Budget budget;
 
   appender::Links links;
   admission::PoolGuard pool_guard;
@@ -53,8 +56,8 @@ struct Context {
   map::PageCache pages;
   map::Chains chains;
   TailMemory tails;
-  const uint64_t batch_bytes;  // the most that one destage takes
-  Semaphore destaging;         // in bytes
+  Semaphore destaging;  // both in bytes
+  Semaphore cleaning;
   Totals totals;
   Traffic reads;
   Traffic writes;

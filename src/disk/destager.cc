@@ -19,7 +19,11 @@ constexpr Duration kLeastAge = 60s;
 constexpr Duration kIdleTime = 5s;
 constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
 
-constexpr size_t kBatchesAtOnce = 8;
+// A small batch spends its time waiting for syncs and its commit, so it takes many to fill a pool.
+constexpr size_t kBatchesAtOnce = 32;
+// Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
+constexpr uint64_t kBatchBytesPerRecord = 400;
+constexpr size_t kBlocksBetweenRests = 64;
 constexpr size_t kBaseReadsAtOnce = 16;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
@@ -61,7 +65,7 @@ double Destager::tail_fill() const {
 
 bool Destager::is_pressing() const {
   return tail_.destaged() < wanted_ || !tenure_.record().cuts().empty() ||
-         tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.batch_bytes ||
+         tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.budget.batch ||
          (tail_.size() > 0 && tail_.crowds_memory());
 }
 
@@ -94,34 +98,38 @@ Task<> Destager::run() {
 }
 
 // A batch stays within one layer, and within bounds that keep its memory and its time small.
-Seq Destager::batch_end() const {
+Seq Destager::batch_end(uint64_t most_bytes) const {
   const auto& cuts = tenure_.record().cuts();
   const Seq limit =
       std::min(cuts.empty() ? tail_.last() : cuts[0].through(), tail_.destaged() + kBatchRecords);
   Seq end = tail_.destaged();
-  for (uint64_t bytes = 0; end < limit && bytes < context_.batch_bytes;) {
+  for (uint64_t bytes = 0; end < limit && bytes < most_bytes;) {
     const TailRecord& record = tail_.at(++end);
-    bytes += record.zero ? 0 : round_up(record.range.length, kBlockBytes);
+    bytes += record.block_bytes() + kBatchBytesPerRecord;
   }
   return end;
 }
 
 Task<> Destager::destage() {
-  const uint64_t least_share = 2 * context_.batch_bytes / kBatchesAtOnce;
+  const Budget& budget = context_.budget;
   const Semaphore::Permit writing = co_await writing_.acquire();
-  const Semaphore::Permit memory = co_await context_.destaging.acquire(
-      std::clamp(tail_.written_bytes(), least_share, context_.batch_bytes));
+  // What arrives during the wait for memory joins the batch only as far as the permit covers it.
+  const uint64_t needed = tail_.block_bytes() + tail_.size() * kBatchBytesPerRecord;
+  const uint64_t share =
+      std::clamp(needed + needed / 4, budget.destaging() / kBatchesAtOnce, budget.batch);
+  const Semaphore::Permit memory = co_await context_.destaging.acquire(share);
   Seq end = 0;
   {
     // A snapshot holds the lock from fixing its cut to committing it.
     const Tenure::Lock lock = co_await tenure_.lock();
     tenure_.check();
-    end = batch_end();
+    end = batch_end(share);
   }
 
   const Batch batch = co_await build(end);
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   const std::vector<pool::Address> segments = co_await write(batch, writer);
+  co_await remember(batch, segments);
   map::LayerMap map = *stack_.view()->top;
   if (map::Extents changes = extents_of(batch, segments); !changes.empty()) {
     map = co_await map.apply(std::move(changes), writer);
@@ -132,9 +140,6 @@ Task<> Destager::destage() {
     throw Error(Code::kBusy, "a placement group changed during the batch");
   }
 
-  for (size_t i = 0; i < batch.blocks.size(); ++i) {
-    if (batch.cacheable[i]) context_.pool.remember(address_of(segments, i), batch.blocks[i]);
-  }
   context_.totals.destaged_bytes += batch.blocks.size() * kBlockBytes;
   oldest_due_ = kNever;
   if (tail_.size() > 0) on_record();
@@ -170,6 +175,14 @@ Task<std::vector<pool::Address>> Destager::write(const Batch& batch, pool::Segme
     from = to;
   }
   co_return co_await gather(context_.env, std::move(writes));
+}
+
+Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& segments) {
+  for (size_t i = 0, copied = 0; i < batch.blocks.size(); ++i) {
+    if (!batch.cacheable[i]) continue;
+    context_.pool.remember(address_of(segments, i), batch.blocks[i]);
+    if (++copied % kBlocksBetweenRests == 0) co_await context_.env.sleep(0ns);
+  }
 }
 
 Task<bool> Destager::commit(Seq end, const map::LayerMap& map, const pool::Writer& writer) {

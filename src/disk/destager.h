@@ -24,8 +24,8 @@ class Destager {
   void hurry();
   void on_record();
   void on_cut() { wake_.notify_all(); }
-  // The tail is as long as a takeover can afford: writes must wait.
-  bool tail_is_full() const { return tail_fill() >= 1; }
+  // The tail is as long as a takeover, or the host's memory, can afford: writes must wait.
+  bool tail_is_full() const { return tail_fill() >= 1 || tail_.has_too_many_records(); }
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
@@ -35,11 +35,12 @@ class Destager {
  private:
   bool is_pressing() const;
   Time due_at() const;
-  Seq batch_end() const;
+  Seq batch_end(uint64_t most_bytes) const;
 
   Task<> destage();
   Task<Batch> build(Seq end);
   Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
+  Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
   Task<bool> commit(Seq end, const map::LayerMap& map, const pool::Writer& writer);
 
   Context& context_;

@@ -63,7 +63,7 @@ Task<> Disk::write(uint64_t offset, Bytes data) {
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
     last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
-                           request, done == 0);
+                           request, {done, data.size() - done - length});
   }
   co_await appender_->wait_for(last);
   request.finish(data.size());
@@ -77,19 +77,21 @@ Task<> Disk::zero(uint64_t offset, uint64_t length) {
   request.finish(0);
 }
 
-Task<Seq> Disk::append(log::Record record, Meter::Request& request, bool starts_request) {
+Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position) {
   if (!turnstile_.try_admit_write(record.header)) {
-    co_await turnstile_.admit_write(record.header, starts_request);
+    co_await turnstile_.admit_write(record.header, position);
     request.note_admitted();
   }
   while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
+    if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();
     if (backpressure) request.note_admitted();
   }
   // A request that is partly numbered can be neither refused nor finished.
   if (leaving_) {
-    throw Error(starts_request ? Code::kDenied : Code::kFenced, "the disk is leaving this host");
+    throw Error(position.before == 0 ? Code::kDenied : Code::kFenced,
+                "the disk is leaving this host");
   }
   co_return appender_->append(std::move(record));
 }
@@ -116,6 +118,7 @@ void Disk::on_end() {
 
 Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   const Semaphore::Permit writing = co_await destager_.exclude();
+  const Semaphore::Permit memory = co_await context_.cleaning.acquire(cleaner::memory_for(order));
   tenure_.check();
   if (order.layer() != stack_.filling().record.id()) {
     throw Error(Code::kStale, "disk {} is filling another layer", record().name());

@@ -46,7 +46,7 @@ class Disk {
   Task<> detach();
 
  private:
-  Task<Seq> append(log::Record record, Meter::Request& request, bool starts_request = true);
+  Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});
   Task<Tenure::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
   Task<> settle_shared_cut(const Tenure::Lock& lock);

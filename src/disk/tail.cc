@@ -1,9 +1,20 @@
 #include "disk/tail.h"
 
 namespace millpond::disk {
+namespace {
+
+// A record's entries in the queue and in the overlay, and its buffer's header.
+constexpr uint64_t kRecordBytes = 160;
+
+}  // namespace
 
 bool Tail::crowds_memory() const {
   return memory_.used > memory_.limit / 4 * 3 && held_bytes_ * memory_.holders >= memory_.used;
+}
+
+bool Tail::has_too_many_records() const {
+  return memory_.records * kRecordBytes > memory_.limit / 4 &&
+         size() * memory_.holders >= memory_.records;
 }
 
 void Tail::add(log::Record record) {
@@ -14,18 +25,25 @@ void Tail::add(log::Record record) {
                                        .zero = header.kind == log::Kind::kZero});
   overlay_.add(added.range);
   (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;
-  if (memory_.used + record.data.size() <= memory_.limit) {
+  block_bytes_ += added.block_bytes();
+  if (memory_.used + record.data.size() > memory_.limit) {
+    leaving_data_ |= record.data.size() == log::kMaxRecordBytes;
+  } else if (!leaving_data_) {
     added.data = std::move(record.data);
-    hold(held_bytes_ + added.data.size());
   }
+  ++memory_.records;
+  hold(held_bytes_ + kRecordBytes + added.data.size());
 }
 
 void Tail::drop_through(Seq seq) {
+  leaving_data_ = false;
   for (; destaged_ < seq; ++destaged_) {
     const TailRecord& record = records_.front();
     overlay_.remove(record.range);
     (record.zero ? zeroed_bytes_ : written_bytes_) -= record.range.length;
-    hold(held_bytes_ - record.data.size());
+    block_bytes_ -= record.block_bytes();
+    --memory_.records;
+    hold(held_bytes_ - kRecordBytes - record.data.size());
     records_.pop_front();
   }
 }

@@ -15,6 +15,7 @@ struct TailRecord {
   Bytes data;
 
   bool only_in_log() const { return !zero && data.empty(); }
+  uint64_t block_bytes() const { return zero ? 0 : round_up(range.length, kBlockBytes); }
   // The data of a piece of this record.
   Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
 };
@@ -30,9 +31,12 @@ class Tail {
   Seq last() const { return destaged_ + records_.size(); }
   size_t size() const { return records_.size(); }
   uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t block_bytes() const { return block_bytes_; }  // each write rounded up to whole blocks
   uint64_t zeroed_bytes() const { return zeroed_bytes_; }
   // The host is short of memory, and this disk holds at least its share.
   bool crowds_memory() const;
+  // Data can be left to the log, but not the records' entries: this disk must make no more of them.
+  bool has_too_many_records() const;
 
   const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
   Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
@@ -49,8 +53,12 @@ class Tail {
   std::deque<TailRecord> records_;
   Overlay overlay_;
   uint64_t written_bytes_ = 0;
+  uint64_t block_bytes_ = 0;
   uint64_t zeroed_bytes_ = 0;
   uint64_t held_bytes_ = 0;
+  // The records of a long write share one buffer, and any that is kept keeps all of it. So once one
+  // has not fitted, none is kept until the next destage.
+  bool leaving_data_ = false;
 };
 
 }  // namespace millpond::disk

@@ -56,7 +56,7 @@ class Host {
     record.set_socket(options_.socket);
     co_await uplink_.register_host(std::move(record));
     control_.emplace(network_, std::move(control), orders_.router());
-    nbd_.emplace(env, std::move(clients), exports_);
+    nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
     spdlog::info("host {} serves NBD on {}", options_.name, options_.socket);
   }
 

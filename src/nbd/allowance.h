@@ -11,6 +11,8 @@ struct SharedMemory {
   explicit SharedMemory(const Limits& limits) : bytes(limits.shared_bytes) {}
 
   Semaphore bytes;
+  uint64_t own = 0;  // what they hold without borrowing
+  size_t connections = 0;
   size_t waiting = 0;
 };
 
@@ -43,7 +45,14 @@ class Allowance {
     std::optional<Semaphore::Permit> loan_;
   };
 
-  Allowance(const Limits& limits, SharedMemory& shared) : limits_(limits), shared_(shared) {}
+  Allowance(const Limits& limits, SharedMemory& shared) : limits_(limits), shared_(shared) {
+    ++shared_.connections;
+  }
+  Allowance(const Allowance&) = delete;
+  ~Allowance() { --shared_.connections; }
+
+  // How much of its replies a client may leave untaken, and still be read from.
+  uint64_t backlog_limit() const;
 
   // From the connection's own bytes, if they suffice now.
   std::optional<Charge> try_take(uint64_t bytes);
@@ -53,6 +62,7 @@ class Allowance {
   bool others_wait() const { return shared_.waiting > (queued_ ? 1 : 0); }
 
  private:
+  uint64_t own_limit() const;
   bool may_borrow(uint64_t bytes) const;
 
   const Limits& limits_;

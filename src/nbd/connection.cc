@@ -90,9 +90,9 @@ Task<> Connection::converse() {
 // Returns when the client says goodbye.
 Task<> Connection::receive() {
   while (phase_ == Phase::kServing) {
-    if (stream_->backlog() > commons_.limits.own_bytes) {
+    if (stream_->backlog() > read_allowance_.backlog_limit()) {
       watch_for_hang_up();
-      co_await stream_->drain(commons_.limits.own_bytes);
+      co_await stream_->drain(read_allowance_.backlog_limit());
     }
     const auto request = load<Request>(co_await stream_->read(sizeof(Request)));
     if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");
@@ -167,7 +167,7 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
     fail(request, error);
   }
   // A loan lasts until the reply has left. Other replies are bounded by the check in receive().
-  if (charge.borrowed() && stream_->backlog() > commons_.limits.own_bytes) {
+  if (charge.borrowed() && stream_->backlog() > read_allowance_.backlog_limit()) {
     watchers_.spawn(hold_until_sent(std::move(charge)));
   }
 }
@@ -175,7 +175,7 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
 Task<> Connection::hold_until_sent(Allowance::Charge /*charge*/) {
   TaskGroup guard(commons_.scheduler);
   guard.spawn(close_if_hoarding(read_allowance_));
-  co_await stream_->drain(commons_.limits.own_bytes);
+  co_await stream_->drain(read_allowance_.backlog_limit());
 }
 
 void Connection::send(const Request& request, Rope data) {

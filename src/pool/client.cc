@@ -114,10 +114,10 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
   co_await run_all(state_->peers.env(), std::move(calls));
 }
 
-void Client::remember(Address address, Block block) {
+void Client::remember(Address address, const Block& block) {
   // Nothing checks the seal of a block that is in this cache.
   const Seal seal{.tag_halves = std::bit_cast<decltype(Seal::tag_halves)>(block.tag)};
-  state_->cached.cache().insert(address, {seal, std::move(block.data)});
+  state_->cached.cache().insert(address, {seal, Bytes::copy(block.data)});
 }
 
 }  // namespace millpond::pool

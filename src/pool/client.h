@@ -34,9 +34,9 @@ class Client : public BlockSource {
   // It ignores `blocks`, and throws nothing.
   Task<> erase(std::vector<StoredSegment> segments);
 
-  // Offers the cache a block that was just written. It keeps `data` itself if that is a whole
-  // buffer of its own, and so the caller passes no slice.
-  void remember(Address address, Block block);
+  // Offers the cache a block that was just written. It keeps a copy, made on this thread: malloc
+  // has a heap for each thread, and a cache that moved among them would leave each at its largest.
+  void remember(Address address, const Block& block);
 
  private:
   friend class Prefetcher;

@@ -36,7 +36,7 @@ class TurnstileTest : public testing::Test {
   }
 
   Task<> admit(log::RecordHeader header) {
-    if (!turnstile.try_admit_write(header)) co_await turnstile.admit_write(header, true);
+    if (!turnstile.try_admit_write(header)) co_await turnstile.admit_write(header, {});
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {

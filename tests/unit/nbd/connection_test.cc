@@ -141,6 +141,25 @@ TEST_F(ConnectionTest, AThrottledClientHoldsBoundedMemoryAndDelaysNobody) {
   for (int i = 0; i < 2000; ++i) ASSERT_EQ(throttled.reply().error, 0);
 }
 
+TEST_F(ConnectionTest, ManyThrottledClientsHoldLittleMoreThanTheServersBudget) {
+  constexpr uint64_t kBudget = 2 * kMiB;
+  constexpr int kClients = 10;
+  start(Limits::within(kBudget));
+  disk.writes_held = true;
+  std::vector<RawClient> clients;
+  clients.reserve(kClients);
+  for (int i = 0; i < kClients; ++i) flood(clients.emplace_back(open()), 300);
+  world.run_for(1min);
+  EXPECT_LE(disk.waiting_write_bytes, kBudget / 2 + kClients * Limits().least_own_bytes);
+
+  RawClient bystander = open("other");
+  EXPECT_EQ(bystander.call(kCmdWrite, 0, 64 * kKiB).error, 0);
+  disk.release_writes();
+  for (RawClient& client : clients) {
+    for (int i = 0; i < 300; ++i) ASSERT_EQ(client.reply().error, 0);
+  }
+}
+
 TEST_F(ConnectionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
   start(kTight);
   RawClient stalled = open();

@@ -1,0 +1,47 @@
+#include "disk/tail.h"
+
+#include <gtest/gtest.h>
+
+namespace millpond::disk {
+namespace {
+
+void write(Tail& tail, uint64_t length) {
+  tail.add({{.seq = tail.last() + 1, .length = length}, Bytes::zeros(length)});
+}
+
+void trim(Tail& tail) {
+  tail.add({.header = {.seq = tail.last() + 1, .length = kBlockBytes, .kind = log::Kind::kZero}});
+}
+
+TEST(Tail, TrimsTakeMemoryAndStopOnlyTheDiskThatHasMost) {
+  TailMemory memory{.limit = kMiB};
+  Tail busy(memory, 0);
+  Tail quiet(memory, 0);
+  trim(quiet);
+  while (!busy.has_too_many_records() && memory.used < memory.limit) trim(busy);
+  EXPECT_TRUE(busy.has_too_many_records());
+  EXPECT_FALSE(quiet.has_too_many_records());
+
+  busy.drop_through(busy.last());
+  quiet.drop_through(quiet.last());
+  EXPECT_FALSE(busy.has_too_many_records());
+  EXPECT_EQ(memory.used, 0);
+}
+
+TEST(Tail, KeepsNoScrapsOfLongWritesUntilItsNextDestage) {
+  TailMemory memory{.limit = log::kMaxRecordBytes * 3 / 2};
+  Tail other(memory, 0);
+  Tail tail(memory, 0);
+  write(other, log::kMaxRecordBytes);
+  write(tail, log::kMaxRecordBytes);
+  other.drop_through(1);
+  write(tail, log::kMaxRecordBytes);
+  EXPECT_TRUE(tail.at(2).only_in_log());
+
+  tail.drop_through(1);
+  write(tail, log::kMaxRecordBytes);
+  EXPECT_FALSE(tail.at(3).only_in_log());
+}
+
+}  // namespace
+}  // namespace millpond::disk
