@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+#include "base/probe.h"
+
 namespace millpond::disk {
 namespace {
 
@@ -28,6 +31,12 @@ void bar(pb::Disk& disk, const std::string& host) { add(*disk.mutable_barred(), 
 void unbar(pb::Disk& disk, const std::string& host) {
   Hosts& barred = *disk.mutable_barred();
   barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
+}
+
+void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t through) {
+  if (!is_barred(disk, host) || disk.term() <= through) return;
+  probe("host.late_unbar_refused");
+  throw Error(Code::kBusy, "disk {} changed hands meanwhile: try again", disk.name());
 }
 
 void bar_displaced(pb::Disk& disk, const std::string& server) {

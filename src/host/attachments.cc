@@ -51,7 +51,9 @@ Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order) {
     }
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
-    if (opened && attachment->serving()) co_return attachment;
+    // An operator's order has been carried out, even if the disk is already on its way elsewhere.
+    const bool obeyed = fresh && order.has_unbar_through();
+    if (opened && (attachment->serving() || obeyed)) co_return attachment;
     // Somebody else's failure may not be ours: their order may have been weaker.
     if (!opened && fresh) throw Error(opened.error());
     co_await attachment->removed.get();
@@ -190,6 +192,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
   const pb::Disk& disk = seen->record;
 
+  if (order.has_unbar_through()) disk::check_may_unbar(disk, context_.host, order.unbar_through());
   const bool mine = disk.owner_session() == context_.session;
   if (order.take_from() != 0 && order.take_from() != disk.owner_session() && !mine) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.name());
@@ -203,7 +206,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
     if (co_await ask_for(network_, uplink_, disk, order.migration()) == Handover::kReleased)
       co_return std::nullopt;
   }
-  co_return co_await disk::claim(context_, reader, std::move(*seen), order.unbar());
+  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_through());
 }
 
 }  // namespace millpond::host

@@ -22,6 +22,12 @@ bool is_served(const Context& context, const pb::Disk& disk) {
          !context.hosts.is_silent(owner->session());
 }
 
+// The last term in which any bar on `host` is one that a command which saw `seen` was meant for. To
+// be barred anew, a host must own the disk in one term and have lost it in a later one.
+uint32_t unbar_through(const pb::Disk& seen, const std::string& host) {
+  return seen.term() + (seen.owner() == host ? 0 : 1);
+}
+
 // One name of an attach command.
 struct Attachment {
   std::string snapshot;
@@ -45,7 +51,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (attachment.snapshot.empty() && !visits) {
     pb::AttachOrder order;
     order.set_disk(disk.id());
-    order.set_unbar(true);
+    order.set_unbar_through(unbar_through(*attachment.seen, host));
     // Force is meant for the owner that the operator saw.
     if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
       order.set_take_from(disk.owner_session());
@@ -109,7 +115,12 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     migration.set_to(request.host());
   }
   auto& barred = *disk.mutable_barred();
-  barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
+  if (const auto bar = std::ranges::find(barred, request.host()); bar != barred.end()) {
+    if (disk.term() > unbar_through(seen, request.host())) {
+      throw Error(Code::kBusy, "disk {} changed hands meanwhile: try again", disk.name());
+    }
+    barred.erase(bar);
+  }
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / disk.id(), revision);
