@@ -79,11 +79,16 @@ void Writer::take_from(LaneId lane, Batch& batch) {
     Append& append = queue.front();
     const bool fits =
         room_after(batch.appends.size() + 1, batch.data_bytes + append.data.size()) >= 0;
-    const bool allowed = failure_.empty() && space_.allows(append.claim, fits ? 0 : 1);
+    // The reserve for front records may be the head itself, which only closing can free.
+    const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
+                            space_.chunk(head_.chunk).live_bytes == 0;
+    const bool allowed =
+        failure_.empty() && space_.allows(append.claim, fits || swaps_head ? 0 : 1);
     if (allowed && !fits) {
       // It goes first in the next chunk, so that no lane can keep another out.
       if (!batch.overflows) first_lane_ = lane;
       batch.overflows = true;
+      batch.stays_empty = swaps_head;
       return;
     }
     queued_bytes_ -= append.listing.stored_bytes();
@@ -99,7 +104,9 @@ Writer::Batch Writer::take_batch() {
   if (!lanes_[kSmall].queue.empty()) shared_until_ = env_.now() + kSharedFor;
   Batch batch;
   const size_t first = first_lane_;
-  for (size_t i = 0; i < kLanes; ++i) take_from(static_cast<LaneId>((first + i) % kLanes), batch);
+  for (size_t i = 0; i < kLanes && !batch.stays_empty; ++i) {
+    take_from(static_cast<LaneId>((first + i) % kLanes), batch);
+  }
   return batch;
 }
 

@@ -65,6 +65,14 @@ TEST_F(ReclaimTest, AFullLogKeepsRoomForFrontRecordsAndThenForTakeovers) {
   EXPECT_EQ(append({.disk = 2, .seq = 3}), Verdict::kDurable);
 }
 
+TEST_F(ReclaimTest, TheRoomForFrontRecordsCanBeUsedAgainAndAgain) {
+  fill(1);
+  for (DiskId disk = 2; disk < 50; ++disk) {
+    ASSERT_EQ(append({.disk = disk}, log::kMaxRecordBytes), Verdict::kDurable) << disk;
+    release(disk, 1);
+  }
+}
+
 TEST_F(ReclaimTest, AStuckDiskCannotPinTheLog) {
   probe_counts().clear();
   std::set<Name> stuck;
