@@ -101,7 +101,12 @@ class Checker {
     const bool write = access.kind == History::Kind::kWrite;
     const bool withdrawn =
         session.snapshot && history_.snapshots[*session.snapshot].removal_asked < access.time.end;
-    const bool may_lack_space = history_.pool_may_fill && write && access.stamp != kZeros;
+    const bool met_full_file_system =
+        std::ranges::any_of(history_.full_file_systems, [&](const Interval& full) {
+          return full.start < access.time.end && access.time.start < full.end;
+        });
+    const bool may_lack_space =
+        (history_.pool_may_fill || met_full_file_system) && write && access.stamp != kZeros;
     if ((access.outcome == Outcome::kFailed && !withdrawn) ||
         (access.outcome == Outcome::kNoSpace && !may_lack_space)) {
       report(write ? Guarantee::kOverload : Guarantee::kFresh, access,

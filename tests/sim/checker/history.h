@@ -81,6 +81,7 @@ struct History {
 
   int copies = 2;
   bool pool_may_fill = false;
+  std::deque<Interval> full_file_systems;  // until the hosts can know that there is room again
   std::deque<Disk> disks;
   std::deque<Snapshot> snapshots;
   std::deque<Restore> restores;

@@ -136,10 +136,12 @@ Task<> Nemesis::fill_file_system() {
   if (node == nullptr) co_return;
   spdlog::warn("fault: the file system of {} is full", node->name());
   node->log().full = node->pool().full = true;
-  stage_.history.pool_may_fill = true;
+  Interval& full = stage_.history.full_file_systems.emplace_back(Interval{.start = stage_.tick()});
   co_await hold();
   spdlog::warn("fault over: the file system of {} has room", node->name());
   node->log().full = node->pool().full = false;
+  // A node looks for room every few seconds, and a fault may keep its news from a host.
+  full.end = stage_.tick() + Duration(10s + stage_.plan.longest_fault).count();
   co_await await_recovery(*node);
 }
 

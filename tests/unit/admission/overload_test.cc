@@ -69,10 +69,12 @@ TEST(OverloadTest, SharesAreEqualWhateverTheDepthSizeOrHostAndLightDisksDoNotWai
   constexpr size_t kHogs = 48;
   for (size_t i = 0; i < kHogs; ++i) {
     const uint64_t bytes = kBlockBytes << (i % 3 * 2);
+    // From 3 to 15 times a fair share, so that equal demands cannot pass for equal shares.
+    const uint64_t demand = (i % 5 + 1) * 256 * kKiB;
     plant.add({.host = i < 40 ? 0 : i - 39,
                .request_bytes = bytes,
                .depth = i % 2 == 0 ? 1 : 16,
-               .requests_per_second = 512.0 * kKiB / static_cast<double>(bytes)});
+               .requests_per_second = static_cast<double>(demand) / static_cast<double>(bytes)});
   }
   for (size_t i = 0; i < 40; ++i) plant.add({.host = i % 9, .requests_per_second = 8});
   plant.run(25s);

@@ -271,6 +271,15 @@ TEST_F(CheckerTest, ARollbackUndoesEvenUnansweredWrites) {
   EXPECT_NE(reading(again, {3}), kAllowed);
 }
 
+TEST_F(CheckerTest, AFullFileSystemExcusesOnlyTheWritesOfItsTime) {
+  answer(send(vm, 1), Outcome::kNoSpace);
+  const Interval write = history.accesses.back().time;
+  history.full_file_systems = {{0, write.start}, {write.end, kForever}};
+  EXPECT_EQ(verdict(), kOverload);
+  history.full_file_systems.push_back(write);
+  EXPECT_EQ(verdict(), kAllowed);
+}
+
 TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
   answer(send(vm, 1), Outcome::kNoSpace);
   EXPECT_EQ(verdict(), kOverload);
