@@ -11,6 +11,8 @@ class ClientTest : public testing::Test, protected Rig {
     start_cluster(3);
   }
 
+  Task<> write_one() { co_await try_write(3); }
+
   uint64_t device_reads() {
     uint64_t reads = 0;
     for (Node& node : nodes) reads += node.drive().counts().reads;
@@ -47,7 +49,7 @@ TEST_F(ClientTest, ABlockCostsOneDeviceReadHoweverOftenItIsAskedFor) {
   const Written written = write(100);
   const uint64_t before = device_reads();
   std::vector<Task<>> reads;
-reads.reserve(50);
+  reads.reserve(50);
   for (int i = 0; i < 50; ++i) {
     reads.push_back(read_and_compare(written, 77, 1, i % 2 ? Purpose::kGuest : Purpose::kPage));
   }
@@ -237,6 +239,25 @@ TEST_F(ClientTest, ListsWhatAnyCopyHolds) {
   start(absent);
   world.run_for(1s);
   EXPECT_THAT(world.run(host, client.inventory(stored.group)), testing::ElementsAre(stored));
+}
+
+TEST_F(ClientTest, AListingWaitsForAcceptedWrites) {
+  for (Node& node : nodes) node.drive().write_latency = {200ms, 200ms};
+  host.spawn(write_one());
+  world.run_for(20ms);
+  std::vector<Task<std::vector<StoredSegment>>> listings;
+  for (const pb::GroupView& view : directory.view().groups()) {
+    listings.push_back(client.inventory(view.group().id()));
+  }
+  EXPECT_THAT(world.run(host, gather(host.env(), std::move(listings))),
+              testing::Contains(testing::SizeIs(1)));
+  world.run_until([&] { return !committed.empty(); });
+}
+
+TEST(Space, RepairLeavesBothReserves) {
+  const uint64_t for_destage = fill_limit(kGiB, Purpose::kDestage);
+  EXPECT_LT(for_destage, fill_limit(kGiB, Purpose::kUpkeep));
+  EXPECT_LE(repair_limit(kGiB, 5 * kMiB), for_destage - 5 * kMiB);
 }
 
 TEST(Space, RoomIsLimitedByWhereCopiesCanGo) {

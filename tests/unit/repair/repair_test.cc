@@ -125,6 +125,20 @@ TEST_F(RepairTest, AnOldDiskDoesNotReplaceAPartnerThatIsDown) {
   expect_all_copies();
 }
 
+TEST_F(RepairTest, AnOldDiskIsNotVerifiedByAnOutdatedPlan) {
+  start_cluster(2);
+  const sim::Drive::Image old = nodes[0].drive().save();
+  const GroupId group = write(8).address.group;
+  world.process("manager").kill();
+  nodes[1].process.kill();
+  return_with(nodes[0], old);
+  world.run_for(5s);
+  pool::Peers peers(network, directory);
+  const Revision before = store.revision();
+  EXPECT_FALSE(world.run(host, attempt(settle(peers, {host.env(), store}, group))));
+  EXPECT_EQ(store.revision(), before);
+}
+
 TEST_F(RepairTest, ACopyIsVoidIfItsSourceRestartsMeanwhile) {
   start_cluster(2);
   const sim::Drive::Image old = nodes[0].drive().save();

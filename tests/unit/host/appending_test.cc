@@ -1,0 +1,130 @@
+// When a write may be acknowledged, also while its disk changes epochs.
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+using Appending = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, Appending, kSeeds);
+
+TEST_P(Appending, AWriteWaitsForItsSecondCopy) {
+  second->process.pause();
+  spare->process.pause();
+  const Client::Ticket write = client->send_write(0, 1);
+  EXPECT_FALSE(client->succeeds(write, 100ms));
+  EXPECT_EQ(client->read(0), 0);
+  EXPECT_FALSE(client->succeeds(write));
+  spare->process.resume();
+  EXPECT_TRUE(client->succeeds(write));
+  EXPECT_EQ(client->read(0), 1);
+}
+
+TEST_P(Appending, AWriteWaitsForTheOneBeforeIt) {
+  // A small write passes the long ones that wait for a log, and so has its copies first.
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  client->write(0, 1);
+  std::vector<Client::Ticket> earlier;
+  for (uint64_t i = 1; i <= 3; ++i) earlier.push_back(client->send_write(16 * i, 2, 16));
+  const Client::Ticket write = client->send_write(0, 2);
+  ASSERT_TRUE(client->succeeds(write));
+  EXPECT_EQ(client->read(0), 2);
+  for (const Client::Ticket ticket : earlier) EXPECT_TRUE(client->has_succeeded(ticket));
+}
+
+TEST_P(Appending, AWriteOutlastsBrokenConnections) {
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  const Client::Ticket write = client->send_write(0, 1);
+  EXPECT_FALSE(client->succeeds(write, 60ms));
+  for (const sim::Member* node : nodes()) wires.reset_connections(node->process);
+  EXPECT_TRUE(client->succeeds(write));
+  EXPECT_EQ(record().epochs_size(), 1);
+}
+
+TEST_P(Appending, ADestageThatIsNotCommittedReleasesNothing) {
+  wires.cut(host(0), manager());
+  client->write(0, 1);
+  const uint64_t before = first->pool().counts().writes + second->pool().counts().writes;
+  world.run_for(130s);
+  ASSERT_GT(first->pool().counts().writes + second->pool().counts().writes, before);
+  ASSERT_EQ(record().destaged(), 0);
+  host(0).kill();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+class Epochs : public Site {
+ protected:
+  uint64_t newest_epoch() { return record().epochs().rbegin()->id(); }
+  bool epoch_has_ended() { return record().epochs(0).has_end(); }
+
+  // What a takeover finds after the loss of the host and of `second`, at this very moment.
+  int read_after_crash() {
+    host(0).kill();
+    first->process.cut_power();
+    for (const sim::Member* node : nodes()) delay_writes(node->log(), 200us);
+    wipe(*second);
+    restart(*first);
+    restart(*spare);
+    return open(1)->read(0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Epochs, kSeeds);
+
+TEST_P(Epochs, ARestartMovesAnIdleDiskAndDestagesIt) {
+  client->write(0, 1);
+  const uint64_t old = newest_epoch();
+  restart(*first);
+  EXPECT_TRUE(eventually([&] { return record().epochs(0).id() > old; }, 3s));
+  EXPECT_EQ(record().destaged(), 1);
+  EXPECT_EQ(record().epochs_size(), 1);
+}
+
+TEST_P(Epochs, NoneIsUsedBeforeItIsCommitted) {
+  wires.cut(host(0), manager());
+  spare->process.kill();
+  world.run_for(3s);
+  client->write(0, 1);
+  host(0).kill();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Epochs, TheEndCoversWhatWasAcknowledgedMeanwhile) {
+  delay_destage(2s);
+  client->write(1, 1);
+  wires.cut(host(0), manager());
+  spare->process.kill();
+  world.run_for(3s);
+  client->write(0, 1);
+  wires.heal(host(0), manager());
+  ASSERT_TRUE(eventually([&] { return epoch_has_ended(); }));
+  EXPECT_EQ(record().epochs(0).end(), 2);
+  host(0).kill();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {
+  const uint64_t old = newest_epoch();
+  spare->process.kill();
+  world.run_for(600ms);
+  delay_writes(first->log(), 1s);
+  delay_writes(second->log(), 1s);
+  const Client::Ticket write = client->send_write(0, 1);
+  ASSERT_TRUE(client->succeeds(write));
+  ASSERT_GT(newest_epoch(), old);
+  EXPECT_EQ(read_after_crash(), 1);
+}
+
+TEST_P(Epochs, CopiesInTwoEpochsAreNotAPair) {
+  const uint64_t old = newest_epoch();
+  spare->process.kill();
+  world.run_for(600ms);
+  delay_writes(second->log(), 1s);
+  const Client::Ticket write = client->send_write(0, 1);
+  world.run_for(10ms);
+  delay_writes(first->log(), 2500ms);
+  ASSERT_TRUE(client->succeeds(write));
+  ASSERT_GT(newest_epoch(), old);
+  EXPECT_EQ(read_after_crash(), 1);
+}
+
+}  // namespace
+}  // namespace millpond::host

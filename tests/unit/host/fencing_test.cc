@@ -1,0 +1,153 @@
+// What a host may still do with a disk that has been taken from it.
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class Fencing : public Site {
+ protected:
+  Fencing() { client->write(0, 1); }
+
+  // As early as can be. The old owner is to be out of the manager's reach.
+  void take_over() {
+    attach(1, /*force=*/true);
+    successor = open(1);
+    successor->write(0, 2);
+    successor->write(1, 2);
+  }
+
+  void expect_no_answers() {
+    const std::array requests{client->send_read(0), client->send_block_status(1),
+                              client->send_write(0, 3)};
+    for (const Client::Ticket request : requests) EXPECT_FALSE(client->succeeds(request, 3s));
+    wires.heal_all();
+    EXPECT_TRUE(eventually([&] { return !client->is_open(); }));
+    for (const Client::Ticket request : requests) EXPECT_FALSE(client->has_succeeded(request));
+    host(1).kill();
+    EXPECT_EQ(open(2)->read(0), 2);
+  }
+
+  std::unique_ptr<Client> successor;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Fencing, kSeeds);
+
+TEST_P(Fencing, AnIsolatedOwnerAnswersNothing) {
+  wires.isolate(host(0));
+  take_over();
+  expect_no_answers();
+}
+
+TEST_P(Fencing, AFrozenOwnerAnswersNothing) {
+  host(0).pause();
+  wires.cut(host(0), manager());
+  take_over();
+  host(0).resume();
+  expect_no_answers();
+}
+
+TEST_P(Fencing, TheNodesTellAnOwnerThatNoManagerReaches) {
+  wires.cut(host(0), manager());
+  take_over();
+  EXPECT_FALSE(client->succeeds(client->send_read(0)));
+  EXPECT_FALSE(client->is_open());
+}
+
+TEST_P(Fencing, OneNodeCannotKeepALeaseAlive) {
+  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
+    wires.cut(host(0), *other);
+  }
+  wires.cut(host(1), spare->process);
+  take_over();
+  expect_no_answers();
+}
+
+TEST_P(Fencing, AllowsForASlowClock) {
+  host(0).set_drift(-0.08);
+  world.run_for(1s);
+  wires.isolate(host(0));
+  take_over();
+  expect_no_answers();
+}
+
+TEST_P(Fencing, ALateGrantIsNoLonger) {
+  // One more renewal gets through, and its answer is held back for most of a lease.
+  wires.cut(host(0), manager());
+  for (const sim::Member* node : nodes()) wires.cut_one_way(node->process, host(0));
+  world.run_for(210ms);
+  for (const sim::Member* node : nodes()) wires.cut_one_way(host(0), node->process);
+  world.run_for(500ms);
+  for (const sim::Member* node : nodes()) wires.heal_one_way(node->process, host(0));
+  take_over();
+  expect_no_answers();
+}
+
+TEST_P(Fencing, OutlastsARestartOfEveryNode) {
+  wires.isolate(host(0));
+  take_over();
+  for (sim::Member* node : nodes()) restart(*node);
+  wires.cut(host(0), manager());
+  wires.rejoin(host(0));
+  world.run_for(3s);
+  expect_no_answers();
+}
+
+TEST_P(Fencing, AnOldOwnerCommitsNothing) {
+  wires.isolate(host(0));
+  // Its destage falls due, and is written as soon as it reaches the pool.
+  world.run_for(130s);
+  take_over();
+  const uint32_t term = record().term();
+  for (const sim::Member* node : nodes()) wires.cut_one_way(node->process, host(0));
+  wires.rejoin(host(0));
+  world.run_for(5s);
+  EXPECT_EQ(record().term(), term);
+  expect_no_answers();
+}
+
+using Barring = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, Barring, kSeeds);
+
+TEST_P(Barring, LastsUntilAnAttach) {
+  wires.isolate(host(0));
+  open(1)->write(0, 1);
+  wires.rejoin(host(0));
+  EXPECT_FALSE(try_open(0));
+  world.run_for(5s);
+  EXPECT_FALSE(try_open(0));
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {
+  client->write(0, 1);
+  wires.isolate(host(0));
+  ASSERT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
+  wires.rejoin(host(0));
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, HoldsOnAHostThatCannotAsk) {
+  wires.cut(host(0), manager());
+  EXPECT_TRUE(try_open(0));
+  wires.isolate(host(0));
+  open(1)->write(0, 1);
+  EXPECT_FALSE(try_open(0));
+}
+
+TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {
+  // The long write is numbered piece by piece, and its last piece long after the break.
+  constexpr uint32_t kBlocks = 512;
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  client->send_write(0, 1, kBlocks);
+  world.run_for(50ms);
+  client.reset();
+  world.run_for(1ms);
+  client = open(0);
+  client->write(kBlocks - 1, 2);
+  world.run_for(10s);
+  EXPECT_EQ(client->read(kBlocks - 1), 2);
+}
+
+}  // namespace
+}  // namespace millpond::host

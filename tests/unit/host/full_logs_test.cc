@@ -1,0 +1,77 @@
+// Writes and takeovers get through logs that take no more.
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class FullLogs : public Site {
+ protected:
+  static constexpr size_t kDisksOnAHost = 14;
+  static constexpr uint32_t kWriteBlocks = 32;
+
+  static std::string name(size_t disk) { return fmt::format("d{}", disk); }
+  // A connection's tickets count from one.
+  static Client::Ticket ticket_of(uint64_t write) { return write + 1; }
+
+  void add_disks(size_t host) {
+    for (size_t i = 0; i < kDisksOnAHost; ++i) {
+      create(name(clients.size()));
+      clients.push_back(open(host, name(clients.size())));
+    }
+  }
+  void send_writes(uint64_t count) {
+    writes = count;
+    for (const std::unique_ptr<Client>& guest : clients) {
+      for (uint64_t i = 0; i < count; ++i) guest->send_write(i * kWriteBlocks, 1, kWriteBlocks);
+    }
+  }
+  // With etcd down, nothing can be destaged.
+  void fill_from_one_host() {
+    add_disks(0);
+    cluster.store().available = false;
+    send_writes(8);
+    world.run_for(2s);
+    ASSERT_FALSE(clients[0]->has_succeeded(ticket_of(writes - 1)));
+    cluster.store().available = true;
+  }
+  void expect_all_written() {
+    for (const std::unique_ptr<Client>& guest : clients) {
+      for (uint64_t i = 0; i < writes; ++i) ASSERT_TRUE(guest->succeeds(ticket_of(i), 2min));
+      for (uint64_t i = 0; i < writes; ++i) EXPECT_EQ(guest->read(i * kWriteBlocks), 1);
+    }
+  }
+
+  std::vector<std::unique_ptr<Client>> clients;
+  uint64_t writes = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLogs, kSeeds);
+
+TEST_P(FullLogs, RefusedWritesGoThroughOnceThereIsRoom) {
+  fill_from_one_host();
+  expect_all_written();
+}
+
+TEST_P(FullLogs, SeveralHostsTakeOverAtOnce) {
+  fill_from_one_host();
+  host(0).kill();
+  // No disk frees any room before all have been taken over and have tried to append.
+  delay_destage(2s);
+  ASSERT_TRUE(eventually([&] { return record(name(0)).owner() != host(0).name(); }));
+  world.run_for(1s);
+  delay_destage(200us);
+
+  std::set<size_t> owners;
+  for (size_t disk = 0; disk < clients.size(); ++disk) {
+    const size_t owner = record(name(disk)).owner() == host(1).name() ? 1 : 2;
+    owners.insert(owner);
+    const std::unique_ptr<Client> successor = open(owner, name(disk));
+    for (uint64_t i = 0; clients[disk]->has_succeeded(ticket_of(i)); ++i) {
+      EXPECT_EQ(successor->read(i * kWriteBlocks), 1);
+    }
+    successor->write(0, 2);
+  }
+  EXPECT_EQ(owners.size(), 2);
+}
+
+}  // namespace
+}  // namespace millpond::host

@@ -1,0 +1,191 @@
+#include "unit/host/site.h"
+
+#include "meta/client.h"
+#include "meta/keys.h"
+#include "meta/value.h"
+#include "sim/cluster/audit.h"
+
+namespace millpond::host {
+namespace {
+
+sim::Plan quiet_plan() {
+  sim::Plan plan{};
+  plan.copies = 2;
+  plan.nodes = plan.hosts = 3;
+  plan.managers = 1;
+  plan.log_bytes = 4 * kMiB;
+  plan.pool_bytes = 256 * kMiB;
+  plan.cache_bytes = kMiB;
+  plan.host_bytes = 64 * kMiB;
+  plan.repair_delay = 1min;
+  return plan;
+}
+
+Bytes filled(uint8_t value, uint32_t blocks) {
+  Bytes bytes = Bytes::allocate(blocks * kBlockBytes);
+  std::memset(bytes.mutable_data(), value, bytes.size());
+  return bytes;
+}
+
+}  // namespace
+
+Client::Client(sim::Stage& stage, sim::NbdClient connection)
+    : world_(stage.world), connection_(std::move(connection)), tasks_(stage.env) {
+  tasks_.spawn(receive());
+}
+
+Task<> Client::receive() {
+  while (Result<sim::NbdClient::Reply> reply = co_await attempt(connection_.receive())) {
+    replies_.emplace(reply->cookie, *reply);
+  }
+  open_ = false;
+}
+
+Client::Ticket Client::send(uint16_t command, uint64_t block, uint32_t blocks, Bytes payload) {
+  connection_.send({.command = command,
+                    .cookie = ++last_ticket_,
+                    .offset = block * kBlockBytes,
+                    .length = static_cast<uint32_t>(blocks * kBlockBytes)},
+                   std::move(payload));
+  return last_ticket_;
+}
+
+Client::Ticket Client::send_write(uint64_t block, uint8_t value, uint32_t blocks) {
+  return send(nbd::kCmdWrite, block, blocks, filled(value, blocks));
+}
+
+Client::Ticket Client::send_read(uint64_t block) { return send(nbd::kCmdRead, block, 1, {}); }
+
+Client::Ticket Client::send_block_status(uint64_t block) {
+  return send(nbd::kCmdBlockStatus, block, 1, {});
+}
+
+bool Client::has_succeeded(Ticket ticket) const {
+  return replies_.contains(ticket) && replies_.at(ticket).error == 0;
+}
+
+bool Client::succeeds(Ticket ticket, Duration limit) {
+  const Duration deadline = world_.now() + limit;
+  world_.run_until([&] { return replies_.contains(ticket) || !open_ || world_.now() > deadline; });
+  return has_succeeded(ticket);
+}
+
+const sim::NbdClient::Reply& Client::reply_to(Ticket ticket) {
+  if (!succeeds(ticket)) throw sim::Failure(fmt::format("request {} did not succeed", ticket));
+  return replies_.at(ticket);
+}
+
+void Client::write(uint64_t block, uint8_t value) { reply_to(send_write(block, value)); }
+
+int Client::read(uint64_t block) {
+  const Bytes& data = reply_to(send_read(block)).data;
+  EXPECT_TRUE(data == filled(*data.data(), 1));
+  return *data.data();
+}
+
+Site::Site() : world(GetParam()), plan(quiet_plan()) {
+  world.run(stage.process, sim::await_health(stage));
+  world.run_for(2s);
+  create("d");
+  client = open(0);
+  world.run_for(2s);
+  const pb::Epoch epoch = record().epochs().at(0);
+  first = member_of(epoch.members().at(0).node());
+  second = member_of(epoch.members().at(1).node());
+  spare = member_of(epoch.members().at(2).node());
+}
+
+template <class Record>
+std::vector<Record> Site::list(const std::string& prefix) {
+  pb::ReadRequest request;
+  *request.add_ranges() = meta::prefix_range(prefix);
+  const pb::ReadReply reply = cluster.store().read_now(request);
+  std::vector<Record> records;
+  for (const pb::Entry& entry : reply.results(0).entries()) {
+    meta::decode_value(entry, records.emplace_back());
+  }
+  return records;
+}
+
+sim::Member* Site::member_of(NodeId node) {
+  const std::vector<pb::Node> records = list<pb::Node>(meta::nodes().text);
+  const std::string& name = std::ranges::find(records, node, &pb::Node::id)->name();
+  const std::vector<sim::Member*> members = cluster.members(sim::Role::kNode);
+  return *std::ranges::find(members, name, &sim::Member::name);
+}
+
+pb::Disk Site::record(const std::string& disk) {
+  for (const pb::Disk& found : list<pb::Disk>(meta::disks().text)) {
+    if (found.name() == disk) return found;
+  }
+  return {};
+}
+
+bool Site::eventually(const std::function<bool()>& done, Duration limit) {
+  const Duration deadline = world.now() + limit;
+  while (!done() && world.now() < deadline) world.run_for(1ms);
+  return done();
+}
+
+void Site::create(const std::string& disk) {
+  pb::CreateDiskRequest request;
+  request.set_name(disk);
+  request.set_size(kDiskBlocks * kBlockBytes);
+  command(admin::kCreateDisk, request);
+}
+
+void Site::snapshot(const std::string& path) {
+  pb::SnapshotRequest request;
+  request.set_snapshot(path);
+  command(admin::kCreateSnapshot, request);
+}
+
+void Site::attach(size_t host, bool force) {
+  pb::AttachRequest request;
+  request.add_names("d");
+  request.set_host(sim::Cluster::host_name(host));
+  request.set_force(force);
+  admin::require_success(command(admin::kAttach, request));
+}
+
+void Site::accept_loss() {
+  pb::AcceptLossRequest request;
+  request.set_name("d");
+  command(admin::kAcceptLoss, request);
+}
+
+std::unique_ptr<Client> Site::try_open(size_t host, const std::string& name) {
+  const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
+  Result<sim::NbdClient> connection =
+      world.run(stage.process, attempt(with_timeout(stage.env, kPatience,
+                                                    sim::NbdClient::open(stage.env, socket, name,
+                                                                         /*structured=*/true))));
+  return connection ? std::make_unique<Client>(stage, std::move(*connection)) : nullptr;
+}
+
+std::unique_ptr<Client> Site::open(size_t host, const std::string& name) {
+  std::unique_ptr<Client> opened = try_open(host, name);
+  if (!opened) throw sim::Failure(fmt::format("{} does not open on host {}", name, host));
+  return opened;
+}
+
+void Site::restart(sim::Member& node, const std::function<void()>& meanwhile) {
+  node.process.kill();
+  meanwhile();
+  cluster.start(node);
+}
+
+void Site::wipe(sim::Member& node) {
+  // Its name is refused for as long as its old self seems to be up.
+  node.damaged = true;
+  restart(node, [&] {
+    node.log().wipe();
+    node.pool().wipe();
+  });
+}
+
+void Site::delay_destage(Duration delay) {
+  for (const sim::Member* node : nodes()) delay_writes(node->pool(), delay);
+}
+
+}  // namespace millpond::host

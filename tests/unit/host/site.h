@@ -1,0 +1,107 @@
+// The real roles in a quiet simulated cluster, for tests that stage one fault exactly. A test runs
+// outside the world, and each call here that waits runs the world meanwhile.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "admin/methods.h"
+#include "meta/records.pb.h"
+#include "sim/cluster/nbd_client.h"
+#include "sim/cluster/stage.h"
+
+namespace millpond::host {
+
+// Long enough for any recovery. What has not happened by then is taken never to.
+inline constexpr Duration kPatience = 20s;
+
+// One NBD connection, which is never made again. Every byte of a block holds the same value.
+class Client {
+ public:
+  using Ticket = uint64_t;
+
+  Client(sim::Stage& stage, sim::NbdClient connection);
+
+  Ticket send_write(uint64_t block, uint8_t value, uint32_t blocks = 1);
+  Ticket send_read(uint64_t block);
+  Ticket send_block_status(uint64_t block);
+  // Whether the request is carried out, by the time that `limit` or the connection is over.
+  bool succeeds(Ticket ticket, Duration limit = kPatience);
+  bool has_succeeded(Ticket ticket) const;
+
+  // Both throw if the request does not succeed.
+  void write(uint64_t block, uint8_t value);
+  int read(uint64_t block);
+
+  bool is_open() const { return open_; }
+
+ private:
+  Ticket send(uint16_t command, uint64_t block, uint32_t blocks, Bytes payload);
+  const sim::NbdClient::Reply& reply_to(Ticket ticket);
+  Task<> receive();
+
+  sim::World& world_;
+  sim::NbdClient connection_;
+  Ticket last_ticket_ = 0;
+  std::map<Ticket, sim::NbdClient::Reply> replies_;
+  bool open_ = true;
+  TaskGroup tasks_;
+};
+
+// Three nodes, three hosts and a manager, and the disk "d" with a client on host 0. Writes go to
+// the nodes `first` and `second`, and to `spare` if one of those is late. The parameter is a seed.
+class Site : public testing::TestWithParam<int> {
+ protected:
+  static constexpr uint64_t kDiskBlocks = 1024;
+
+  Site();
+
+  sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
+  sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
+  std::array<sim::Member*, 3> nodes() const { return {first, second, spare}; }
+  pb::Disk record(const std::string& disk = "d");
+  // Whether `done` comes true within `limit`.
+  bool eventually(const std::function<bool()>& done, Duration limit = kPatience);
+
+  template <class Request, class Reply>
+  Reply command(rpc::Method<Request, Reply> method, Request request) {
+    return world.run(stage.process, stage.admin.call(method, std::move(request)), kPatience);
+  }
+  void create(const std::string& disk);
+  void snapshot(const std::string& path);
+  void attach(size_t host, bool force = false);
+  void accept_loss();
+
+  // Gives nothing if the host refuses, or has not answered in time.
+  std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d");
+  std::unique_ptr<Client> open(size_t host, const std::string& name = "d");
+
+  // Kills the node if it runs, calls `meanwhile`, and starts it again.
+  void restart(sim::Member& node, const std::function<void()>& meanwhile = [] {});
+  void wipe(sim::Member& node);
+  static void delay_writes(sim::Drive& drive, Duration delay) {
+    drive.write_latency = {delay, delay};
+  }
+  // Destage would hide what is wrong in the logs.
+  void delay_destage(Duration delay);
+
+  sim::World world;
+  const sim::Plan plan;
+  sim::Stage stage{world, plan};
+  sim::Cluster& cluster = stage.cluster;
+  sim::Wires& wires = world.wires();
+  std::unique_ptr<Client> client;
+  sim::Member* first = nullptr;
+  sim::Member* second = nullptr;
+  sim::Member* spare = nullptr;
+
+ private:
+  template <class Record>
+  std::vector<Record> list(const std::string& prefix);
+  sim::Member* member_of(NodeId node);
+};
+
+inline const auto kSeeds = testing::Range(1, 4);
+
+}  // namespace millpond::host

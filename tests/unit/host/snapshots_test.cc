@@ -1,0 +1,84 @@
+// Where a snapshot cuts its disk's writes, and what its removal does to those who use it.
+#include "meta/keys.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class Snapshots : public Site {
+ protected:
+  template <class Request, class Reply>
+  Task<> try_command(rpc::Method<Request, Reply> method, Request request, std::optional<bool>& ok) {
+    ok = (co_await attempt(stage.admin.call(method, std::move(request)))).has_value();
+  }
+
+  // Removes a new snapshot at each moment in turn of a command that puts the disk `target` on it.
+  template <class Request, class Reply>
+  void race_removal(rpc::Method<Request, Reply> method, Request request, const char* target) {
+    client.reset();
+    cluster.store().latency = {10ms, 10ms};
+    std::optional<bool> ok;
+    for (Duration delay = 0ms; ok != true; delay += 7ms) {
+      const std::string name = fmt::format("s{}", delay / 1ms);
+      request.set_snapshot("d@" + name);
+      snapshot(request.snapshot());
+      ok.reset();
+      stage.process.spawn(try_command(method, request, ok));
+      world.run_for(delay);
+
+      pb::CommitRequest removal;
+      removal.add_erases((meta::snapshots(record().id()) / name).text);
+      cluster.store().commit_now(removal);
+      const LayerId layer = record(target).layer();
+      world.run_until([&] { return ok.has_value(); });
+      ASSERT_EQ(record(target).layer(), layer) << "after " << delay / 1ms << " ms";
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Snapshots, kSeeds);
+
+TEST_P(Snapshots, HoldNothingThatWasWrittenAfterThem) {
+  // The first one's destage keeps the others' records in one tail.
+  delay_destage(500ms);
+  for (uint8_t value = 1; value <= 3; ++value) {
+    client->write(0, value);
+    snapshot(fmt::format("d@s{}", value));
+  }
+  client->write(0, 4);
+  for (int value = 1; value <= 3; ++value) {
+    EXPECT_EQ(open(1, fmt::format("d@s{}", value))->read(0), value);
+  }
+  EXPECT_EQ(client->read(0), 4);
+}
+
+TEST_P(Snapshots, HoldNoWriteThatIsStillOnItsWay) {
+  client->write(0, 1);
+  for (const sim::Member* node : nodes()) wires.cut_one_way(host(0), node->process);
+  ASSERT_FALSE(client->succeeds(client->send_write(0, 2), 10ms));
+  snapshot("d@s");
+  host(0).cut_power();
+  EXPECT_EQ(open(1, "d@s")->read(0), 1);
+}
+
+TEST_P(Snapshots, RemovingOneEndsItsExports) {
+  snapshot("d@s");
+  const std::unique_ptr<Client> reader = open(1, "d@s");
+  EXPECT_EQ(reader->read(0), 0);
+  pb::RemoveRequest request;
+  request.add_names("d@s");
+  admin::require_success(command(admin::kRemoveSnapshots, request));
+  EXPECT_TRUE(eventually([&] { return !reader->is_open(); }, 3s));
+}
+
+TEST_P(Snapshots, ACloneFailsIfItsSnapshotGoesMeanwhile) {
+  pb::CloneRequest request;
+  request.set_name("clone");
+  race_removal(admin::kClone, request, "clone");
+}
+
+TEST_P(Snapshots, ARollbackFailsIfItsSnapshotGoesMeanwhile) {
+  race_removal(admin::kRollback, {}, "d");
+}
+
+}  // namespace
+}  // namespace millpond::host

@@ -1,0 +1,140 @@
+// Which writes a new owner finds, and when it must wait or stay down.
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class Takeover : public Site {
+ protected:
+  // The host dies with a write that only `first` has.
+  void die_mid_append() {
+    wires.cut(host(0), second->process);
+    wires.cut(host(0), spare->process);
+    ASSERT_FALSE(client->succeeds(client->send_write(0, 1), 100ms));
+    host(0).cut_power();
+  }
+
+  void expect_down_until_accepted() {
+    EXPECT_FALSE(try_open(1));
+    ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+    EXPECT_EQ(command(admin::kStatus, {}).health(), "unavailable");
+    world.run_for(1min);
+    EXPECT_FALSE(try_open(2));
+
+    accept_loss();
+    EXPECT_EQ(record().loss(), "");
+    attach(1);
+    client = open(1);
+    EXPECT_EQ(client->read(0), 0);
+    EXPECT_EQ(client->read(1), 0);
+    // The lost records' numbers are used again.
+    client->write(2, 3);
+    host(1).kill();
+    attach(2, /*force=*/true);
+    client = open(2);
+    EXPECT_EQ(client->read(1), 0);
+    EXPECT_EQ(client->read(2), 3);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Takeover, kSeeds);
+
+TEST_P(Takeover, GivesASecondCopyToAWriteThatItKeeps) {
+  delay_destage(5s);
+  die_mid_append();
+  // With only one other answer, the takeover must hear from `first`.
+  spare->process.pause();
+  attach(1, /*force=*/true);
+  ASSERT_EQ(open(1)->read(0), 1);
+  ASSERT_EQ(record().destaged(), 0);
+  host(1).kill();
+  first->process.kill();
+  spare->process.resume();
+  delay_destage(200us);
+  EXPECT_EQ(open(2)->read(0), 1);
+}
+
+TEST_P(Takeover, AWriteThatItDropsNeverAppears) {
+  die_mid_append();
+  first->process.pause();
+  ASSERT_EQ(open(1)->read(0), 0);
+  host(1).kill();
+  first->process.resume();
+  spare->process.pause();
+  EXPECT_EQ(open(2)->read(0), 0);
+}
+
+TEST_P(Takeover, GoesOnWithoutASourceThatStopsAnswering) {
+  die_mid_append();
+  spare->process.pause();
+  const uint64_t reads = first->log().counts().reads;
+  first->log().read_latency = {1s, 1s};
+  ASSERT_TRUE(eventually([&] { return first->log().counts().reads > reads; }));
+  first->process.kill();
+  spare->process.resume();
+  EXPECT_EQ(open(1)->read(0), 0);
+}
+
+TEST_P(Takeover, AReadFindsARecordThatLeftTheLogBeforeItsOwnerKnew) {
+  // The new owner has no data in memory for a record below the mark.
+  client->write(0, 1);
+  client->write(1, 2);
+  host(0).kill();
+  delay_destage(100ms);
+  attach(1, /*force=*/true);
+  client = open(1);
+  world.run_until([&] { return record().destaged() == 2; }, kPatience);
+  wires.cut_one_way(manager(), host(1));
+  // The nodes learn of the commit from the metadata.
+  world.run_for(10s);
+  const Client::Ticket read = client->send_read(0);
+  ASSERT_FALSE(client->succeeds(read, 100ms));
+  wires.heal_all();
+  EXPECT_TRUE(client->succeeds(read));
+  EXPECT_EQ(client->read(0), 1);
+}
+
+TEST_P(Takeover, AnOldDiskCannotProveAbsence) {
+  const sim::Drive::Image old = first->log().save();
+  client->write(0, 1);
+  host(0).kill();
+  second->process.pause();
+  restart(*first, [&] { first->log().restore(old); });
+  EXPECT_FALSE(try_open(1));
+  EXPECT_EQ(record().loss(), "");
+  second->process.resume();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Takeover, AnEmptyDiskCannotProveAbsence) {
+  client->write(0, 1);
+  host(0).kill();
+  second->process.pause();
+  wipe(*first);
+  EXPECT_FALSE(try_open(1));
+  second->process.resume();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Takeover, AHoleBelowTheMarkKeepsTheDiskDownUntilItIsAccepted) {
+  const std::array old{first->log().save(), second->log().save()};
+  client->write(0, 1);
+  // Only the next write reaches the spare, and with it the mark.
+  second->process.pause();
+  client->write(1, 2);
+  host(0).kill();
+  second->process.resume();
+  restart(*first, [&] { first->log().restore(old[0]); });
+  restart(*second, [&] { second->log().restore(old[1]); });
+  expect_down_until_accepted();
+}
+
+TEST_P(Takeover, AWipedPairKeepsTheDiskDownUntilItIsAccepted) {
+  client->write(0, 1);
+  host(0).kill();
+  wipe(*first);
+  wipe(*second);
+  expect_down_until_accepted();
+}
+
+}  // namespace
+}  // namespace millpond::host
