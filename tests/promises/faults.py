@@ -41,7 +41,8 @@ class Faults:
         while time.monotonic() < self._deadline:
             if not deck:
                 deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
-                        *[self._etcd_damage] * 2, self._drain, self._full_pool]
+                        *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
+                        self._full_pool]
                 self._rng.shuffle(deck)
             self._free = list(self._pond.ports)
             deck.pop()()
@@ -58,6 +59,12 @@ class Faults:
     def _blackout(self) -> None:
         with self._down("kill all", self._free):
             time.sleep(self._rng.uniform(0, 1))
+
+    def _late_orders(self) -> None:
+        """What a manager tells the hosts is held up, while the other carries the commands out."""
+        if self._network:
+            with self._cut("cut out", self._take("manager", 1), self._pond.names("host")):
+                time.sleep(self._rng.uniform(4, 10))
 
     def _drain(self) -> None:
         """Groups move between nodes, under faults."""
@@ -146,7 +153,9 @@ class Faults:
         kinds = ["kill", "kill", "stop", "freeze", "freeze"]
         kind = self._rng.choice(kinds + (["cut", "cut in", "cut out"] if self._network else []))
         if kind.startswith("cut"):
-            return self._cut(kind, names)
+            others = [name for name in self._pond.ports if name not in names]
+            return self._cut(kind, names,
+                             self._rng.sample(others, len(others) // self._rng.choice([1, 2])))
         return self._frozen(names) if kind == "freeze" else self._down(kind, names)
 
     @contextlib.contextmanager
@@ -164,11 +173,8 @@ class Faults:
         self._pond.thaw(names)
 
     @contextlib.contextmanager
-    def _cut(self, kind: str, names: list[str]) -> Iterator[None]:
+    def _cut(self, kind: str, names: list[str], others: list[str]) -> Iterator[None]:
         assert self._network
-        others = [name for name in self._pond.ports if name not in names]
-        if self._rng.random() < 0.5:
-            others = self._rng.sample(others, len(others) // 2)
         if kind != "cut in":
             self._network.cut(names, others)
         if kind != "cut out":
