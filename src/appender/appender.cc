@@ -140,9 +140,9 @@ void Appender::launch(Pending& pending) {
   log::seal(header);
   pending.sent = pending.durable = {};
   pending.sent_at = links_.env().now();
-  pending.hedge_at = pending.sent_at + kResendEvery;
-  // Every member gets the record at once, so none is a first choice, and the quickest decide.
-  send_until(pending, members_.size());
+  pending.hedge_at = pending.sent_at + links_.hedge_delay();
+  send_until(pending, copies_);
+  pending.first_choices = pending.sent;
 }
 
 // Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
@@ -226,7 +226,7 @@ Task<> Appender::keep_hedging() {
       next = std::min(next, pending.hedge_at);
     }
     // A record that is appended meanwhile is due no sooner than this.
-    if (!pending_.empty()) next = std::min(next, now + kResendEvery);
+    if (!pending_.empty()) next = std::min(next, now + links_.hedge_delay());
     co_await busy_or_idle_.wait_until(next);
   }
 }
