@@ -71,3 +71,35 @@ its part of the slack unseen at a time.
 The first margin assumed that free space can be divided at will. A pool filled with single sectors
 then stuck for good, with 2 to 4 MiB free on each node and segments of up to 4 MiB to place. The
 margin now holds a segment and a half for each node, and the test fills a pool both ways.
+
+## Waves among long writes
+
+The swing in `mixed` was mostly not the controller's. Counted by group, the twenty disks with 1 MiB
+writes finished between 0 and 18 MiB a second, in waves of 5 s. They began together and earned the same
+share, and the random deposit shifted only one 256 KiB record of each write. A long write now pays for
+up to 1 MiB at once.
+
+| | Seconds, against the mean |
+|---|---|
+| paid record by record | −26% to +30%; −25% to +34% |
+| paid at once | −14% to +27%; −24% to +27%; −21% to +23% |
+
+The last three runs had 512, 1,024 and 64 MiB of host memory, and the load average was between 80 and
+145. What remains in the first of them is one slow rise, about 60 s after the start, whose cause I
+have not found.
+
+## Keeping the pools busy
+
+With two hogs, a batch of four segments went to two groups drawn at random, so a node often stood idle.
+Then the batch's map pages queued behind the other disk's segments, while its own disk sent nothing.
+
+| `few`, one run each | Pool writes, against their cap |
+|---|---|
+| as first built | 74% |
+| a group for each segment, favouring nodes with little queued | 88% |
+| and small segments pass large ones on the node | 97% |
+
+With 9,000 disks on 6 hosts, batches are small and spend their time waiting for syncs and commits.
+Running 32 at once on a host, instead of 8, took the pools from 80% of their cap to 99%. The same limit
+held up the removal of attached disks, each of which is destaged first: `bench/cleaning.py removal
+--clones 2830` went from 9.3 s to 5.0 s, in one run each.
