@@ -12,7 +12,7 @@ constexpr size_t kLayersInFlight = 8;
 // Something wrong, in words that are the same each time that it is seen.
 using Findings = std::map<LayerId, std::set<std::string>>;
 
-Task<> examine(Tools tools, const Census& census, const Inventory& inventory, LayerId id,
+Task<> examine(Tools tools, const Census& census, const Inventory& inventory, const std::set<pool::SegmentId>& damaged, LayerId id,
                Findings& findings) {
   const Census::Layer& layer = *census.find(id);
   const auto report = [&](std::string_view what) {
@@ -38,6 +38,8 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory, La
     } else if (stored == inventory.segments.end() || stored->id != segment ||
                stored->group != use.group) {
       fault = "is missing";
+    } else if (damaged.contains(segment)) {
+      fault = "has blocks that are damaged in every copy within reach";
     }
     if (fault.empty()) continue;
     report(fmt::format("segment {:016x}.{}.{} of group {} {}", segment.layer, segment.term,
@@ -47,7 +49,7 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory, La
 
 // Examines the layers in use, or only the suspects among them.
 Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
-                           const Findings* suspects, MapReport& report) {
+                           const std::set<pool::SegmentId>& damaged, const Findings* suspects, MapReport& report) {
   // In this order, a committed segment is absent only if it has been deleted.
   const Census census = co_await take_census(tools.meta);
   const Inventory inventory = co_await take_inventory(tools, directory);
@@ -55,7 +57,7 @@ Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
   std::vector<Task<>> tasks;
   for (const auto& [id, layer] : census.layers) {
     if (!layer.in_use || (suspects != nullptr && !suspects->contains(id))) continue;
-    tasks.push_back(examine(tools, census, inventory, id, findings));
+    tasks.push_back(examine(tools, census, inventory, damaged, id, findings));
   }
   if (suspects == nullptr) report.layers = tasks.size();
   co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
@@ -64,13 +66,13 @@ Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
 
 }  // namespace
 
-Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory) {
+Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory, const std::set<pool::SegmentId>& damaged) {
   constexpr size_t kMaxProblems = 100;
   MapReport report;
   // What a cleaner deleted after the first census, no map names by the second.
-  Findings first = co_await examine_all(tools, directory, nullptr, report);
+  Findings first = co_await examine_all(tools, directory, damaged, nullptr, report);
   if (first.empty()) co_return report;
-  for (const auto& [id, problems] : co_await examine_all(tools, directory, &first, report)) {
+  for (const auto& [id, problems] : co_await examine_all(tools, directory, damaged, &first, report)) {
     std::ranges::set_intersection(first[id], problems, back_inserter(report.problems));
   }
   if (const size_t count = report.problems.size(); count > kMaxProblems) {

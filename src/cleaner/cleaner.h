@@ -4,11 +4,13 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/directory.h"
 #include "meta/client.h"
+#include "pool/blocks.h"
 #include "rpc/network.h"
 
 namespace millpond::cleaner {
@@ -40,8 +42,9 @@ class Cleaner {
   // and nothing else does. Removing it alone frees them.
   Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
 
-  // Reads the map of every layer in use, and looks for every segment that one names.
-  Task<MapReport> check_maps();
+  // Reads the map of every layer in use, and looks for every segment that one names. It is a
+  // problem if one of those is among the `damaged`.
+  Task<MapReport> check_maps(std::set<pool::SegmentId> damaged = {});
 
  private:
   struct State;

@@ -10,11 +10,10 @@ namespace millpond::repair {
 
 namespace {
 
-constexpr size_t kMaxProblems = 100;
-
 struct Findings {
   uint64_t& checked_bytes;
   uint64_t& mended_segments;
+  std::set<pool::SegmentId>& damaged;
   std::set<std::string> problems;
 };
 
@@ -31,12 +30,7 @@ Task<> check_copy(pool::Peers& peers, NodeId node, const pb::Group& group, Findi
     const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
     findings.checked_bytes += reply.checked_bytes();
     findings.mended_segments += reply.mended_segments();
-    for (const pb::SegmentName& name : reply.damaged()) {
-      if (findings.problems.size() >= kMaxProblems) break;
-      findings.problems.insert(
-          fmt::format("{} has blocks that are damaged in every copy within reach",
-                      describe(pool::id_of(name))));
-    }
+    for (const pb::SegmentName& name : reply.damaged()) findings.damaged.insert(pool::id_of(name));
     if (!reply.has_next()) co_return;
   }
 }
@@ -65,7 +59,7 @@ Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
   Findings findings{.checked_bytes = report.checked_bytes,
-                    .mended_segments = report.mended_segments};
+                    .mended_segments = report.mended_segments, .damaged = report.damaged};
   std::vector<Task<>> nodes;
   for (const pb::NodeView& view : directory.view().nodes()) {
     nodes.push_back(check_node(peers, view.node(), findings));

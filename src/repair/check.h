@@ -1,11 +1,13 @@
 // The pool's half of `millpond check`.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cluster/directory.h"
 #include "meta/client.h"
+#include "pool/blocks.h"
 #include "rpc/network.h"
 
 namespace millpond::repair {
@@ -14,6 +16,8 @@ struct CheckReport {
   uint64_t checked_bytes = 0;         // counting every copy
   uint64_t mended_segments = 0;       // copies that were missing or damaged, and are now whole
   std::vector<std::string> problems;  // what is still wrong
+  // Beyond mending. That is a problem only if a map names one: garbage may be down to one copy.
+  std::set<pool::SegmentId> damaged;
 };
 
 // Has every node read all its copies and mend them from its partners. `report` grows as the check

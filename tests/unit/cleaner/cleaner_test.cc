@@ -239,6 +239,17 @@ TEST(Cleaner, ForetellsWhatEachRemovalFrees) {
   }
 }
 
+TEST(Cleaner, CheckReportsDamageOnlyInASegmentThatAMapNames) {
+  Site site;
+  site.create("a");
+  site.write("a", blocks_between(0, 200, 2));
+  const pool::SegmentId named = site.segments().front().id;
+  const pool::SegmentId garbage{named.layer, named.term, named.counter + 100};
+  EXPECT_THAT(site.run(site.adviser.check_maps({garbage})).problems, IsEmpty());
+  EXPECT_THAT(site.run(site.adviser.check_maps({garbage, named})).problems,
+              ElementsAre(HasSubstr("damaged in every copy")));
+}
+
 TEST(Cleaner, CheckFindsAMissingSegmentAndAMissingPage) {
   Site site;
   site.create("a");

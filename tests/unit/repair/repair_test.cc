@@ -182,7 +182,7 @@ TEST_F(RepairTest, WhatIsLeftOfADamagedSegmentIsCopiedOnceItsPartnerIsRemoved) {
   remove(absent);
   wait_until_whole();
   world.run(host, read_and_compare(written, 4, 4, pool::Purpose::kGuest));
-  EXPECT_THAT(check().problems, testing::ElementsAre(HasSubstr("damaged in every copy")));
+  EXPECT_THAT(check().damaged, testing::ElementsAre(written.address.segment));
 }
 
 TEST_F(RepairTest, AWipedNodeIsRebuiltAtOnce) {
