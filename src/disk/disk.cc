@@ -19,6 +19,7 @@ Disk::Disk(Context& context, Claim claim)
       tasks_(context.env) {}
 
 Task<> Disk::open(bool accept_loss) {
+  context_.pool.connect_ahead();
   Recovered recovered;
   if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss);
   for (const log::Record& record : recovered.records) tail_.add(record);

@@ -34,6 +34,16 @@ Task<> erase_copies(Peers& peers, NodeId node, std::vector<StoredSegment> segmen
   }
 }
 
+Task<> greet(Peers& peers, NodeId node) {
+  pb::PoolPingRequest request;
+  request.set_node(node);
+  try {
+    co_await peers.caller(node, Lane::kSmall).call(kPing, std::move(request), 2s);
+  } catch (const Error&) {
+    probe("pool.greeting_lost");
+  }
+}
+
 }  // namespace
 
 Client::State::State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
@@ -52,6 +62,13 @@ Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Clien
     : state_(std::make_unique<State>(network, directory, meta, cache_bytes)) {}
 
 Client::~Client() = default;
+
+void Client::connect_ahead() {
+  for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {
+    if (!view.up() || !state_->greeted.insert(view.node().id()).second) continue;
+    state_->tidying.spawn(greet(state_->peers, view.node().id()));
+  }
+}
 
 Task<Rope> Client::read(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
   if (count == 0 || uint64_t{address.slot} + count > kMaxSegmentBlocks) {

@@ -34,6 +34,9 @@ class Client : public BlockSource {
   // It ignores `blocks`, and throws nothing.
   Task<> erase(std::vector<StoredSegment> segments);
 
+  // Connects to the nodes that it has not tried yet, so that a guest's first reads need not.
+  void connect_ahead();
+
   // Offers the cache a block that was just written. It keeps a copy, made on this thread: malloc
   // has a heap for each thread, and a cache that moved among them would leave each at its largest.
   void remember(Address address, const Block& block);

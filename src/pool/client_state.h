@@ -1,6 +1,8 @@
 // What a Client and its Writers share.
 #pragma once
 
+#include <set>
+
 #include "io/sync.h"
 #include "pool/client.h"
 #include "pool/copy_reader.h"
@@ -17,7 +19,8 @@ struct Client::State {
   CopyReader copies;
   ReadThrough cached;
   Semaphore write_window{32 * kMiB};
-  TaskGroup tidying;  // deletes what failed writes left behind
+  std::set<NodeId> greeted;
+  TaskGroup tidying;  // greets nodes, and deletes what failed writes left behind
 };
 
 }  // namespace millpond::pool
