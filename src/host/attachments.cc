@@ -105,6 +105,9 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   if (order.migration() != 0) co_return co_await give_way(order.disk(), order.migration());
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
+  if (order.force() && order.term() != disk.record().term()) {
+    throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
+  }
   const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
   const Time deadline = context_.env.now() + kClientGrace;
   while (connected() && !order.force()) {
@@ -194,7 +197,9 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
 
   if (order.has_unbar_through()) disk::check_may_unbar(disk, context_.host, order.unbar_through());
   const bool mine = disk.owner_session() == context_.session;
-  if (order.take_from() != 0 && order.take_from() != disk.owner_session() && !mine) {
+  const bool moved = order.take_from() != disk.owner_session() ||
+                     (order.has_term() && order.term() != disk.term());
+  if (order.take_from() != 0 && moved && !mine) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.name());
   }
   if (disk.owner() == context_.host) {

@@ -55,6 +55,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
     // Force is meant for the owner that the operator saw.
     if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
       order.set_take_from(disk.owner_session());
+      order.set_term(disk.term());
     }
     co_await context.hosts.order(host, control::kAttach, order);
   }

@@ -134,6 +134,7 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   pb::AttachOrder order;
   order.set_disk(disk.id());
   order.set_take_from(disk.owner_session());
+  order.set_term(disk.term());
   const std::string host = restarted ? disk.owner() : context.hosts.place({&disk, 1}).front();
   co_await context.hosts.order(host, control::kAttach, order);
   co_return true;
@@ -144,6 +145,7 @@ Task<> release(Context& context, pb::Disk disk, bool force) {
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_force(force);
+  order.set_term(disk.term());
   co_await context.hosts.order(disk.owner(), control::kDetach, order);
 }
 

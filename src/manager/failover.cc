@@ -159,6 +159,7 @@ Task<> Failover::move(pb::Disk disk, std::string to) {
   pb::AttachOrder order;
   order.set_disk(disk.id());
   order.set_take_from(disk.owner_session());
+  order.set_term(disk.term());
   probe("manager.failover");
   const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, order));
   moves_.at(disk.id()).running = false;
