@@ -23,6 +23,10 @@ add_link_options(-fuse-ld=lld-19)
 if(MILLPOND_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
+  # Most of a file's cost is its headers, so this build and clang-tidy take each folder as one unit.
+  # The files of a folder must therefore not share a name, even in unnamed namespaces.
+  set(CMAKE_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 endif()
 
 include(cmake/dependencies.cmake)

@@ -23,12 +23,13 @@ test: everything ## unit tests, the simulator, and tests of real clusters
 	$(PYTHON) -m pytest -q tests/promises
 
 sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and UBSan
-	@scripts/install-packages run
+	@scripts/install-packages run sanitize
 	ninja -C build-asan -j $(JOBS)
 	$(CTEST) --test-dir build-asan
 
-lint: everything ## clang-format, clang-tidy, flake8, mypy and shellcheck
+lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy and shellcheck
 	@scripts/install-packages lint
+	ninja -C build-asan -j $(JOBS) protos
 	@scripts/lint $(JOBS)
 
 format: ## rewrite the C++ sources in the project's style

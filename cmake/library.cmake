@@ -7,6 +7,9 @@ function(millpond_add_folders parent)
   endforeach()
 endfunction()
 
+# The code of every .proto file, which is all that clang-tidy needs built.
+add_custom_target(protos)
+
 # millpond_library(NAME DEPENDENCY...): the sources and .proto files of this folder, as a library.
 function(millpond_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
@@ -22,15 +25,19 @@ function(millpond_library name)
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${proto}
       WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
     set_source_files_properties(${stem}.cc PROPERTIES COMPILE_OPTIONS -w)
-    list(APPEND sources ${stem}.cc)
+    list(APPEND generated_sources ${stem}.cc)
   endforeach()
-  add_library(${name} STATIC ${sources})
+  add_library(${name} STATIC ${sources} ${generated_sources})
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX OUTPUT_NAME millpond_${name})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${name} SYSTEM PUBLIC ${generated})
   target_link_libraries(${name} PUBLIC ${ARGN})
   if(protos)
     target_link_libraries(${name} PUBLIC protobuf::libprotobuf)
+    # With a target of its own, protoc does not wait for the libraries that this one links to.
+    add_custom_target(${name}_protos DEPENDS ${generated_sources})
+    add_dependencies(${name} ${name}_protos)
+    add_dependencies(protos ${name}_protos)
   endif()
 endfunction()
 

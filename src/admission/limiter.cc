@@ -6,7 +6,7 @@ namespace millpond::admission {
 namespace {
 
 constexpr double kBurstSeconds = 0.1;
-constexpr Duration kShortestWait = 1ms;
+constexpr Duration kShortestDelay = 1ms;
 
 }  // namespace
 
@@ -35,7 +35,7 @@ Task<> Limiter::pass(Direction direction, uint64_t operations, uint64_t bytes) {
     const std::chrono::duration<double> wait(
         std::max(operations_.seconds_owed(), bytes_.seconds_owed()));
     co_await changed_.wait_until(env_.now() +
-                                 std::max(std::chrono::ceil<Duration>(wait), kShortestWait));
+                                 std::max(std::chrono::ceil<Duration>(wait), kShortestDelay));
   }
   if (operations_.speed != 0) operations_.balance -= static_cast<double>(operations);
   if (bytes_.speed != 0) bytes_.balance -= static_cast<double>(bytes);

@@ -8,7 +8,7 @@ namespace millpond::admission {
 namespace {
 
 constexpr double kBehindFrom = 0.2;
-constexpr double kSetPoint = 0.45;
+constexpr double kTargetFill = 0.45;
 constexpr double kMemory = 0.8;  // for each batch
 
 }  // namespace
@@ -26,7 +26,7 @@ void Pacer::note_destaged(Seq destaged, double tail_fill) {
   seconds_ = seconds_ * kMemory + std::chrono::duration<double>(now - began).count();
   if (records_ == 0 || seconds_ == 0) return;
   probe("admission.paced");
-  const double speed = records_ / seconds_ * (1 + kSetPoint - std::min(tail_fill, 1.0));
+  const double speed = records_ / seconds_ * (1 + kTargetFill - std::min(tail_fill, 1.0));
   limiter_.set_limits(static_cast<uint64_t>(speed) + 1, 0);
 }
 

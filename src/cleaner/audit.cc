@@ -12,8 +12,8 @@ constexpr size_t kLayersInFlight = 8;
 // Something wrong, in words that are the same each time that it is seen.
 using Findings = std::map<LayerId, std::set<std::string>>;
 
-Task<> examine(Tools tools, const Census& census, const Inventory& inventory, const std::set<pool::SegmentId>& damaged, LayerId id,
-               Findings& findings) {
+Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
+               const std::set<pool::SegmentId>& damaged, LayerId id, Findings& findings) {
   const Census::Layer& layer = *census.find(id);
   const auto report = [&](std::string_view what) {
     findings[id].insert(fmt::format("layer {:016x}: {}", id, what));
@@ -49,7 +49,8 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory, co
 
 // Examines the layers in use, or only the suspects among them.
 Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
-                           const std::set<pool::SegmentId>& damaged, const Findings* suspects, MapReport& report) {
+                           const std::set<pool::SegmentId>& damaged, const Findings* suspects,
+                           MapReport& report) {
   // In this order, a committed segment is absent only if it has been deleted.
   const Census census = co_await take_census(tools.meta);
   const Inventory inventory = co_await take_inventory(tools, directory);
@@ -66,13 +67,15 @@ Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
 
 }  // namespace
 
-Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory, const std::set<pool::SegmentId>& damaged) {
+Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
+                           const std::set<pool::SegmentId>& damaged) {
   constexpr size_t kMaxProblems = 100;
   MapReport report;
   // What a cleaner deleted after the first census, no map names by the second.
   Findings first = co_await examine_all(tools, directory, damaged, nullptr, report);
   if (first.empty()) co_return report;
-  for (const auto& [id, problems] : co_await examine_all(tools, directory, damaged, &first, report)) {
+  for (const auto& [id, problems] :
+       co_await examine_all(tools, directory, damaged, &first, report)) {
     std::ranges::set_intersection(first[id], problems, back_inserter(report.problems));
   }
   if (const size_t count = report.problems.size(); count > kMaxProblems) {

@@ -7,6 +7,7 @@
 namespace millpond::cleaner {
 
 // Runs beside writers and cleaners, and reports nothing that is only their doing.
-Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory, const std::set<pool::SegmentId>& damaged);
+Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
+                           const std::set<pool::SegmentId>& damaged);
 
 }  // namespace millpond::cleaner

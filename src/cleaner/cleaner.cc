@@ -130,7 +130,8 @@ Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers
 Task<MapReport> Cleaner::check_maps(std::set<pool::SegmentId> damaged) {
   // With a cache of its own, every page comes from the pool.
   map::PageCache pages(state_->env, state_->pool, 16 * kMiB, pool::Purpose::kUpkeep);
-  co_return co_await audit_maps({state_->pool, pages, state_->tools.meta}, state_->directory, damaged);
+  co_return co_await audit_maps({state_->pool, pages, state_->tools.meta}, state_->directory,
+                                damaged);
 }
 
 }  // namespace millpond::cleaner

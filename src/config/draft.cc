@@ -56,7 +56,8 @@ void Draft::remove_all(const std::string& role) {
   if (const toml::table* tables = find(root, role, "")) collect_lines(*tables, doomed);
   for (const size_t line : doomed) {
     const auto after = lines_.erase(lines_.begin() + static_cast<ptrdiff_t>(line) - 1);
-    if (after != lines_.begin() && after[-1].empty() && !doomed.contains(line - 1)) lines_.erase(after - 1);
+    if (after != lines_.begin() && after[-1].empty() && !doomed.contains(line - 1))
+      lines_.erase(after - 1);
   }
 }
 

@@ -20,7 +20,9 @@ std::optional<uint64_t> unit_of(std::string_view suffix) {
   if (upper.empty() || upper == "B") return 1;
   const size_t power = kPrefixes.find(upper.front());
   const std::string rest = upper.substr(1);
-  if (power == std::string_view::npos || !(rest.empty() || rest == "B" || rest == "I" || rest == "IB")) return {};
+  if (power == std::string_view::npos ||
+      !(rest.empty() || rest == "B" || rest == "I" || rest == "IB"))
+    return {};
   return uint64_t{1} << (10 * (power + 1));
 }
 

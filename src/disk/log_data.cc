@@ -7,7 +7,7 @@
 namespace millpond::disk {
 namespace {
 
-constexpr Duration kRetryPause = 50ms;
+constexpr Duration kRereadPause = 50ms;
 
 void check_in_log(const Tenure& tenure, Seq seq) {
   tenure.check();
@@ -48,7 +48,7 @@ Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
       check_in_log(tenure, first);
       co_await tenure.declare_loss(fmt::format("no node can produce acknowledged write {}", first));
     }
-    co_await context.env.sleep(kRetryPause);
+    co_await context.env.sleep(kRereadPause);
   }
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kTimeout = 2s;
+constexpr Duration kCallTimeout = 2s;
 constexpr std::string_view kScheme = "https://";
 constexpr const char* kUnusedKey = R"({"key":"AA=="})";
 
@@ -16,8 +16,8 @@ constexpr const char* kUnusedKey = R"({"key":"AA=="})";
 
 Task<std::vector<Membership::Member>> Membership::list() {
   // etcd lists from its local state. A linearizable read of any key first brings that up to date.
-  co_await gateway_.call("kv/range", kUnusedKey, kTimeout);
-  const std::string text = co_await gateway_.call("cluster/member/list", "{}", kTimeout);
+  co_await gateway_.call("kv/range", kUnusedKey, kCallTimeout);
+  const std::string text = co_await gateway_.call("cluster/member/list", "{}", kCallTimeout);
   std::vector<Member> members;
   try {
     const json whole = json::parse(text);
@@ -35,20 +35,20 @@ Task<std::vector<Membership::Member>> Membership::list() {
 }
 
 Task<> Membership::remove(std::string id) {
-  co_await gateway_.call("cluster/member/remove", json{{"ID", id}}.dump(), kTimeout);
+  co_await gateway_.call("cluster/member/remove", json{{"ID", id}}.dump(), kCallTimeout);
 }
 
 Task<> Membership::add_learner(std::string peer) {
   const json request{{"peerURLs", json::array({std::string(kScheme) + peer})}, {"isLearner", true}};
-  co_await gateway_.call("cluster/member/add", request.dump(), kTimeout);
+  co_await gateway_.call("cluster/member/add", request.dump(), kCallTimeout);
 }
 
 Task<> Membership::promote(std::string id) {
-  co_await gateway_.call("cluster/member/promote", json{{"ID", id}}.dump(), kTimeout);
+  co_await gateway_.call("cluster/member/promote", json{{"ID", id}}.dump(), kCallTimeout);
 }
 
 Task<> Membership::make_durable() {
-  co_await gateway_.call("kv/deleterange", kUnusedKey, kTimeout);
+  co_await gateway_.call("kv/deleterange", kUnusedKey, kCallTimeout);
 }
 
 }  // namespace millpond::etcd

@@ -11,7 +11,7 @@
 namespace millpond::logstore {
 namespace {
 
-constexpr size_t kParallelReads = 16;
+constexpr size_t kParallelScans = 16;
 
 // The batches of one generation in a chunk.
 struct Scan {
@@ -146,7 +146,7 @@ Task<> Recovery::find_generations() {
   for (ChunkId chunk = 0; chunk < layout_.chunks; ++chunk) {
     reads.push_back(read_ends(chunk, headless));
   }
-  co_await run_all(env_, std::move(reads), kParallelReads);
+  co_await run_all(env_, std::move(reads), kParallelScans);
 
   // With no first batch to go by, the summary may be left from an earlier use.
   std::ranges::sort(headless);

@@ -8,7 +8,7 @@ namespace millpond::logstore {
 namespace {
 
 // A round lists every disk, so rounds are rarer in a large cluster.
-constexpr Duration kShortestRound = 500ms;
+constexpr Duration kMinRound = 500ms;
 constexpr Duration kRoundPerDisk = 1ms;
 // A takeover commits its epoch after its appends. One that was under way at the start gets this
 // long to show; after that it finds this node merely unsure.
@@ -41,7 +41,7 @@ Task<> Suspects::refresh(meta::Client meta) {
 
 Task<> Suspects::outlast(meta::Client meta) {
   for (Duration wait = kLeastWait; writer_.damaged();
-       wait = kShortestRound + static_cast<int64_t>(disks_listed_) * kRoundPerDisk) {
+       wait = kMinRound + static_cast<int64_t>(disks_listed_) * kRoundPerDisk) {
     co_await env_.sleep(wait);
     if (co_await attempt(refresh(meta)) && disks_->empty()) {
       probe("log.damage_cleared");

@@ -59,7 +59,7 @@ class Writer {
     std::vector<Append> appends;
     std::vector<Append> refused;
     uint64_t data_bytes = 0;
-    bool overflows = false;  // something is waiting for the next chunk
+    bool overflows = false;    // something is waiting for the next chunk
     bool stays_empty = false;  // so that the chunk which it closes is free at once
   };
 

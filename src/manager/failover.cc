@@ -9,7 +9,7 @@
 namespace millpond::manager {
 namespace {
 
-constexpr Duration kTick = 50ms;
+constexpr Duration kWatchInterval = 50ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kRecheckInterval = 10s;
 // After a power cut hosts come back one by one, and each wants its own disks.
@@ -46,7 +46,7 @@ std::vector<DiskId> Failover::held_back() const {
 }
 
 Task<> Failover::watch() {
-  for (Time forget_at = meta_.env.now();; co_await meta_.env.sleep(kTick)) {
+  for (Time forget_at = meta_.env.now();; co_await meta_.env.sleep(kWatchInterval)) {
     review_hosts();
     const Time now = meta_.env.now();
     if (now < forget_at) continue;

@@ -12,7 +12,7 @@ namespace {
 constexpr uint32_t kLeastLeap = 1 << 20;
 constexpr uint32_t kLeapSpread = 1 << 23;
 constexpr size_t kRecordsPerCommit = 100;
-constexpr size_t kParallelCommits = 8;
+constexpr size_t kParallelLeaps = 8;
 
 void leap(pb::Disk& disk, uint32_t by) { disk.set_term(disk.term() + by); }
 void leap(pb::Group& group, uint32_t by) { group.set_version(group.version() + by); }
@@ -48,7 +48,7 @@ Task<> leap_all(meta::Client meta, meta::Prefix<Record> prefix, uint32_t by) {
   std::vector<Task<>> commits;
   commits.reserve(batches.size());
   for (auto& keys : batches) commits.push_back(leap_some(meta, std::move(keys), by));
-  co_await run_all(meta.env, std::move(commits), kParallelCommits);
+  co_await run_all(meta.env, std::move(commits), kParallelLeaps);
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ bool Peers::is_mine(uint64_t key) const {
 }
 
 bool Peers::hold_back(DiskId disk) const {
-  return std::ranges::any_of(peers_, [&](const Peer& peer) { return peer.held_back.contains(disk); });
+  return std::ranges::any_of(peers_,
+                             [&](const Peer& peer) { return peer.held_back.contains(disk); });
 }
 
 void Peers::announce(Revision revision) {

@@ -11,7 +11,7 @@ namespace {
 using Pages = std::vector<std::shared_ptr<Page>>;
 
 constexpr uint32_t kPageEntries = 500;
-constexpr size_t kParallelReads = 8;
+constexpr size_t kParallelScans = 8;
 
 Task<Pages> read_pages(Reader& reader, pb::KeyRange rest) {
   Pages pages;
@@ -44,7 +44,7 @@ Task<Pages> refresh_page(Reader& reader, std::shared_ptr<Page> old) {
 
 Task<Pages> concatenate(Scheduler& scheduler, std::vector<Task<Pages>> parts) {
   Pages all;
-  for (const Pages& part : co_await gather(scheduler, std::move(parts), kParallelReads)) {
+  for (const Pages& part : co_await gather(scheduler, std::move(parts), kParallelScans)) {
     all.insert(all.end(), part.begin(), part.end());
   }
   co_return all;

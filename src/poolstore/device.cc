@@ -7,7 +7,7 @@ namespace millpond::poolstore {
 
 namespace {
 
-constexpr uint64_t kPieceBlocks = 64;
+constexpr uint64_t kBlocksPerPiece = 64;
 constexpr uint64_t kPiecesInFlight = 2;
 // A batch ends with a few pages of its map, and its disk sends no more until they are written. So
 // they pass the large segments of other disks.
@@ -40,8 +40,8 @@ Device::Device(Env& env, File& file, uint64_t write_limit)
     : env_(env),
       file_(file),
       write_limit_(write_limit),
-      window_(kPieceBlocks * kPiecesInFlight),
-      small_window_(kPieceBlocks),
+      window_(kBlocksPerPiece * kPiecesInFlight),
+      small_window_(kBlocksPerPiece),
       limiter_(env, 20ms),
       smoother_(env, 250us) {}
 
@@ -79,7 +79,7 @@ Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
   std::vector<Task<Result<>>> pieces;
   uint64_t position = 0;
   for (const Run& run : runs) {
-    const uint64_t step = ceil_div(run.count, std::max<uint64_t>(1, run.count / kPieceBlocks));
+    const uint64_t step = ceil_div(run.count, std::max<uint64_t>(1, run.count / kBlocksPerPiece));
     for (uint64_t first = run.first; first < run.end(); first += step) {
       const Run piece{first, std::min(step, run.end() - first)};
       pieces.push_back(attempt(write_piece(piece, position, blocks)));

@@ -9,7 +9,7 @@ namespace millpond::poolstore {
 
 namespace {
 
-constexpr uint32_t kPieceBlocks = 64;
+constexpr uint32_t kMendBlocks = 64;
 constexpr size_t kSegmentsInFlight = 64;
 constexpr Duration kSliceTime = 1s;
 constexpr size_t kMaxSuspects = 1024;
@@ -58,7 +58,7 @@ Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
   pool::SealedBlocks blocks;
   while (blocks.size() < count) {
     const auto slot = static_cast<uint32_t>(blocks.size());
-    const uint32_t size = std::min(kPieceBlocks, count - slot);
+    const uint32_t size = std::min(kMendBlocks, count - slot);
     co_await pace(size * kBlockBytes);
     std::optional<pool::SealedBlocks> piece = co_await store_.read(name.address(slot), size);
     if (!piece) co_return pool::SealedBlocks();
@@ -77,9 +77,9 @@ Task<Mender::Outcome> Mender::restore(Order order) {
     if (is_complete(blocks)) co_return Outcome::kWhole;
   }
   bool gained = false;
-  for (uint32_t slot = 0; slot < order.blocks; slot += kPieceBlocks) {
+  for (uint32_t slot = 0; slot < order.blocks; slot += kMendBlocks) {
     const auto first = blocks.begin() + slot;
-    pool::SealedBlocks piece(first, first + std::min(kPieceBlocks, order.blocks - slot));
+    pool::SealedBlocks piece(first, first + std::min(kMendBlocks, order.blocks - slot));
     if (is_complete(piece)) continue;
     co_await pace(piece.size() * kBlockBytes);
     const pool::CopyReader::Answers answers = co_await copies_.ask(

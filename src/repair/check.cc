@@ -59,7 +59,8 @@ Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
   Findings findings{.checked_bytes = report.checked_bytes,
-                    .mended_segments = report.mended_segments, .damaged = report.damaged};
+                    .mended_segments = report.mended_segments,
+                    .damaged = report.damaged};
   std::vector<Task<>> nodes;
   for (const pb::NodeView& view : directory.view().nodes()) {
     nodes.push_back(check_node(peers, view.node(), findings));

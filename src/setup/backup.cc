@@ -57,8 +57,10 @@ void back_up(const etcd::Options& etcd, const fs::path& file) {
     try {
       // A transfer is given long, so first see that the member answers at all.
       const auto ask = [&](process::Command arguments) {
-        arguments.insert(arguments.end(), {"--endpoints=https://" + endpoint, "--cacert=" + etcd.credentials.authority,
-                          "--cert=" + etcd.credentials.certificate, "--key=" + etcd.credentials.key});
+        arguments.insert(
+            arguments.end(),
+            {"--endpoints=https://" + endpoint, "--cacert=" + etcd.credentials.authority,
+             "--cert=" + etcd.credentials.certificate, "--key=" + etcd.credentials.key});
         etcdctl(std::move(arguments));
       };
       ask({"endpoint", "status", "--command-timeout=2s"});
@@ -69,7 +71,8 @@ void back_up(const etcd::Options& etcd, const fs::path& file) {
       failures.push_back(fmt::format("\n  {}: {}", endpoint, error.what()));
     }
   }
-  throw Error(Code::kUnavailable, "no member of etcd gave a backup. Run this on a manager's machine.{}",
+  throw Error(Code::kUnavailable,
+              "no member of etcd gave a backup. Run this on a manager's machine.{}",
               absl::StrJoin(failures, ""));
 }
 
@@ -87,7 +90,8 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
     *to += each.name + "=https://" + each.peer;
   };
   etcdctl({"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
-           "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
+           "--data-dir=" + unfinished.string(),
+           "--initial-advertise-peer-urls=https://" + self.peer,
            "--initial-cluster=" + absl::StrJoin(member.members, ",", describe),
            fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))});
   // The member runs as whoever can read its key.

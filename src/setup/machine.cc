@@ -37,9 +37,11 @@ void add_store(std::vector<Setting>& settings, const std::string& key, const fs:
   settings.push_back({key, fs::absolute(path).string(), "a file, a directory or a block device"});
   if (fs::is_block_file(path)) return;
   config::require_no_missing_device(fs::absolute(path));
-  const auto room = static_cast<uint64_t>(share * static_cast<double>(free_bytes(fs::absolute(path))));
+  const auto room =
+      static_cast<uint64_t>(share * static_cast<double>(free_bytes(fs::absolute(path))));
   const uint64_t usual = std::min(most, round_down(room, room > 4 * kGiB ? kGiB : kMiB));
-  settings.push_back({key + "_size", config::exact_size(bytes.value_or(usual)), "when the file is first made"});
+  settings.push_back(
+      {key + "_size", config::exact_size(bytes.value_or(usual)), "when the file is first made"});
 }
 
 std::vector<Setting> node_settings(const Place& place, const Machine& machine) {
@@ -70,8 +72,10 @@ Place Place::parse(const std::string& text) {
   static const std::regex form(R"(([^:\[\]]+|\[.+\])(?::([1-9][0-9]{0,4}))?)");
   constexpr int kLastFirstPort = UINT16_MAX + 1 - static_cast<int>(Port::kCount);
   std::smatch parts;
-  if (!std::regex_match(text, parts, form) || (parts[2].matched && std::stoi(parts[2]) > kLastFirstPort)) {
-    throw Error(Code::kInvalid, "'{}' is not an address, such as 10.0.0.1, a.example:7400 or [fd00::1]", text);
+  if (!std::regex_match(text, parts, form) ||
+      (parts[2].matched && std::stoi(parts[2]) > kLastFirstPort)) {
+    throw Error(Code::kInvalid,
+                "'{}' is not an address, such as 10.0.0.1, a.example:7400 or [fd00::1]", text);
   }
   return {.host = parts[1], .first_port = parts[2].matched ? std::stoi(parts[2]) : kUsualPort};
 }
@@ -96,7 +100,8 @@ bool Place::is_this_machine() const {
 void describe_machine(config::Draft& draft, const std::string& name, const Place& place,
                       const Machine& machine) {
   draft.set("cluster", "", {"machine", name, "the one that this file is for"});
-  if (draft.has("etcd", name)) draft.set("etcd", name, {"dir", fs::absolute(machine.data / "etcd").string()});
+  if (draft.has("etcd", name))
+    draft.set("etcd", name, {"dir", fs::absolute(machine.data / "etcd").string()});
   if (machine.runs_node) draft.add("node", name, node_settings(place, machine));
   if (machine.runs_host) draft.add("host", name, host_settings(place, machine));
 }

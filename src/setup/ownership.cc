@@ -10,13 +10,15 @@ namespace millpond::setup {
 namespace fs = std::filesystem;
 
 void give_tree_to_owner_of(const fs::path& model, const fs::path& tree) {
-  struct stat status {};
+  struct stat status{};
   os::must(stat(model.c_str(), &status), "examine", model.string());
   if (geteuid() != 0 || status.st_uid == 0 || !fs::exists(tree)) return;
   if (fs::is_directory(fs::symlink_status(tree))) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(tree)) give_tree_to_owner_of(model, entry);
+    for (const fs::directory_entry& entry : fs::directory_iterator(tree))
+      give_tree_to_owner_of(model, entry);
   }
-  os::must(lchown(tree.c_str(), status.st_uid, status.st_gid), "change the owner of", tree.string());
+  os::must(lchown(tree.c_str(), status.st_uid, status.st_gid), "change the owner of",
+           tree.string());
 }
 
 }  // namespace millpond::setup

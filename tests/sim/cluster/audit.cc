@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kPatience = 3min;
 constexpr Duration kGuestPatience = 30s;
-constexpr Duration kPollInterval = 300ms;
+constexpr Duration kRecheckInterval = 300ms;
 
 // Repeats `check` until it stops throwing.
 Task<> eventually(Stage& stage, std::function<Task<>()> check) {
@@ -20,7 +20,7 @@ Task<> eventually(Stage& stage, std::function<Task<>()> check) {
     const Result<> result = co_await attempt(with_timeout(stage.env, kPatience, check()));
     if (result) co_return;
     if (stage.env.now() > deadline) throw Error(result.error());
-    co_await stage.env.sleep(kPollInterval);
+    co_await stage.env.sleep(kRecheckInterval);
   }
 }
 

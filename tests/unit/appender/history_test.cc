@@ -99,8 +99,8 @@ TEST(History, IgnoresRecordsPastAnEndAndOfUnlistedEpochs) {
   pb::Disk disk;
   add_epoch(disk, 1, 3, 1);
   add_epoch(disk, 3, 3);
-  const Testimony all = holding({header(1, 1), header(1, 2), header(1, 3), header(2, 2),
-                                 header(2, 3, 2), header(3, 2, 1)});
+  const Testimony all = holding(
+      {header(1, 1), header(1, 2), header(1, 3), header(2, 2), header(2, 3, 2), header(3, 2, 1)});
   const auto history = judge(disk, 2, {{0, all}, {1, all}});
   ASSERT_TRUE(history);
   ASSERT_EQ(history->records.size(), 2U);

@@ -44,7 +44,8 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
 
     const Survivors survivors = find_survivors(records);
     const Bytes old_block = Bytes::copy(ByteSpan(disk).first(kBlockBytes));
-    const Batch batch = assemble(survivors, std::vector(survivors.partial_blocks.size(), old_block));
+    const Batch batch =
+        assemble(survivors, std::vector(survivors.partial_blocks.size(), old_block));
     for (const map::Extent& extent : extents_of(batch, {pool::Address{}})) {
       for (uint64_t i = 0; i < extent.blocks.count; ++i) {
         const uint64_t block = extent.blocks.first + i;

@@ -137,7 +137,7 @@ TEST_F(StoreTest, TakesTheLargestSegmentWhenOnlySingleBlocksAreFree) {
   run(run_all(process.env(), std::move(puts), 256));
   EXPECT_EQ(put(count, 1).error().code(), Code::kNoSpace);
   std::vector<Name> names;
-names.reserve(1027);
+  names.reserve(1027);
   for (uint32_t i = 0; i < 1027; ++i) names.push_back(name_of(2 * i));
   run(store->erase(names));
   ASSERT_TRUE(put(count, 1024));
@@ -248,7 +248,8 @@ struct Model {
   Task<> churn(Store& store, sim::Random& random) {
     while (true) {
       if (durable.size() > 60 || (!durable.empty() && random() % 3 == 0)) {
-        const uint32_t number = std::next(durable.begin(), static_cast<int>(random() % durable.size()))->first;
+        const uint32_t number =
+            std::next(durable.begin(), static_cast<int>(random() % durable.size()))->first;
         durable.erase(number);
         co_await store.erase({name_of(number)});
         erased.insert(number);
