@@ -1,2 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-millpond_library(config etcd meta os rpc tls absl::strings absl::time tomlplusplus::tomlplusplus)
+millpond_library(config etcd host manager node os tls absl::strings absl::time
+                 tomlplusplus::tomlplusplus)

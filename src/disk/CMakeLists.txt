@@ -1,1 +1,1 @@
-millpond_library(disk appender cleaner)
+millpond_library(disk appender cleaner nbd)

@@ -46,7 +46,6 @@ class Socket : private Link {
   int fd() const { return fd_.get(); }
   bool wants_to_receive() const { return !input_ended_ && inbox_.has_room(); }
   bool wants_to_send() const { return outbox_.size() > 0; }
-  bool is_awaited_to_drain() const { return drained_.has_waiters(); }
 
   // Each takes the result of a system call: a count of bytes, or a negated errno. Received bytes
   // are in the inbox already.
