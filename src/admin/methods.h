@@ -40,6 +40,9 @@ inline constexpr rpc::Method<pb::RemoveRequest, pb::Outcomes> kRemoveSnapshots{0
 inline constexpr rpc::Method<pb::CloneRequest, pb::CloneReply> kClone{0x0623};
 // Takes all at one instant, or none. Throws kBusy if their writes cannot all be paused together.
 inline constexpr rpc::Method<pb::GroupSnapshotRequest, pb::AdminDone> kCreateSnapshots{0x0624};
+// Ends the import of a backup in one commit: a staged disk becomes a snapshot, and the contents, of
+// another. Refuses, with kBusy, a disk that has a client or has changed since the base.
+inline constexpr rpc::Method<pb::AdoptRequest, pb::AdminDone> kAdopt{0x0625};
 
 // Answers while etcd is down too. It also serves `node ls`.
 inline constexpr rpc::Method<pb::StatusRequest, pb::ClusterStatus> kStatus{0x0630};

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-millpond_library(cli admin bench config dev etcd host manager monitor node os process setup CLI11::CLI11
+millpond_library(cli admin backup bench config dev etcd host manager monitor node os process setup CLI11::CLI11
                  nlohmann_json::nlohmann_json)
 target_compile_definitions(cli PRIVATE MILLPOND_VERSION="${PROJECT_VERSION}")
 

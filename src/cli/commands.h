@@ -7,6 +7,7 @@
 namespace millpond::cli {
 
 void add_disk_commands(CLI::App& app, Context& context);
+void add_backup_commands(CLI::App& family, Context& context);  // to `disk`
 void add_snapshot_commands(CLI::App& app, Context& context);
 // status, check, and `node` and `host` with their subcommands.
 void add_cluster_commands(CLI::App& app, Context& context);

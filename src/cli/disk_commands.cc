@@ -246,6 +246,7 @@ void add_disk_commands(CLI::App& app, Context& context) {
       add_command(family, "create", "Make a thin disk of zeros", {"disk create alice --size 40G"}),
       context, admin::kCreateDisk);
   add_transfers(family, context);
+  add_backup_commands(family, context);
   add_listings(family, context);
   add_attach(family, context);
   add_migrate(family, context);

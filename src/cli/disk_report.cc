@@ -96,6 +96,7 @@ void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool
   for (const pb::SnapshotInfo& snapshot : list.snapshots()) {
     snapshots.push_back({{"name", snapshot.name()},
                          {"disk", disk},
+                         {"identity", fmt::format("{:016x}", snapshot.identity())},
                          {"size", snapshot.size()},
                          {"created", snapshot.created()},
                          {"used_bytes", snapshot.used_bytes()},

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "disk/barring.h"
+#include "disk/snapshot_diff.h"
 #include "host/disk_export.h"
 #include "host/snapshot_export.h"
 #include "host/visit.h"
@@ -59,6 +60,28 @@ Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name) {
       std::make_unique<SnapshotExport>(context_, co_await find_snapshot(path), snapshots_changed_);
   co_await snapshot->open();
   co_return snapshot;
+}
+
+Task<std::vector<std::string>> Exports::list_bitmaps(std::string name) {
+  std::vector<std::string> bases;
+  if (!name.contains('@')) co_return bases;
+  const pb::Snapshot snapshot = co_await find_snapshot(meta::parse_path(name));
+  meta::Reader reader(context_.meta);
+  for (const auto& other : co_await from_metadata(context_.env, kLongPatience,
+                                                  reader.list(meta::snapshots(snapshot.disk())))) {
+    if (other.record.layer() != snapshot.layer()) bases.push_back(other.record.name());
+  }
+  co_return bases;
+}
+
+Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::string base) {
+  if (!name.contains('@')) co_return nullptr;
+  const meta::Path path = meta::parse_path(name);
+  pb::Snapshot snapshot = co_await find_snapshot(path);
+  auto diff = std::make_unique<disk::SnapshotDiff>(
+      context_, std::move(snapshot), co_await find_snapshot(meta::parse_sibling(path, base)));
+  co_await diff->open();
+  co_return diff;
 }
 
 Task<meta::Versioned<pb::Disk>> Exports::find_disk(std::string name) {

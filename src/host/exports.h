@@ -15,6 +15,9 @@ class Exports : public nbd::Exports {
   Task<std::vector<std::string>> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
   Task<std::unique_ptr<nbd::Export>> open(std::string name) override;
+  // A snapshot can be compared with any other: SNAPSHOT of the same disk, or DISK@SNAPSHOT.
+  Task<std::vector<std::string>> list_bitmaps(std::string name) override;
+  Task<std::unique_ptr<nbd::Bitmap>> open_bitmap(std::string name, std::string base) override;
 
   // Makes the open snapshots look whether they still exist.
   void recheck_snapshots() { snapshots_changed_.notify_all(); }

@@ -34,6 +34,9 @@ Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request);
 // group_snapshot.cc
 Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request);
 
+// adoption.cc
+Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request);
+
 // listing.cc
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request);
 Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request);

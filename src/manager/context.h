@@ -64,6 +64,11 @@ Task<> release(Context& context, pb::Disk disk, bool force);
 // Whether the command has taken that snapshot already. Throws kExists if another has.
 Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);
 
+// For a disk that is given other contents. A visitor is no client, and must not go on with them.
+inline void end_migration(pb::Disk& disk) {
+  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+}
+
 // Marks a writable layer as one that its disk will write no more.
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer);
 

@@ -129,6 +129,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
     pb::SnapshotInfo& info = *list.add_snapshots();
     info.set_name(snapshot.name());
     info.set_size(snapshot.size());
+    info.set_identity(meta::identity_of(snapshot));
     info.set_created(snapshot.created());
     info.set_used_bytes(usage.bytes_of(snapshot.layer()));
     info.set_clones(clones[snapshot.layer()]);

@@ -134,6 +134,7 @@ void Manager::add_routes() {
   on(admin::kMigrate, migrate);
   on(admin::kCreateSnapshot, create_snapshot);
   on(admin::kCreateSnapshots, create_snapshots);
+  on(admin::kAdopt, adopt);
   on(admin::kListSnapshots, list_snapshots);
   on(admin::kRemoveSnapshots, remove_snapshots);
   on(admin::kClone, clone);

@@ -118,8 +118,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   disk.set_intent(intent);
-  // A visitor is no client, and must not go on with other contents.
-  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+  end_migration(disk);
   if (target.snapshot.disk() != disk.id()) {
     disk.set_origin(target.path);
     disk.set_origin_layer(parent.id());

@@ -9,6 +9,10 @@ namespace millpond::map {
 
 Task<Extents> Chain::lookup(BlockRange range) const { return Link::lookup(top_, range); }
 
+Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) const {
+  return Link::compare(top_, other.top_, range);
+}
+
 Chains::Chains(PageCache& pages)
     : registry_(std::make_shared<Registry>(Registry{.pages = pages})) {}
 

@@ -15,6 +15,14 @@ class Chain {
   // As LayerMap::lookup, over the whole chain. Gaps read as zeros. A call keeps its chain alive.
   Task<Extents> lookup(BlockRange range) const;
 
+  struct Difference {
+    uint64_t end = 0;  // of what was compared: a start of the range that is not empty
+    Extents blocks;    // with no addresses
+  };
+  // The blocks that either chain has written, zeroed or trimmed since they parted. It reads no map
+  // that they share. They may be of different revisions, at each of which its top layer was named.
+  Task<Difference> compare(const Chain& other, BlockRange range) const;
+
  private:
   friend class Chains;
   class Link;

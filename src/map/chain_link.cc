@@ -1,5 +1,7 @@
 #include "map/chain_link.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "io/task_group.h"
 #include "map/view.h"
 
@@ -129,6 +131,39 @@ Task<Extents> Chain::Link::lookup(std::shared_ptr<const Link> top, BlockRange ra
     }
   }
   co_return found;
+}
+
+std::vector<const Chain::Link*> Chain::Link::apart(const Link* top, const Link* other) {
+  absl::flat_hash_set<LayerId> shared;
+  for (; other != nullptr; other = other->parent_.get()) shared.insert(other->id_);
+  std::vector<const Link*> links;
+  for (; top != nullptr && !shared.contains(top->id_); top = top->parent_.get()) {
+    links.push_back(top);
+  }
+  return links;
+}
+
+// The cleaner cannot hide a change from this. A merge keeps the entries of both layers, and never
+// crosses a named layer or a fork. A block is dropped only where a younger layer has an entry for
+// it. Zeros are dropped only from a layer with no parent, which both chains then read as zeros.
+Task<Chain::Difference> Chain::Link::compare(std::shared_ptr<const Link> one,
+                                             std::shared_ptr<const Link> other, BlockRange range) {
+  std::vector<const Link*> links = apart(one.get(), other.get());
+  std::ranges::copy(apart(other.get(), one.get()), std::back_inserter(links));
+  for (const Link* link : links)
+    range = intersect(range, co_await link->map_.next_range(range.first));
+
+  Extents changed;
+  for (const Link* link : links) {
+    Extents entries;
+    for (const Extent& extent : co_await link->map_.lookup(range)) {
+      append(entries, {extent.blocks, std::nullopt});
+    }
+    if (!entries.empty()) changed = overlay(changed, entries);
+    PageCache& pages = link->registry_->pages;
+    if (pages.tired(changed.size() / 4)) co_await pages.rest();
+  }
+  co_return Difference{range.end(), std::move(changed)};
 }
 
 }  // namespace millpond::map

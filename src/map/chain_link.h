@@ -35,6 +35,8 @@ class Chain::Link {
   LayerId id() const { return id_; }
 
   static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
+  static Task<Difference> compare(std::shared_ptr<const Link> one,
+                                  std::shared_ptr<const Link> other, BlockRange range);
 
  private:
   Chains::Registry::PathKey path_key() const { return {parent_ ? parent_->view_id_ : 0, id_}; }
@@ -43,6 +45,8 @@ class Chain::Link {
   }
   void leave_registry() const;
   const Link& at_depth(uint32_t depth) const;
+  // The layers from `top` down that are not in the chain of `other`.
+  static std::vector<const Link*> apart(const Link* top, const Link* other);
 
   // The entries in `range` of the layers from the depth `first` upward, for a few dozen at most.
   Task<std::vector<Extents>> ask_layers(uint32_t first, BlockRange range) const;

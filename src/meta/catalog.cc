@@ -48,6 +48,10 @@ Path parse_path(std::string_view text) {
   return path;
 }
 
+Path parse_sibling(const Path& path, std::string_view text) {
+  return parse_path(text.contains('@') ? std::string(text) : fmt::format("{}@{}", path.disk, text));
+}
+
 Error no_such_disk(std::string_view name) {
   return {Code::kNotFound, "there is no disk named {}; `millpond disk ls` lists them", name};
 }
@@ -97,7 +101,7 @@ void next_term(pb::Layer& layer) {
 }
 
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent) {
+                       const std::string& name, uint64_t intent, uint64_t identity) {
   pb::Snapshot snapshot;
   snapshot.set_name(name);
   snapshot.set_disk(disk.id());
@@ -105,6 +109,7 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   snapshot.set_size(disk.size());
   snapshot.set_created(env.unix_seconds());
   snapshot.set_intent(intent);
+  snapshot.set_identity(identity);
   transaction.expect(snapshots(disk.id()) / name, 0);
   transaction.put(snapshots(disk.id()) / name, snapshot);
 

@@ -22,6 +22,8 @@ inline constexpr uint64_t kMaxDiskBytes = 64 * kTiB;
 void check_size(uint64_t bytes);
 void check_name(std::string_view name);
 Path parse_path(std::string_view text);
+// A snapshot: DISK@SNAPSHOT, or just SNAPSHOT for one of the disk of `path`.
+Path parse_sibling(const Path& path, std::string_view text);
 
 // For the user.
 Error no_such_disk(std::string_view name);
@@ -46,6 +48,11 @@ void next_term(pb::Layer& layer);
 // record, which it expects to be absent, and a new writable layer, which it returns and sets in
 // `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent = 0);
+                       const std::string& name, uint64_t intent = 0, uint64_t identity = 0);
+
+// Names a snapshot's contents, in every cluster that a backup has brought it to.
+inline uint64_t identity_of(const pb::Snapshot& snapshot) {
+  return snapshot.identity() != 0 ? snapshot.identity() : snapshot.layer();
+}
 
 }  // namespace millpond::meta

@@ -157,8 +157,7 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
     if (request.command == kCmdRead) {
       send(request, co_await export_->read(request.offset, request.length));
     } else if (request.command == kCmdBlockStatus) {
-      const std::vector<Run> runs = co_await export_->allocation(request.offset, request.length);
-      stream_->write(status_reply(request, runs));
+      co_await report_status(request);
     } else {
       co_await export_->read(request.offset, prefetch_bytes(request));
       stream_->write(success_reply(request));
@@ -169,6 +168,17 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
   // A loan lasts until the reply has left. Other replies are bounded by the check in receive().
   if (charge.borrowed() && stream_->backlog() > read_allowance_.backlog_limit()) {
     watchers_.spawn(hold_until_sent(std::move(charge)));
+  }
+}
+
+Task<> Connection::report_status(Request request) {
+  if (terms_.allocation) {
+    const std::vector<Run> runs = co_await export_->allocation(request.offset, request.length);
+    stream_->write(status_reply(request, kAllocationContextId, runs, !terms_.bitmap));
+  }
+  if (terms_.bitmap) {
+    const std::vector<Run> runs = co_await terms_.bitmap->changes(request.offset, request.length);
+    stream_->write(status_reply(request, kBitmapContextId, runs, true));
   }
 }
 

@@ -47,6 +47,7 @@ class Connection {
 
   Task<> mutate(Request request, Bytes payload, Allowance::Charge charge);
   Task<> inspect(Request request, Allowance::Charge charge);
+  Task<> report_status(Request request);
   Task<> hold_until_sent(Allowance::Charge charge);
   void send(const Request& request, Rope data);
   void fail(const Request& request, const Error& error);

@@ -46,6 +46,14 @@ class Export {
   virtual void disconnected() = 0;
 };
 
+// Where an export may differ from some base. Its errors are treated as an Export's.
+class Bitmap {
+ public:
+  virtual ~Bitmap() = default;
+  // As Export::allocation, with a hole for what is unchanged.
+  virtual Task<std::vector<Run>> changes(uint64_t offset, uint64_t length) = 0;
+};
+
 // An Error's message reaches the client.
 class Exports {
  public:
@@ -54,6 +62,13 @@ class Exports {
   // Attaches nothing.
   virtual Task<ExportInfo> describe(std::string name) = 0;
   virtual Task<std::unique_ptr<Export>> open(std::string name) = 0;
+
+  // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
+  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/) { co_return {}; }
+  // Null if the export has none.
+  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/) {
+    co_return nullptr;
+  }
 };
 
 }  // namespace millpond::nbd

@@ -1,5 +1,7 @@
 #include "nbd/handshake.h"
 
+#include <set>
+
 #include "io/task_group.h"
 #include "nbd/protocol.h"
 #include "nbd/request.h"
@@ -54,6 +56,13 @@ class Fields {
   }
 
   Bytes rest_;
+};
+
+// The contexts that the client has chosen, which hold only if it goes on to open the same export.
+struct Selection {
+  std::string name;
+  bool allocation = false;
+  std::shared_ptr<Bitmap> bitmap;
 };
 
 class Handshake {
@@ -124,8 +133,8 @@ class Handshake {
         break;
       case kOptListMetaContext:
       case kOptSetMetaContext:
-        if (option_ == kOptSetMetaContext) context_export_.reset();
-        meta_context(Fields(kept()));
+        if (option_ == kOptSetMetaContext) selection_ = {};
+        co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
         throw Rejection{kRepErrPolicy, "this socket does not offer TLS"};
@@ -164,29 +173,56 @@ class Handshake {
     reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
   }
 
-  // Every export has the same context, so the name is looked up only when it is opened.
-  void meta_context(Fields fields) {
+  Task<> meta_context(Fields fields) {
     const bool listing = option_ == kOptListMetaContext;
     if (!listing && !terms_.structured_replies) {
       throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
     }
     const std::string name = fields.string();
-    const auto queries = fields.number<uint32_t>();
-    bool matched = listing && queries == 0;
-    for (uint32_t i = 0; i < queries; ++i) {
-      const std::string query = fields.string();
-      matched |= query == kAllocationContext || (listing && query == "base:");
-    }
+    std::set<std::string> queries;
+    for (auto left = fields.number<uint32_t>(); left > 0; --left) queries.insert(fields.string());
     fields.end();
-    if (!matched) return;
-    if (!listing) context_export_ = name;
-    reply(kRepMetaContext, bytes_of(Big32(listing ? 0 : kAllocationContextId)), kAllocationContext);
+    co_await (listing ? list_contexts(name, queries) : select_contexts(name, queries));
+  }
+
+  Task<> list_contexts(const std::string& name, const std::set<std::string>& queries) {
+    const auto asked = [&](std::string_view context) {
+      return queries.empty() || std::ranges::any_of(queries, [&](const std::string& query) {
+               return query == context || (query.ends_with(':') && context.starts_with(query));
+             });
+    };
+    std::vector contexts{std::string(kAllocationContext)};
+    for (const std::string& base : co_await or_reject(exports_.list_bitmaps(name))) {
+      contexts.push_back(std::string(kBitmapContext) + base);
+    }
+    for (const std::string& context : contexts) {
+      if (asked(context)) reply(kRepMetaContext, bytes_of(Big32(0)), context);
+    }
+  }
+
+  // A connection gets one bitmap at most.
+  Task<> select_contexts(const std::string& name, const std::set<std::string>& queries) {
+    Selection selection{.name = name,
+                        .allocation = queries.contains(std::string(kAllocationContext))};
+    const auto bitmap = std::ranges::find_if(
+        queries, [](const std::string& query) { return query.starts_with(kBitmapContext); });
+    if (bitmap != queries.end()) {
+      selection.bitmap =
+          co_await or_reject(exports_.open_bitmap(name, bitmap->substr(kBitmapContext.size())));
+    }
+    if (selection.allocation) {
+      reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
+    }
+    if (selection.bitmap) reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
+    selection_ = std::move(selection);
   }
 
   Task<> open(std::string name) {
     served_ = co_await or_reject(exports_.open(name));
     terms_.info = served_->info();
-    terms_.block_status = context_export_ == name;
+    if (selection_.name != name) co_return;
+    terms_.allocation = selection_.allocation;
+    terms_.bitmap = selection_.bitmap;
   }
 
   ExportReply details(ExportInfo info) const {
@@ -212,8 +248,8 @@ class Handshake {
   Duration patience_;
 
   uint32_t client_flags_ = 0;
-  uint32_t option_ = 0;                        // the one being answered
-  std::optional<std::string> context_export_;  // for which block status was selected
+  uint32_t option_ = 0;  // the one being answered
+  Selection selection_;
   Terms terms_;
   std::unique_ptr<Export> served_;
 };

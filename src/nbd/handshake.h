@@ -10,7 +10,9 @@ namespace millpond::nbd {
 struct Terms {
   ExportInfo info;
   bool structured_replies = false;
-  bool block_status = false;
+  // The contexts of block status.
+  bool allocation = false;
+  std::shared_ptr<Bitmap> bitmap;
 };
 
 struct Agreement {

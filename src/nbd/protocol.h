@@ -78,6 +78,9 @@ inline constexpr uint16_t kSendFastZero = 1 << 11;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr std::string_view kBitmapContext = "qemu:dirty-bitmap:";  // and the base's name
+inline constexpr uint32_t kBitmapContextId = 2;
+inline constexpr uint32_t kStateDirty = 1 << 0;
 inline constexpr uint32_t kStateHole = 1 << 0;
 inline constexpr uint32_t kStateZero = 1 << 1;
 

@@ -19,7 +19,7 @@ std::optional<uint16_t> permitted_flags(uint16_t command, const Terms& terms) {
     case kCmdWriteZeroes:
       return kFlagFua | kFlagNoHole | kFlagFastZero;
     case kCmdBlockStatus:
-      if (!terms.block_status) return std::nullopt;
+      if (!terms.allocation && !terms.bitmap) return std::nullopt;
       return kFlagFua | kFlagOneExtent;
     default:
       return std::nullopt;
@@ -111,15 +111,17 @@ Bytes read_reply(const Request& request, const Terms& terms) {
                          .offset = request.offset});
 }
 
-Bytes status_reply(const Request& request, std::span<const Run> runs) {
+Bytes status_reply(const Request& request, uint32_t context, std::span<const Run> runs, bool last) {
   const size_t most = (request.flags & kFlagOneExtent) != 0 ? 1 : kMaxDescriptors;
+  const uint32_t of_hole = context == kBitmapContextId ? 0 : kStateHole | kStateZero;
+  const uint32_t of_data = context == kBitmapContextId ? kStateDirty : 0;
   std::vector<StatusDescriptor> descriptors;
   uint64_t covered = 0;
   for (const Run& run : runs) {
     covered += run.length;
     CHECK(run.length > 0 && covered <= request.length);
     const auto length = static_cast<uint32_t>(run.length);
-    const uint32_t state = run.hole ? kStateHole | kStateZero : 0;
+    const uint32_t state = run.hole ? of_hole : of_data;
     if (!descriptors.empty() && descriptors.back().state == state) {
       descriptors.back().length = descriptors.back().length + length;
     } else if (descriptors.size() < most) {
@@ -131,10 +133,9 @@ Bytes status_reply(const Request& request, std::span<const Run> runs) {
   CHECK(!descriptors.empty());
   const ByteSpan body(reinterpret_cast<const uint8_t*>(descriptors.data()),
                       descriptors.size() * sizeof(StatusDescriptor));
-  return frame(
-      StatusChunk{.header = only_chunk<StatusChunk>(request, kChunkBlockStatus, body.size()),
-                  .context = kAllocationContextId},
-      body);
+  ChunkHeader header = only_chunk<StatusChunk>(request, kChunkBlockStatus, body.size());
+  if (!last) header.flags = 0;
+  return frame(StatusChunk{.header = header, .context = context}, body);
 }
 
 Task<> skip(Stream& stream, uint64_t bytes) {

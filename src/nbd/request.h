@@ -28,7 +28,8 @@ Bytes success_reply(const Request& request);
 Bytes error_reply(const Request& request, const Terms& terms, Refusal refusal);
 // The data follows it.
 Bytes read_reply(const Request& request, const Terms& terms);
-Bytes status_reply(const Request& request, std::span<const Run> runs);
+// One chunk for each context.
+Bytes status_reply(const Request& request, uint32_t context, std::span<const Run> runs, bool last);
 
 // Reads `bytes` and drops them, holding little at a time.
 Task<> skip(Stream& stream, uint64_t bytes);

@@ -57,10 +57,13 @@ std::string read_private_file(const std::filesystem::path& path) {
   return contents;
 }
 
+void sync_file(const std::filesystem::path& path) {
+  const Descriptor fd(must(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open", path.native()));
+  must(fsync(fd.get()), "sync", path.native());
+}
+
 void sync_parent(const std::filesystem::path& path) {
-  const std::string parent = std::filesystem::absolute(path).parent_path();
-  const Descriptor fd(must(::open(parent.c_str(), O_DIRECTORY | O_CLOEXEC), "open", parent));
-  must(fsync(fd.get()), "sync", parent);
+  sync_file(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace millpond::os

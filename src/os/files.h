@@ -17,6 +17,9 @@ void create_sparse_file(const std::filesystem::path& path, uint64_t size);
 // Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
 std::string read_private_file(const std::filesystem::path& path);
 
+// Makes durable the contents of a file, or the names in a directory. Throws kIo.
+void sync_file(const std::filesystem::path& path);
+
 // Makes durable the name of `path` in its directory. Throws kIo.
 void sync_parent(const std::filesystem::path& path);
 

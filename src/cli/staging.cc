@@ -1,0 +1,151 @@
+#include "cli/staging.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "cli/output.h"
+#include "os/files.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+volatile std::sig_atomic_t interrupted = 0;
+
+Task<> find_socket(Env& env, const pb::ClusterStatus& status, std::string& socket) {
+  std::vector hosts(status.hosts().begin(), status.hosts().end());
+  std::ranges::sort(hosts, {}, &pb::HostStatus::disks);
+  for (const pb::HostStatus& host : hosts) {
+    if (host.up() && co_await attempt(env.connect(host.socket()))) {
+      socket = host.socket();
+      co_return;
+    }
+  }
+  throw Error(Code::kUnavailable,
+              "no host's socket is open to you on this machine. Run this where a host "
+              "is up (`millpond host ls`), as a user who may use its socket");
+}
+
+}  // namespace
+
+void throw_if_interrupted() {
+  if (interrupted != 0) throw Error(Code::kUnavailable, "interrupted");
+}
+
+void defer_interrupts() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { interrupted = 1; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction before{};
+    sigaction(number, nullptr, &before);
+    if (before.sa_handler != SIG_IGN) sigaction(number, &action, nullptr);
+  }
+}
+
+std::string temporary_name(std::string_view purpose) {
+  return fmt::format("{}-{:08x}", purpose, std::random_device()());
+}
+
+std::string local_socket(Context& context) {
+  const pb::ClusterStatus status = context.call(admin::kStatus, {});
+  std::string socket;
+  context.run([&](rpc::Network& network) { return find_socket(network.env(), status, socket); });
+  return socket;
+}
+
+void call_once_idle(const std::function<pb::Outcomes()>& call) {
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;;) {
+    const pb::Outcomes outcomes = call();
+    if (outcomes.outcomes(0).code() != static_cast<uint32_t>(Code::kBusy) ||
+        std::chrono::steady_clock::now() > deadline) {
+      return admin::require_success(outcomes);
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+void discard(Context& context, const std::string& name) {
+  const bool is_snapshot = name.contains('@');
+  pb::RemoveRequest request;
+  request.add_names(name);
+  try {
+    call_once_idle([&] {
+      return context.call(is_snapshot ? admin::kRemoveSnapshots : admin::kRemoveDisks, request,
+                          "Cleaning up");
+    });
+  } catch (const Error& error) {
+    if (error.code() == Code::kNotFound) return;
+    complain(fmt::format("{}\nOnce that is mended, run `millpond {} rm {}`", error.what(),
+                         is_snapshot ? "snapshot" : "disk", name));
+  }
+}
+
+pb::DiskInfo disk_info(Context& context, const std::string& name) {
+  pb::DiskInfoRequest request;
+  request.set_name(name);
+  return context.call(admin::kDiskInfo, request);
+}
+
+void require_free_name(Context& context, const std::string& name) {
+  meta::check_name(name);
+  try {
+    disk_info(context, name);
+  } catch (const Error& error) {
+    if (error.code() == Code::kNotFound) return;
+    throw;
+  }
+  throw Error(Code::kExists, "a disk named {} exists: choose another name, or remove it first",
+              name);
+}
+
+void require_writable(const fs::path& file, bool overwrite) {
+  if (!fs::is_directory(file.parent_path())) {
+    throw Error(Code::kNotFound, "there is no directory {}", file.parent_path().string());
+  }
+  if (!fs::exists(file)) return;
+  if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
+    throw Error(Code::kInvalid, "{} is neither a file nor a block device", file.string());
+  }
+  if (!overwrite && (fs::is_block_file(file) || fs::file_size(file) != 0)) {
+    throw Error(Code::kExists, "{} exists: give --force to write over it", file.string());
+  }
+}
+
+pb::SnapshotList snapshots_of(Context& context, const std::string& disk) {
+  pb::DiskInfoRequest request;
+  request.set_name(disk);
+  return context.call(admin::kListSnapshots, request);
+}
+
+pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
+  const pb::SnapshotList list = snapshots_of(context, path.disk);
+  const auto found = std::ranges::find(list.snapshots(), path.snapshot, &pb::SnapshotInfo::name);
+  if (found == list.snapshots().end()) {
+    throw Error(Code::kNotFound,
+                "{0} has no snapshot named {1}: `millpond snapshot ls {0}` lists them", path.disk,
+                path.snapshot);
+  }
+  return *found;
+}
+
+void write_whole(const fs::path& file, const std::function<void(const fs::path&)>& write) {
+  // A VMDK records its own name, so the unfinished file has the final one, in another folder.
+  const fs::path folder = file.parent_path() / temporary_name(".millpond-export");
+  fs::create_directory(folder);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(folder, ignored);
+  };
+  const fs::path unfinished = folder / file.filename();
+  write(unfinished);
+  if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
+  fs::rename(unfinished, file);
+  os::sync_parent(file);
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,1 @@
+millpond_test(backup backup)
