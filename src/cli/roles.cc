@@ -62,6 +62,31 @@ Task<> stop_request(Env& env) {
   spdlog::info("stopping on SIG{}", sigabbrev_np(co_await os::stop_signal(env)));
 }
 
+Task<std::unique_ptr<Stream>> accept_tls(std::shared_ptr<const tls::Context> context,
+                                         std::unique_ptr<Stream> stream) {
+  co_return co_await context->accept(std::move(stream));
+}
+
+// The file is the one that QEMU and libnbd read.
+nbd::StartTls load_remote_key(const config::Config& config, const std::string& file) {
+  const std::string line = os::read_private_file(file);
+  const size_t colon = line.find(':');
+  const auto key = colon == 0 || colon == std::string::npos ? "" : line.substr(colon + 1);
+  tls::Key parsed;
+  try {
+    parsed = tls::Key::from_hex(key);
+  } catch (const Error&) {
+    throw Error(Code::kInvalid, "{} must be one line: a name, a colon and 64 hexadecimal digits",
+                file);
+  }
+  if (parsed.bytes == tls::Key::load(config.key_file).bytes) {
+    throw Error(Code::kInvalid, "{} holds the cluster's own key: give remote clients another",
+                file);
+  }
+  return std::bind_front(accept_tls,
+                         std::make_shared<const tls::Context>(parsed, line.substr(0, colon)));
+}
+
 Task<> serve_host(rpc::Network& network, host::Options options) {
   const Promise<> stop;
   TaskGroup tasks(network.env());
@@ -143,7 +168,10 @@ void run_node(Context& context, const std::string& name) {
 }
 
 void run_host(Context& context, const std::string& name) {
-  const host::Options& options = assume(context.config(), context.config().hosts, "host", name);
+  host::Options options = assume(context.config(), context.config().hosts, "host", name);
+  if (!options.remote_address.empty()) {
+    options.start_tls = load_remote_key(context.config(), options.remote_key_file);
+  }
   make_parent(options.socket);
   run_monitored(context, {.role = "host", .name = options.name, .members = {options.address}},
                 [&](rpc::Network& network) { return serve_host(network, options); });

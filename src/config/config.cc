@@ -158,7 +158,8 @@ class Loader {
   }
 
   void add_host(const Section& section) {
-    section.allow({"address", "socket", "socket_group", "memory", "metrics_address"});
+    section.allow({"address", "socket", "socket_group", "memory", "remote_address",
+                   "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
@@ -169,6 +170,10 @@ class Loader {
                                  host.socket, kMaxSocketPath));
     }
     host.socket_group = section.text("socket_group", "");
+    if (section.has("remote_address")) {
+      host.remote_address = own_address(section, "remote_address");
+      host.remote_key_file = section.path("remote_key_file");
+    }
     host.memory_bytes = section.size("memory", host.memory_bytes, kMiB);
     config_.hosts.push_back(std::move(host));
   }

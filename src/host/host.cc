@@ -44,11 +44,13 @@ class Host {
     co_await attachments_.reclaim();
   }
 
-  // Both addresses are taken first, so that a second copy of a running host changes nothing.
+  // The addresses are taken first, so that a second copy of a running host changes nothing.
   Task<> listen_and_register() {
     Env& env = network_.env();
     std::unique_ptr<Listener> control = env.listen(options_.address);
     std::unique_ptr<Listener> clients = env.listen(options_.socket, options_.socket_group);
+    std::unique_ptr<Listener> remote;
+    if (!options_.remote_address.empty()) remote = env.listen(options_.remote_address);
     pb::Host record;
     record.set_name(options_.name);
     record.set_session(context_.session);
@@ -57,6 +59,7 @@ class Host {
     co_await uplink_.register_host(std::move(record));
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
+    if (remote) nbd_->serve_remote(std::move(remote), options_.start_tls);
     spdlog::info("host {} serves NBD on {}", options_.name, options_.socket);
   }
 

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "io/sync.h"
+#include "nbd/server.h"
 #include "rpc/network.h"
 
 namespace millpond::host {
@@ -16,6 +17,9 @@ struct Options {
   std::string address;  // for managers and other hosts
   std::string socket;   // for NBD clients
   std::string socket_group;
+  std::string remote_address;  // for NBD clients on other machines, or empty
+  std::string remote_key_file;
+  nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
 };
 

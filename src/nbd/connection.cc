@@ -35,9 +35,11 @@ uint64_t memory_for(const Request& request) {
 
 }  // namespace
 
-Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream)
+Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
+                       std::optional<Remote> remote)
     : commons_(commons),
       stream_(std::move(stream)),
+      remote_(remote),
       read_allowance_(commons.limits, commons.for_reads),
       write_allowance_(commons.limits, commons.for_writes),
       mutations_(commons.scheduler),
@@ -75,7 +77,7 @@ void Connection::close() {
 Task<> Connection::converse() {
   try {
     Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
-                                               commons_.limits.patience);
+                                               commons_.limits.patience, remote_);
     export_ = std::move(agreement.served);
     terms_ = agreement.terms;
     watchers_.spawn(close_after(export_->revoked()));

@@ -26,7 +26,7 @@ struct Commons {
 
 class Connection {
  public:
-  Connection(Commons& commons, std::unique_ptr<Stream> stream);
+  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::optional<Remote> remote);
 
   // Returns when the socket is closed and no request is running.
   Task<> run();
@@ -59,6 +59,7 @@ class Connection {
 
   Commons& commons_;
   std::unique_ptr<Stream> stream_;
+  const std::optional<Remote> remote_;
   std::unique_ptr<Export> export_;  // null during the handshake
   Terms terms_;
   Phase phase_ = Phase::kServing;

@@ -12,6 +12,8 @@ namespace {
 // Room for an export's name and a few context names, each of the greatest length.
 constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+// A client that has just hung up may not have been noticed yet.
+constexpr Duration kSeatGrace = 2s;
 
 // Ends one option with an error reply. The handshake goes on.
 struct Rejection {
@@ -70,11 +72,31 @@ class Handshake {
   Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
       : scheduler_(scheduler), stream_(stream), exports_(exports), patience_(patience) {}
 
-  Task<Agreement> run() {
-    stream_.write(Bytes::copy(bytes_of(Greeting{.flags = kFixedNewstyle | kNoZeroes})));
-    client_flags_ = load<Big32>(co_await from_client(stream_.read(sizeof(Big32))));
-    if ((client_flags_ & ~uint32_t{kFixedNewstyle | kNoZeroes}) != 0) {
-      throw Error(Code::kInvalid, "unknown client flags {:#x}", client_flags_);
+  Task<uint32_t> demand_tls() {
+    co_await greet();
+    for (;;) {
+      co_await from_client(stream_.drain(kMaxUnsentBytes));
+      const std::optional<Bytes> payload = co_await from_client(read_option());
+      if (option_ == kOptExportName || option_ == kOptAbort) {
+        throw Error(Code::kDenied, "the client did not start TLS");
+      }
+      if (option_ != kOptStartTls) {
+        reply(kRepErrTlsRequired, {}, "this port requires TLS");
+      } else if (!payload || !payload->empty()) {
+        reply(kRepErrInvalid, {}, "the option is too long");
+      } else {
+        reply(kRepAck);
+        co_return client_flags_;
+      }
+    }
+  }
+
+  Task<Agreement> run(std::optional<Remote> remote) {
+    if (remote) {
+      client_flags_ = remote->client_flags;
+      seats_ = remote->seats;
+    } else {
+      co_await greet();
     }
     while (!served_) {
       co_await from_client(stream_.drain(kMaxUnsentBytes));
@@ -93,6 +115,14 @@ class Handshake {
   template <class T>
   Task<T> from_client(Task<T> task) {
     return with_timeout(scheduler_, patience_, std::move(task));
+  }
+
+  Task<> greet() {
+    stream_.write(Bytes::copy(bytes_of(Greeting{.flags = kFixedNewstyle | kNoZeroes})));
+    client_flags_ = load<Big32>(co_await from_client(stream_.read(sizeof(Big32))));
+    if ((client_flags_ & ~uint32_t{kFixedNewstyle | kNoZeroes}) != 0) {
+      throw Error(Code::kInvalid, "unknown client flags {:#x}", client_flags_);
+    }
   }
 
   // Nothing if the payload was too large to keep.
@@ -137,6 +167,7 @@ class Handshake {
         co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
+        if (seats_ != nullptr) throw Rejection{kRepErrInvalid, "TLS has been started already"};
         throw Rejection{kRepErrPolicy, "this socket does not offer TLS"};
       default:
         throw Rejection{kRepErrUnsup, "the option is not supported"};
@@ -218,7 +249,12 @@ class Handshake {
   }
 
   Task<> open(std::string name) {
+    Seats::Seat seat;
+    if (seats_ != nullptr && !(co_await or_reject(exports_.describe(name))).read_only) {
+      seat = co_await or_reject(seats_->take(name, scheduler_.now() + kSeatGrace));
+    }
     served_ = co_await or_reject(exports_.open(name));
+    terms_.seat = std::move(seat);
     terms_.info = served_->info();
     if (selection_.name != name) co_return;
     terms_.allocation = selection_.allocation;
@@ -227,7 +263,8 @@ class Handshake {
 
   ExportReply details(ExportInfo info) const {
     // Every write is durable when answered, so a flush on one connection covers all of them.
-    uint16_t flags = kHasFlags | kSendFlush | kSendFua | kCanMultiConn | kSendCache;
+    uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendCache;
+    if (seats_ == nullptr || info.read_only) flags |= kCanMultiConn;
     flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
     if (terms_.structured_replies) flags |= kSendDf;
     return {.size = info.size, .flags = flags};
@@ -246,6 +283,7 @@ class Handshake {
   Stream& stream_;
   Exports& exports_;
   Duration patience_;
+  Seats* seats_ = nullptr;  // for a remote client
 
   uint32_t client_flags_ = 0;
   uint32_t option_ = 0;  // the one being answered
@@ -257,9 +295,15 @@ class Handshake {
 }  // namespace
 
 Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
-                            Duration patience) {
+                            Duration patience, std::optional<Remote> remote) {
   Handshake handshake(scheduler, stream, exports, patience);
-  co_return co_await handshake.run();
+  co_return co_await handshake.run(remote);
+}
+
+Task<uint32_t> demand_tls(Scheduler& scheduler, Stream& stream, Exports& exports,
+                          Duration patience) {
+  Handshake handshake(scheduler, stream, exports, patience);
+  co_return co_await handshake.demand_tls();
 }
 
 }  // namespace millpond::nbd

@@ -3,6 +3,7 @@
 
 #include "io/env.h"
 #include "nbd/export.h"
+#include "nbd/seats.h"
 
 namespace millpond::nbd {
 
@@ -13,6 +14,7 @@ struct Terms {
   // The contexts of block status.
   bool allocation = false;
   std::shared_ptr<Bitmap> bitmap;
+  Seats::Seat seat;  // of a remote client that may write
 };
 
 struct Agreement {
@@ -20,9 +22,20 @@ struct Agreement {
   Terms terms;
 };
 
+// A client on a network, which has been greeted and has started TLS.
+struct Remote {
+  uint32_t client_flags = 0;
+  Seats* seats = nullptr;
+};
+
+// Greets the client, and refuses its options until it asks for TLS. Gives its flags. The caller
+// sets the time limit, and starts TLS.
+Task<uint32_t> demand_tls(Scheduler& scheduler, Stream& stream, Exports& exports,
+                          Duration patience);
+
 // Throws if the client gives up, breaks the protocol or is silent for `patience`. A last reply may
 // then still be queued on `stream`. Does not suspend between opening the export and returning it.
 Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
-                            Duration patience);
+                            Duration patience, std::optional<Remote> remote);
 
 }  // namespace millpond::nbd

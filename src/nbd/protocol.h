@@ -57,6 +57,7 @@ inline constexpr uint32_t kRepError = 1U << 31;
 inline constexpr uint32_t kRepErrUnsup = kRepError | 1;
 inline constexpr uint32_t kRepErrPolicy = kRepError | 2;
 inline constexpr uint32_t kRepErrInvalid = kRepError | 3;
+inline constexpr uint32_t kRepErrTlsRequired = kRepError | 5;
 inline constexpr uint32_t kRepErrUnknown = kRepError | 6;
 inline constexpr uint32_t kRepErrTooBig = kRepError | 9;
 
