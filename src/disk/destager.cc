@@ -20,6 +20,9 @@ constexpr Duration kIdleTime = 5s;
 constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
 
 // A small batch spends its time waiting for syncs and its commit, so it takes many to fill a pool.
+// A migrating VM's first write on its new host waits for the whole tail to be destaged.
+constexpr uint64_t kMostMigratingBytes = kMiB;
+
 constexpr size_t kBatchesAtOnce = 32;
 // Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
 constexpr uint64_t kBatchBytesPerRecord = 400;
@@ -64,6 +67,8 @@ double Destager::tail_fill() const {
 }
 
 bool Destager::is_pressing() const {
+  const bool migrating = !tenure_.record().migration().to().empty();
+  if (migrating && tail_.written_bytes() >= kMostMigratingBytes) return true;
   return tail_.destaged() < wanted_ || !tenure_.record().cuts().empty() ||
          tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.budget.batch ||
          (tail_.size() > 0 && tail_.crowds_memory());
