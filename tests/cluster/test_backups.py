@@ -74,19 +74,15 @@ def test_a_bitmap_is_exactly_what_was_touched_through_merges_and_forks(cluster: 
     assert dirty(cluster, "d@b", "a") == b
     check()
     # That leaves a line to merge, and a fork whose hidden blocks are dropped.
-    totals = pool_used(cluster)
     cluster.cli("snapshot", "rm", "d@a", "d@b")
 
     def cleaned() -> bool:
         check()
-        return pool_used(cluster) < totals
+        # Those of four snapshots, two disks and the fork.
+        return bool(cluster.json("check")["layers"] == 7)
 
     wait_until(cleaned, "cleaning")
     check()
-
-
-def pool_used(cluster: Cluster) -> int:
-    return int(cluster.status()["pool"]["used_bytes"])
 
 
 def test_clients_find_and_use_bitmaps(shared_cluster: Cluster) -> None:
@@ -142,7 +138,8 @@ def test_ten_mebibytes_of_a_tebibyte_restore_on_another_cluster(
     assert [each["name"] for each in target.json("disk", "ls")] == ["copy"]
     for restored, original in (("copy@a", "d@a"), ("copy@b", "d@b"), ("copy", "d@b")):
         for place in places:
-            assert_same(target.read(restored, place, 5 * MIB), source.read(original, place, 5 * MIB))
+            expected = source.read(original, place, 5 * MIB)
+            assert_same(target.read(restored, place, 5 * MIB), expected)
     assert target.read("copy", TIB) == b"e" * 512
 
     # The copy is as good a base as the original, in both directions.
