@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kMostPendingBytes = 8 * kMiB;
 constexpr size_t kMostPendingRecords = 512;
 constexpr Duration kResendEvery = 50ms;
+constexpr Duration kWedgedAfter = 5s;
 
 Bytes preamble(const BootId& boot, const log::RecordHeader& header) {
   Bytes bytes = Bytes::allocate(log::kBootIdBytes + sizeof header);
@@ -44,6 +45,10 @@ void Appender::stop() {
   leased_.notify_all();
 }
 
+bool Appender::wants_new_epoch() const {
+  return links_.outdated(epoch_.members()) || (wedged_ && links_.has_log_set());
+}
+
 void Appender::use_epoch(const pb::Epoch& epoch) {
   CHECK(static_cast<size_t>(epoch.members_size()) <= MemberSet().size());
   std::vector<Member> members;
@@ -60,6 +65,8 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
   }
   members_ = std::move(members);
   epoch_ = epoch;
+  front_refused_since_ = kNever;
+  wedged_ = false;
   update_lease();
   for (Pending& pending : pending_) {
     probe("appender.resent_in_new_epoch");
@@ -172,7 +179,11 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     probe("appender.refused");
     pending.sent[index] = pending.durable[index];
     link.mark_late();
-    if (ack.verdict != log::Verdict::kFull) link.renew_now();
+    if (ack.verdict != log::Verdict::kFull) {
+      link.renew_now();
+    } else if (ack.seq == acknowledged_ + 1) {
+      note_front_refused();
+    }
     return;
   }
   if (pending.durable.none()) links_.note_first_copy(links_.env().now() - pending.sent_at);
@@ -185,6 +196,18 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
   advance();
 }
 
+// Logs can fill with records that each lack a copy, or follow one that does. Nothing can destage
+// those, but the end of their epoch releases them.
+void Appender::note_front_refused() {
+  const Time now = links_.env().now();
+  front_refused_since_ = std::min(front_refused_since_, now);
+  if (wedged_ || now < front_refused_since_ + kWedgedAfter) return;
+  wedged_ = std::ranges::any_of(pending_, [](const Pending& one) { return one.durable.any(); });
+  if (!wedged_) return;
+  probe("appender.wedged");
+  links_.log_set_changed().notify_all();
+}
+
 void Appender::advance() {
   while (!pending_.empty() && pending_.front().durable.count() >= copies_) {
     Pending& front = pending_.front();
@@ -193,6 +216,8 @@ void Appender::advance() {
     pending_.pop_front();
     pending_bytes_ -= record.data.size();
     ++acknowledged_;
+    front_refused_since_ = kNever;
+    wedged_ = false;
     events_.acknowledged(std::move(record));
   }
   if (!pending_.empty() && pending_.front().sent.count() < copies_) {

@@ -29,6 +29,8 @@ class Appender : private Tenant {
   Seq numbered() const { return acknowledged_ + pending_.size(); }
   const pb::Epoch& epoch() const { return epoch_; }
 
+  // Whether the epoch should be replaced. Links::log_set_changed() is notified when it should.
+  bool wants_new_epoch() const;
   // From now on only the replies of `epoch` count, and what is unacknowledged is sent again in it.
   void use_epoch(const pb::Epoch& epoch);
 
@@ -82,6 +84,7 @@ class Appender : private Tenant {
   void update_lease();
   void launch(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
+  void note_front_refused();
   void advance();
   Task<> keep_hedging();
   void check_running() const;
@@ -97,6 +100,8 @@ class Appender : private Tenant {
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;
   Condition busy_or_idle_;
+  Time front_refused_since_ = kNever;
+  bool wedged_ = false;
 
   Time lease_until_ = Time::min();
   Condition leased_;

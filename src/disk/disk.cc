@@ -193,7 +193,7 @@ Task<> Disk::detach() {
 
 Task<> Disk::keep_epoch_current() {
   while (!tenure_.has_ended()) {
-    if (context_.links.outdated(appender_->epoch().members())) {
+    if (appender_->wants_new_epoch()) {
       co_await attempt(replace_epoch());
     } else {
       co_await context_.links.log_set_changed().wait();
@@ -204,7 +204,7 @@ Task<> Disk::keep_epoch_current() {
 // Between the two commits both epochs are open, so a takeover would search both.
 Task<> Disk::replace_epoch() {
   const Tenure::Lock lock = co_await tenure_.lock();
-  if (!context_.links.outdated(appender_->epoch().members())) co_return;
+  if (!appender_->wants_new_epoch()) co_return;
   probe("disk.epoch_replaced");
   const pb::Epoch next = tenure_.draft_epoch();
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
