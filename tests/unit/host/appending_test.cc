@@ -20,15 +20,17 @@ TEST_P(Appending, AWriteWaitsForItsSecondCopy) {
 }
 
 TEST_P(Appending, AWriteWaitsForTheOneBeforeIt) {
-  // A small write passes the long ones that wait for a log, and so has its copies first.
+  // A long write that must wait for the log's next chunk is passed by a short one that fits.
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
-  client->write(0, 1);
-  std::vector<Client::Ticket> earlier;
-  for (uint64_t i = 1; i <= 3; ++i) earlier.push_back(client->send_write(16 * i, 2, 16));
-  const Client::Ticket write = client->send_write(0, 2);
-  ASSERT_TRUE(client->succeeds(write));
-  EXPECT_EQ(client->read(0), 2);
-  for (const Client::Ticket ticket : earlier) EXPECT_TRUE(client->has_succeeded(ticket));
+  for (uint8_t value = 1; value <= 4; ++value) {
+    client->send_write(0, value);
+    world.run_for(1ms);
+    const Client::Ticket earlier = client->send_write(2, value, 50);
+    client->write(1, value);
+    EXPECT_EQ(client->read(1), value);
+    EXPECT_TRUE(client->has_succeeded(earlier));
+    ASSERT_TRUE(client->succeeds(earlier));
+  }
 }
 
 TEST_P(Appending, AWriteOutlastsBrokenConnections) {

@@ -1,4 +1,5 @@
 // What a host may still do with a disk that has been taken from it.
+#include "control/host_methods.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -116,6 +117,22 @@ TEST_P(Barring, LastsUntilAnAttach) {
   EXPECT_FALSE(try_open(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, OutlastsAnAttachThatWasOrderedBeforeIt) {
+  pb::AttachOrder late;
+  late.set_disk(record().id());
+  late.set_unbar_through(record().term());
+  wires.isolate(host(0));
+  open(1)->write(0, 1);
+  wires.rejoin(host(0));
+  world.run_for(5s);
+  rpc::Caller& old_owner = stage.network.peer(host(0).name() + ":1");
+  const Result<pb::Done> attached =
+      world.run(stage.process, attempt(old_owner.call(control::kAttach, late, kPatience)));
+  ASSERT_FALSE(attached);
+  EXPECT_EQ(attached.error().code(), Code::kBusy);
+  EXPECT_FALSE(try_open(0));
 }
 
 TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {

@@ -53,6 +53,15 @@ TEST_P(Takeover, GivesASecondCopyToAWriteThatItKeeps) {
   EXPECT_EQ(open(2)->read(0), 1);
 }
 
+TEST_P(Takeover, DestagesWhatTheLogsDoNotTake) {
+  die_mid_append();
+  spare->process.pause();
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 1h);
+  attach(1, /*force=*/true);
+  EXPECT_EQ(record().destaged(), 1);
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
 TEST_P(Takeover, AWriteThatItDropsNeverAppears) {
   die_mid_append();
   first->process.pause();
