@@ -1,8 +1,11 @@
 #include "cli/image.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/units.h"
 #include "cli/output.h"
@@ -82,6 +85,24 @@ void require_unambiguous(const fs::path& file, const Json& info) {
   }
 }
 
+// Whether a new file in `folder` takes direct writes of one sector, and so an image of any size.
+bool takes_direct_sectors(const fs::path& folder) {
+  const int fd = ::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_DIRECT | O_CLOEXEC, 0600);
+  if (fd < 0) return false;
+  const Bytes sector = Bytes::zeros(kSectorBytes);
+  const bool taken = ::pwrite(fd, sector.data(), sector.size(), kSectorBytes) == kSectorBytes;
+  ::close(fd);
+  return taken;
+}
+
+// Filling the page cache costs several times the copy, and takes the memory of running guests. The
+// other formats make small writes, which need it.
+std::string cache_mode(const Image& to, Target target) {
+  const bool direct = target == Target::kNewFile && to.format == "raw" &&
+                      takes_direct_sectors(fs::path(to.location).parent_path());
+  return direct ? "none" : "writeback";
+}
+
 }  // namespace
 
 const std::vector<std::string>& image_formats() {
@@ -122,8 +143,9 @@ Image inspect_image(const fs::path& file, const std::string& format, bool trust)
 
 void convert_image(const Image& from, const Image& to, Target target,
                    const std::function<void(double)>& on_progress) {
-  process::Command command{"qemu-img",  "convert", "-p",        "-m", "16",     "-t",
-                           "writeback", "-f",      from.format, "-O", to.format};
+  process::Command command{
+      "qemu-img", "convert",   "-p", "-m",     "16", "-t", cache_mode(to, target),
+      "-f",       from.format, "-O", to.format};
   // Writes out of order would scatter the clusters of a new image.
   if (to.format == "raw") command.emplace_back("-W");
   if (target != Target::kNewFile) command.emplace_back("-n");
