@@ -77,8 +77,47 @@ and the segment goes at once, which a full pool needs.
 The model gives 2.08 at 80%. With 2,000 clones in so small a pool, a destage is a few blocks, and its
 page and checksum block weigh much more.
 
+## Trying to reach 2
+
+The tables above were made with an eighth of the spare space kept as headroom. I tried these in a
+scratch copy of the model, with 90/10 skew: for tiny disks (1,400, at 78%, 32 writes a destage), and
+for the usual 20 at 80%.
+
+| | Tiny disks | 20 disks |
+|---|---|---|
+| as it was | 2.16 | 2.08 |
+| **a 16th as headroom** | 2.08 | 1.99 |
+| a 32nd | 2.06 | 1.97 |
+| no order that frees under 24 blocks | 2.10 | 2.08 |
+| a chosen layer gives up segments ranked 0.3 of the cutoff; 0.9 | 2.14; 2.19 | 2.15; 2.06 |
+| age to the power 0.5; 1.5 | 2.18; 2.23 | 2.21; 2.14 |
+| fresh writes split by whether they replace a survivor | 2.24 | 2.10 |
+
+A 32nd is less than the 1% of live data at which the pool counts as full. Refusing small orders only
+seemed to help: it missed its goal, and so kept less headroom. With the goal met, and a 16th, it gave
+2.10 against 2.08.
+
+On a real cluster with 2,000 clones, at 78%, one run each:
+
+| | Guests' speed | Cleaner's bytes for each destaged | Device bytes a copy |
+|---|---|---|---|
+| as it was, with logs of 192 MiB; 1.5 capacities | 18 MiB/s | 1.32 | 2.57 |
+| logs of 64 MiB, a 32nd, four times as many small orders at once; 1.5 capacities | 18 MiB/s | 1.11 | 2.39 |
+| a 16th, 2.5 s of inflow as headroom, no order under 24 blocks; 2 capacities | 19 MiB/s | 1.00 | 2.27 |
+
+The pool keeps room for what is in the logs, so large logs beside a small pool cost garbage its space.
+Map pages, checksums and the nodes' indexes add 0.25 to 0.28 whatever the policy, since a clone
+here has 300 blocks and destages about 20 at a time.
+
+A trace of the rounds showed guests waiting for room while the cleaner saw no need for more. It kept
+1.5 s of the inflow free, but hosts hear of new room about that late, so a throttled inflow stayed
+throttled. It now keeps 2.5 s. That headroom is much of a pool that is overwritten in a minute or two.
+
 ## What went wrong
 
+- A long run of trims once lost its NBD connection. The host was not at fault: benchmarks borrow the
+  tests' cluster, whose watchdog stopped it after ten minutes without a word. A client that only trimmed
+  one block was cut off at 600.1 s, with SIGTERM in the host's log.
 - The simulator found a dead segment that came back rotten with a node. It was chosen as a victim,
   could not be read, and parked its whole layer, scans included, so it was never found dead. An order
   now falls back to the map when tags cannot be read, and only a live damaged block keeps a segment.
