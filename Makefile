@@ -20,7 +20,7 @@ test: everything ## unit tests, the simulator, and tests of real clusters
 	@scripts/install-packages run test
 	$(CTEST) --test-dir build
 	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) --dist loadfile tests/cluster
-	$(PYTHON) -m pytest -q tests/promises
+	$(PYTHON) -m pytest -q tests/promises tests/fixtures
 
 sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and UBSan
 	@scripts/install-packages run sanitize
