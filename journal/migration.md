@@ -34,3 +34,15 @@ A visitor is not counted as a client, so a rollback does not wait for it, and en
 The checker took a session to hold its disk from its opening. One that may be a visit now holds it from
 its first acknowledged write, and EPERM is allowed only after a visitor elsewhere has sent a write. The
 first 3,000 seeds passed, with 2,577 moves in 1,229 of them and 126,410 forwarded reads.
+
+## The pause
+
+The first write waits for the tail to be destaged. So while a migration is pending, a disk is destaged
+whenever its tail reaches 1 MiB. These are the times of that write in ms, as the median of three moves,
+in three alternating runs. The machine had about four runnable threads for each core, and the two
+builds also differed in unrelated commits.
+
+| Written just before the move | Destaged as usual | Destaged at 1 MiB |
+|---|---|---|
+| Nothing | 128, 80, 60 | 74, 102, 95 |
+| 5,000 scattered blocks | 393, 245, 268 | 77, 99, 75 |

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPipe = "-";
 
-struct Arguments {
+struct BackupArguments {
   std::string name;
   std::string file;
   std::string base;
@@ -33,7 +33,7 @@ backup::OnProgress shown_on(Progress& progress, std::string activity) {
   };
 }
 
-backup::Label label_of(Context& context, const Arguments& arguments) {
+backup::Label label_of(Context& context, const BackupArguments& arguments) {
   const meta::Path path = meta::parse_path(arguments.name);
   if (path.snapshot.empty()) {
     throw Error(Code::kInvalid, "a backup is of a snapshot: take one, and write {}@SNAPSHOT",
@@ -54,7 +54,7 @@ backup::Label label_of(Context& context, const Arguments& arguments) {
   return label;
 }
 
-void export_diff(Context& context, const Arguments& arguments) {
+void export_diff(Context& context, const BackupArguments& arguments) {
   const backup::Label label = label_of(context, arguments);
   const std::string uri = nbd_uri({.name = arguments.name, .socket = local_socket(context)});
   const auto save = [&](std::ostream& out) {
@@ -146,7 +146,7 @@ void create_staged(Context& context, const pb::AdoptRequest& plan, uint64_t size
   context.call(admin::kResize, resize);
 }
 
-void import_diff(Context& context, const Arguments& arguments) {
+void import_diff(Context& context, const BackupArguments& arguments) {
   const Progress whole;
   meta::check_name(arguments.name);
   std::ifstream file;
@@ -187,7 +187,7 @@ void import_diff(Context& context, const Arguments& arguments) {
 }  // namespace
 
 void add_backup_commands(CLI::App& family, Context& context) {
-  auto& arguments = context.make<Arguments>();
+  auto& arguments = context.make<BackupArguments>();
   CLI::App& out = add_command(
       family, "export-diff", "Back up a snapshot: whole, or what has changed since another",
       {"disk export-diff alice@mon mon.diff", "disk export-diff alice@tue tue.diff --from mon"});
