@@ -31,7 +31,6 @@ class Destager {
 
   // Keeps batches out while somebody else writes segments for the filling layer.
   Task<Semaphore::Permit> exclude() { return writing_.acquire(); }
-  Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
 
  private:
   bool is_pressing() const;
@@ -40,6 +39,7 @@ class Destager {
 
   Task<> destage();
   Task<Batch> build(Seq end);
+  Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
   Task<bool> commit(Seq end, const map::LayerMap& map, const pool::Writer& writer);
 

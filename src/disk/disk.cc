@@ -15,7 +15,6 @@ Disk::Disk(Context& context, Claim claim)
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
       destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),
-      direct_(context, tenure_, stack_, destager_, [this] { progress_.notify_all(); }),
       reading_{context, tenure_, stack_, tail_},
       tasks_(context.env) {}
 
@@ -40,7 +39,6 @@ Task<> Disk::open(bool accept_loss) {
   // Recovered records may have lost a copy along with their host.
   destager_.hurry();
   tasks_.spawn(keep_epoch_current());
-  tasks_.spawn(direct_.run());
 }
 
 Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
@@ -60,20 +58,8 @@ Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
   co_return co_await reading_.allocation(offset, length);
 }
 
-Task<bool> Disk::write_directly(uint64_t offset, Bytes data) {
-  co_await turnstile_.admit_write({.offset = offset, .length = data.size()}, {});
-  if (paused_ || leaving_ || appender_->numbered() != appender_->acknowledged() ||
-      !tail_.find(offset, data.size()).empty()) {
-    co_return false;
-  }
-  co_return co_await direct_.write(offset, std::move(data));
-}
-
 Task<> Disk::write(uint64_t offset, Bytes data) {
   Meter::Request request = meter_.begin_write();
-  if (DirectWriter::suits(offset, data.size())) {
-    if (co_await write_directly(offset, data)) co_return request.finish(data.size());
-  }
   Seq last = 0;
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
@@ -97,9 +83,7 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
     co_await turnstile_.admit_write(record.header, position);
     request.note_admitted();
   }
-  while (!tenure_.has_ended() &&
-         (paused_ || direct_.overlaps(record.header.offset, record.header.length) ||
-          !appender_->has_room() || destager_.tail_is_full())) {
+  while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();
@@ -176,8 +160,7 @@ Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
 Task<> Disk::detach() {
   leaving_ = true;
   const auto settled = [this] {
-    return appender_->numbered() == appender_->acknowledged() && !destager_.has_work() &&
-           direct_.is_idle();
+    return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
   };
   const auto edit = [this](pb::Disk& disk, meta::Transaction& transaction) {
     disk.set_term(disk.term() + 1);

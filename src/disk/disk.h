@@ -8,7 +8,6 @@
 #include "appender/appender.h"
 #include "cleaner/cleaner.pb.h"
 #include "disk/destager.h"
-#include "disk/direct_writer.h"
 #include "disk/reading.h"
 #include "disk/shared_cut.h"
 #include "disk/takeover.h"
@@ -51,7 +50,6 @@ class Disk {
   Task<Tenure::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
   Task<> settle_shared_cut(const Tenure::Lock& lock);
-  Task<bool> write_directly(uint64_t offset, Bytes data);
   void on_destaged();
   void on_acknowledged(log::Record record);
   void on_end();
@@ -68,7 +66,6 @@ class Disk {
   Stack stack_;
   Tail tail_;
   Destager destager_;
-  DirectWriter direct_;
   Reading reading_;
   std::optional<appender::Appender> appender_;
   Condition
