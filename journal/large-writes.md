@@ -1,0 +1,49 @@
+# Large writes: through the log, or straight into the pool
+
+A byte that goes through the log is written four times: to two logs, then to two pools. A large write
+fills segments by itself, and could skip the log.
+
+## What was built
+
+Commit 3c8e0cb. Aligned writes of 256 KiB or more queue for a batch, which is written as segments, added to
+the map and committed, and only then answered. To keep the promises:
+
+- A write goes through the log after all if the tail overlaps it, if any record is unacknowledged, if a
+  snapshot's cut is waiting or arrives before the commit, or if the batch fails.
+- No record is numbered for a range that is in a batch, even if that write's client has gone.
+- The commit is conditional on the disk's record, so a deposed host has nothing acknowledged.
+
+200 simulator seeds passed, 26 of them taking this path.
+
+## Measurements
+
+One disk, three nodes on one device. fio wrote 512 MiB (64 MiB at depth 1), and checked it from another
+host. Medians of three alternating runs, on a machine overloaded by other work (load about 60 on 32 cores).
+Speeds are far below a quiet machine's, but the log was quicker in each of the three pairs.
+
+| | Log | Straight |
+|---|---|---|
+| 1 MiB at depth 16, MiB/s | 178 | 118 |
+| The same until all is in the pool, s | 4.0 | 4.7 |
+| Written to devices for it, MiB | 2,150 | 1,028 |
+| CPU for it, host and nodes, s | 3.9 | 2.5 |
+| 4 MiB at depth 16, MiB/s | 215 | 96 |
+| 1 MiB at depth 1, MiB/s | 138 | 32 |
+| p50 at depth 1, ms | 6.7 | 30 |
+
+## The choice: the log
+
+Going straight halves the device's bytes and saves a third of the CPU, but the guest waits for all of a
+destage: two syncs for the segments, which a pool spaces 10 ms apart, the same for the map, and a commit.
+That was 30 ms in every run, and a client's queue is all that can share it. It also puts etcd on the
+path of a write, and a guest that copies a file would commit many times a second.
+
+Two things might change the result, and neither was built: overlapping batches, and sending the data to
+the pool with only its address in the log. The second needs segments that no commit names to survive a
+takeover and the sweep.
+
+## What this showed about the log's path
+
+Until all is in the pool, the log's path is only a little quicker. A disk destages one batch (32 MiB in these runs) at
+a time, and the devices are idle for it while it waits for those syncs and the commit. So, by inference, beyond the
+512 MiB that a tail may hold, destage sets the speed of one disk's sequential writes.
