@@ -44,23 +44,28 @@ def test_commands_take_effect_once_while_managers_are_killed(make_cluster: MakeC
     cluster.create("golden")
     cluster.cli("snapshot", "create", "golden@v1")
 
-    def administer() -> None:
-        for i in range(6):
+    def administer() -> int:
+        # However quick the commands are, they meet a good number of kills.
+        i = 0
+        while i < 6 or kills < 10:
             cluster.cli("clone", "golden@v1", f"lab{i}", "--count", 300)
             cluster.cli("disk", "attach", f"lab{i}-0001")
             cluster.cli("snapshot", "create", f"lab{i}-0001@s")
             cluster.cli("disk", "rename", f"lab{i}-0002", f"renamed{i}")
             cluster.cli("disk", "rm", f"lab{i}-0003")
+            i += 1
+        return i
 
+    kills = 0
     with ThreadPoolExecutor() as pool:
-        work, kills = pool.submit(administer), 0
+        work = pool.submit(administer)
         while not work.done():
             cluster.kill(f"manager{kills % 2}")
             cluster.start(f"manager{kills % 2}")
             kills += 1
-        work.result()
-    expected = {f"lab{i}-{n:04}" for i in range(6) for n in (1, *range(4, 301))}
-    assert disk_names(cluster) == expected | {f"renamed{i}" for i in range(6)} | {"golden"}
+        rounds = range(work.result())
+    expected = {f"lab{i}-{n:04}" for i in rounds for n in (1, *range(4, 301))}
+    assert disk_names(cluster) == expected | {f"renamed{i}" for i in rounds} | {"golden"}
 
 
 def test_disks_move_when_a_host_and_a_manager_freeze_together(make_cluster: MakeCluster) -> None:
