@@ -197,6 +197,9 @@ void run_etcd(Context& context, const std::string& name) {
   const os::Descriptor closed_by_exec = fork_promoter(member);
   process::Command command{"etcd"};
   os::run([&](Env& env) { return prepare_etcd(env, member, command); });
+  // By default the Go runtime spends much of a storm collecting a small heap, on every core.
+  setenv("GOGC", "400", 0);
+  setenv("GOMAXPROCS", "4", 0);
   process::become(command);
 }
 
