@@ -134,7 +134,12 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
   if (to_origin && seen.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone: name a snapshot for it", seen.name());
   }
-  const Target target = unwrap(targets.at(to_origin ? seen.origin() : request.snapshot()));
+  const Result<Target>& found = targets.at(to_origin ? seen.origin() : request.snapshot());
+  if (to_origin && !found && found.error().code() == Code::kNotFound) {
+    throw Error(Code::kNotFound, "disk {} was cloned from {}, which is gone: name a snapshot for it with --to",
+                seen.name(), seen.origin());
+  }
+  const Target target = unwrap(found);
   if (to_origin && target.snapshot.layer() != seen.origin_layer()) {
     throw Error(Code::kNotFound,
                 "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it",
