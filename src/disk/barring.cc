@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/probe.h"
+#include "meta/eviction.h"
 
 namespace millpond::disk {
 namespace {
@@ -18,30 +19,50 @@ void add(Hosts& hosts, std::string host) {
   if (!contains(hosts, host)) hosts.Add(std::move(host));
 }
 
+void forget_eviction(pb::Disk& disk, const std::string& host) {
+  auto& evictions = *disk.mutable_evictions();
+  const auto found = std::ranges::find(evictions, host, &pb::Eviction::host);
+  if (found != evictions.end()) evictions.erase(found);
+}
+
+void note_eviction(pb::Disk& disk, const std::string& host) {
+  forget_eviction(disk, host);
+  pb::Eviction& eviction = *disk.add_evictions();
+  eviction.set_host(host);
+  eviction.set_term(disk.term());
+}
+
 }  // namespace
 
 bool is_barred(const pb::Disk& disk, const std::string& host) {
   return contains(disk.barred(), host);
 }
 
-void displace(pb::Disk& disk, const std::string& host) { add(*disk.mutable_displaced(), host); }
+void displace(pb::Disk& disk, const std::string& host) {
+  add(*disk.mutable_displaced(), host);
+  note_eviction(disk, host);
+}
 
-void bar(pb::Disk& disk, const std::string& host) { add(*disk.mutable_barred(), host); }
+void bar(pb::Disk& disk, const std::string& host) {
+  add(*disk.mutable_barred(), host);
+  note_eviction(disk, host);
+}
 
 void unbar(pb::Disk& disk, const std::string& host) {
   Hosts& barred = *disk.mutable_barred();
   barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
+  forget_eviction(disk, host);
 }
 
-void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t through) {
-  if (!is_barred(disk, host) || disk.term() <= through) return;
+void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t term) {
+  if (!is_barred(disk, host) || !meta::evicted_since(disk, host, term)) return;
   probe("host.late_unbar_refused");
   throw Error(Code::kBusy, "disk {} changed hands meanwhile: try again", disk.name());
 }
 
 void bar_displaced(pb::Disk& disk, const std::string& server) {
   for (const std::string& host : disk.displaced()) {
-    if (host != server) bar(disk, host);
+    if (host != server) add(*disk.mutable_barred(), host);
   }
   disk.clear_displaced();
 }

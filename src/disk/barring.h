@@ -14,9 +14,8 @@ bool is_barred(const pb::Disk& disk, const std::string& host);
 void displace(pb::Disk& disk, const std::string& host);
 void bar(pb::Disk& disk, const std::string& host);
 void unbar(pb::Disk& disk, const std::string& host);
-// Throws kBusy if `host` is barred and the disk's term is past `through`, since an order that was
-// long on its way must not lift a bar that came after it.
-void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t through);
+// Throws kBusy if `host` is barred for having lost the disk in `term` or since.
+void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t term);
 // Bars every displaced host but `server`.
 void bar_displaced(pb::Disk& disk, const std::string& server);
 

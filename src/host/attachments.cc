@@ -52,7 +52,7 @@ Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order) {
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
     // An operator's order has been carried out, even if the disk is already on its way elsewhere.
-    const bool obeyed = fresh && order.has_unbar_through();
+    const bool obeyed = fresh && order.has_unbar_before();
     if (opened && (attachment->serving() || obeyed)) co_return attachment;
     // Somebody else's failure may not be ours: their order may have been weaker.
     if (!opened && fresh) throw Error(opened.error());
@@ -195,7 +195,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
   const pb::Disk& disk = seen->record;
 
-  if (order.has_unbar_through()) disk::check_may_unbar(disk, context_.host, order.unbar_through());
+  if (order.has_unbar_before()) disk::check_may_unbar(disk, context_.host, order.unbar_before());
   const bool mine = disk.owner_session() == context_.session;
   const bool moved = order.take_from() != disk.owner_session() ||
                      (order.has_term() && order.term() != disk.term());
@@ -211,7 +211,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
     if (co_await ask_for(network_, uplink_, disk, order.migration()) == Handover::kReleased)
       co_return std::nullopt;
   }
-  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_through());
+  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before());
 }
 
 }  // namespace millpond::host

@@ -52,8 +52,8 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
     co_await attempt(held->disk->refresh());
   }
   const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
-  if (order.has_unbar_through() && disk::is_barred(attachment->disk->record(), context_.host)) {
-    disk::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_through());
+  if (order.has_unbar_before() && disk::is_barred(attachment->disk->record(), context_.host)) {
+    disk::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
     co_await attachment->disk->amend(
         [this](pb::Disk& record) { disk::unbar(record, context_.host); });
   }

@@ -2,6 +2,7 @@
 #include <absl/strings/ascii.h>
 
 #include "manager/commands.h"
+#include "meta/eviction.h"
 
 namespace millpond::manager {
 namespace {
@@ -20,12 +21,6 @@ bool is_served(const Context& context, const pb::Disk& disk) {
   const pb::Host* owner = context.roster.host(disk.owner());
   return owner != nullptr && context.liveness.host_up(owner->session()) &&
          !context.hosts.is_silent(owner->session());
-}
-
-// The last term in which any bar on `host` is one that a command which saw `seen` was meant for. To
-// be barred anew, a host must own the disk in one term and have lost it in a later one.
-uint32_t unbar_through(const pb::Disk& seen, const std::string& host) {
-  return seen.term() + (seen.owner() == host ? 0 : 1);
 }
 
 // One name of an attach command.
@@ -51,7 +46,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (attachment.snapshot.empty() && !visits) {
     pb::AttachOrder order;
     order.set_disk(disk.id());
-    order.set_unbar_through(unbar_through(*attachment.seen, host));
+    order.set_unbar_before(attachment.seen->term());
     // Force is meant for the owner that the operator saw.
     if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
       order.set_take_from(disk.owner_session());
@@ -109,6 +104,8 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   const uint64_t intent = request.intent().id();
   // Sent again, the command must not renew a leave that has been used since.
   if (migration.id() == intent) co_return true;
+  // The destination has owned the disk since the command began, so there was nothing to do.
+  if (meta::evicted_since(disk, request.host(), seen.term())) co_return true;
   if (request.host().empty() || request.host() == disk.owner()) {
     migration.clear_to();
   } else if (migration.to() != request.host()) {
@@ -116,12 +113,7 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     migration.set_to(request.host());
   }
   auto& barred = *disk.mutable_barred();
-  if (const auto bar = std::ranges::find(barred, request.host()); bar != barred.end()) {
-    if (disk.term() > unbar_through(seen, request.host())) {
-      throw Error(Code::kBusy, "disk {} changed hands meanwhile: try again", disk.name());
-    }
-    barred.erase(bar);
-  }
+  barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / disk.id(), revision);
