@@ -104,6 +104,10 @@ On a real cluster with 2,000 clones, at 78%, one run each:
 | as it was, with logs of 192 MiB; 1.5 capacities | 18 MiB/s | 1.32 | 2.57 |
 | logs of 64 MiB, a 32nd, four times as many small orders at once; 1.5 capacities | 18 MiB/s | 1.11 | 2.39 |
 | a 16th, 2.5 s of inflow as headroom, no order under 24 blocks; 2 capacities | 19 MiB/s | 1.00 | 2.27 |
+| **the same with small orders, and 16 workers instead of 4; 10 capacities** | 22 MiB/s | 1.18 | 2.45 |
+
+**So the target is missed.** The last two rows differ in three ways, and I do not know which of them
+made the difference.
 
 The pool keeps room for what is in the logs, so large logs beside a small pool cost garbage its space.
 Map pages, checksums and the nodes' indexes add 0.25 to 0.28 whatever the policy, since a clone
