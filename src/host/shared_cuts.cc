@@ -10,6 +10,10 @@ Error given_up() { return {Code::kStale, "the disk has stopped waiting for the s
 }  // namespace
 
 Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
+  if (order.step() == pb::CutOrder::OPEN) {
+    co_await attachments_.owned(order.disk());
+    co_return {};
+  }
   const Key key{order.attempt(), order.disk()};
   if (order.step() == pb::CutOrder::LOCK) {
     std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());

@@ -49,6 +49,8 @@ class GroupSnapshot {
 
  private:
   Task<bool> take() {
+    // A clone opens only once its parent is destaged, which a lock on the parent would hold up.
+    co_await wait_until_open();
     // One at a time and in order, so that two commands cannot each hold what the other wants.
     for (Member& member : members_) {
       member.locked_at = member.disk.record.owner();
@@ -70,6 +72,14 @@ class GroupSnapshot {
       co_await run_on_locked([this, next](Member& member) { return step(member, next); });
     }
     co_return co_await commit();
+  }
+
+  Task<> wait_until_open() {
+    std::vector<Task<>> tasks;
+    for (Member& member : members_) {
+      if (!member.disk.record.owner().empty()) tasks.push_back(step(member, pb::CutOrder::OPEN));
+    }
+    return run_all(context_.env(), std::move(tasks));
   }
 
   Task<bool> commit() {
@@ -108,10 +118,11 @@ class GroupSnapshot {
     order.set_attempt(attempt_);
     order.set_step(step);
     order.set_term(member.disk.record.term());
-    member.through =
-        (co_await with_timeout(context_.env(), kStepTimeout,
-                               context_.hosts.ask(member.locked_at, control::kCut, order)))
-            .through();
+    const std::string host =
+        step == pb::CutOrder::OPEN ? member.disk.record.owner() : member.locked_at;
+    member.through = (co_await with_timeout(context_.env(), kStepTimeout,
+                                            context_.hosts.ask(host, control::kCut, order)))
+                         .through();
   }
 
   // An owner that misses this stops waiting by itself.

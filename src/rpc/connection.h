@@ -65,6 +65,7 @@ class Connection : public Caller {
  public:
   // Dropped silently if the connection is closed.
   template <class Message>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a Rope is moved from
   void notify(Notice<Message> notice, Sent<Message> message) {
     notify_bytes(notice.id, encode(std::move(message)));
   }

@@ -77,12 +77,13 @@ TEST(Page, DamageIsRefusedOrLeavesAValidPage) {
     std::vector<uint8_t> bytes = Page::encode(seed % 2, random_rows(seed, seed % 2));
     bytes[random() % (seed % 3 == 0 ? bytes.size() : std::min<size_t>(bytes.size(), 64))] =
         random();
-    refused += code_of([&] {
-                 const Page page(bytes, kHome);
-                 for (size_t i = 1; i < page.size(); ++i) {
-                   ASSERT_LE(page.extent(i - 1).blocks.end(), page.extent(i).blocks.first);
-                 }
-               }) == Code::kDamaged;
+    const auto code = code_of([&] {
+      const Page page(bytes, kHome);
+      for (size_t i = 1; i < page.size(); ++i) {
+        ASSERT_LE(page.extent(i - 1).blocks.end(), page.extent(i).blocks.first);
+      }
+    });
+    refused += code == Code::kDamaged;
   }
   EXPECT_GT(refused, 100);
 }
