@@ -122,7 +122,7 @@ TEST_P(Barring, LastsUntilAnAttach) {
 TEST_P(Barring, OutlastsAnAttachThatWasOrderedBeforeIt) {
   pb::AttachOrder late;
   late.set_disk(record().id());
-  late.set_unbar_through(record().term());
+  late.set_unbar_before(record().term());
   wires.isolate(host(0));
   open(1)->write(0, 1);
   wires.rejoin(host(0));
