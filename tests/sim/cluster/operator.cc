@@ -264,12 +264,11 @@ Task<bool> Operator::allow_migration(size_t disk, std::optional<size_t> host) {
       History::Migration{disk, host, {.start = stage_.tick()}});
   // It lifts a bar, as an attach does.
   History::Attach* lifted = host ? &stage_.history.attaches.emplace_back(record) : nullptr;
-  const Fate fate = co_await command(admin::kMigrate, request, {Code::kNotFound, Code::kBusy});
-  if (fate == Fate::kUnknown) co_return false;
-  const auto end = stage_.tick();
-  if (lifted != nullptr) lifted->time.end = end;
-  if (fate == Fate::kDone) record.time.end = end;
-  co_return fate == Fate::kDone;
+  const Fate fate = co_await command(admin::kMigrate, request, {Code::kNotFound});
+  if (fate != Fate::kDone) co_return false;
+  record.time.end = stage_.tick();
+  if (lifted != nullptr) lifted->time = record.time;
+  co_return true;
 }
 
 Task<> Operator::migrate() {

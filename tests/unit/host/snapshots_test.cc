@@ -80,5 +80,38 @@ TEST_P(Snapshots, ARollbackFailsIfItsSnapshotGoesMeanwhile) {
   race_removal(admin::kRollback, {}, "d");
 }
 
+TEST_P(Snapshots, OfAGroupLeaveAParentUnlockedWhileItsCloneWaitsForIt) {
+  delay_destage(5s);
+  client->write(0, 1);
+  snapshot("d@image");
+  pb::CloneRequest clone;
+  clone.set_snapshot("d@image");
+  // Disks are locked in the order of their ids, and the parent must come first.
+  for (int i = 0; i == 0 || record(clone.name()).id() < record().id(); ++i) {
+    clone.set_name(fmt::format("c{}", i));
+    command(admin::kClone, clone);
+  }
+  pb::AttachRequest attachment;
+  attachment.add_names(clone.name());
+  pb::GroupSnapshotRequest group;
+  group.add_names("d@all");
+  group.add_names(clone.name() + "@all");
+  std::optional<bool> attached;
+  std::optional<bool> taken;
+  stage.process.spawn(try_command(admin::kAttach, attachment, attached));
+  world.run_for(200ms);
+  stage.process.spawn(try_command(admin::kCreateSnapshots, group, taken));
+  world.run_for(200ms);
+
+  // This needs the parent's lock, as its destage does.
+  const Time began = stage.env.now();
+  snapshot("d@alone");
+  EXPECT_LT(stage.env.now() - began, 500ms);
+  EXPECT_FALSE(taken.has_value());
+  delay_destage(1ms);
+  world.run_until([&] { return attached && taken; });
+  EXPECT_EQ(taken, true);
+}
+
 }  // namespace
 }  // namespace millpond::host
