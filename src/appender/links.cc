@@ -1,5 +1,8 @@
 #include "appender/links.h"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
@@ -71,8 +74,9 @@ std::vector<const pb::NodeView*> Links::ranked_nodes() const {
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
   std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
     const pb::Node& node = view->node();
-    const bool dealt = std::ranges::count(directory().view().first_logs(), node.id()) != 0;
-    return std::tuple(node.draining(), !dealt, mix(rank_seed_, node.id()));
+    const auto& dealt = directory().view().logs();
+    const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
+    return std::tuple(node.draining(), place, mix(rank_seed_, node.id()));
   });
   return nodes;
 }
@@ -81,6 +85,7 @@ void Links::choose() {
   std::vector<std::shared_ptr<NodeLink>> candidates;
   std::set<std::string_view> domains;
   LogSet chosen;
+  std::vector<std::string> names;
   bool settled = true;
   for (const pb::NodeView* view : ranked_nodes()) {
     const pb::Node& node = view->node();
@@ -92,6 +97,7 @@ void Links::choose() {
       pb::Member& member = *chosen.Add();
       member.set_node(node.id());
       member.set_boot(link.boot());
+      names.push_back(node.name());
     } else if (link.untried()) {
       settled = false;
     } else {
@@ -101,6 +107,9 @@ void Links::choose() {
   }
   candidates_ = std::move(candidates);
   if (settled && !same_members(chosen, log_set_)) {
+    if (!shared_.tenants.empty()) {
+      spdlog::info("its disks move to the logs of [{}]", fmt::join(names, ", "));
+    }
     log_set_ = std::move(chosen);
     log_set_changed_.notify_all();
   }

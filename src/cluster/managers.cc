@@ -68,6 +68,7 @@ Task<> Managers::beat() {
 
 Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pb::Pulse pulse;
+  pulse.set_host(heartbeat.host().name());
   *pulse.mutable_heartbeat() = std::move(heartbeat);
   pulse.set_want_view(&manager == chosen_);
   pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));

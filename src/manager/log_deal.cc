@@ -11,32 +11,28 @@ namespace {
 struct Log {
   NodeId node;
   uint64_t domain;
-  uint64_t hosts = 0;
+  // A spare's load is anything from none to a first choice's, so each is evened out by itself.
+  uint64_t first_choice_of = 0;
+  uint64_t spare_of = 0;
 };
 
 uint64_t hash_of(const std::string& name) { return checksum(Bytes::copy(name)); }
 
-// Rendezvous hashing with bounded loads: a host gets the logs that it ranks highest among those
+// Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
 // below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
-std::vector<NodeId> deal_hand(std::vector<Log>& logs, uint64_t host, size_t copies,
-                              uint64_t bound) {
+void deal_one(std::vector<Log>& logs, uint64_t host, uint64_t Log::* load, uint64_t bound,
+              std::vector<const Log*>& hand) {
   const auto rank = [&](const Log& log) {
-    return std::pair(log.hosts < bound ? 0 : log.hosts, mix(host, log.node));
+    return std::pair(log.*load < bound ? 0 : log.*load, mix(host, log.node));
   };
-  std::vector<NodeId> hand;
-  std::vector<uint64_t> domains;
-  while (hand.size() < copies) {
-    Log* best = nullptr;
-    for (Log& log : logs) {
-      if (std::ranges::count(domains, log.domain) != 0) continue;
-      if (best == nullptr || rank(log) < rank(*best)) best = &log;
-    }
-    if (best == nullptr) break;
-    ++best->hosts;
-    hand.push_back(best->node);
-    domains.push_back(best->domain);
+  Log* best = nullptr;
+  for (Log& log : logs) {
+    if (std::ranges::count(hand, log.domain, &Log::domain) != 0) continue;
+    if (best == nullptr || rank(log) < rank(*best)) best = &log;
   }
-  return hand;
+  if (best == nullptr) return;
+  ++(best->*load);
+  hand.push_back(best);
 }
 
 }  // namespace
@@ -55,9 +51,15 @@ bool LogDeal::update(const Roster::Records& records) {
 
   hands_.clear();
   if (logs.empty()) return true;
-  const uint64_t bound = ceil_div(records.hosts.size() * copies, logs.size());
+  const uint64_t first_bound = ceil_div(records.hosts.size() * copies, logs.size());
+  const uint64_t spare_bound = ceil_div(records.hosts.size(), logs.size());
   for (const auto& [name, host] : records.hosts) {
-    hands_[name] = deal_hand(logs, hash_of(name), copies, bound);
+    std::vector<const Log*> hand;
+    for (size_t i = 0; i < copies; ++i) {
+      deal_one(logs, hash_of(name), &Log::first_choice_of, first_bound, hand);
+    }
+    deal_one(logs, hash_of(name), &Log::spare_of, spare_bound, hand);
+    for (const Log* log : hand) hands_[name].push_back(log->node);
   }
   return true;
 }

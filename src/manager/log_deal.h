@@ -1,4 +1,4 @@
-// Which logs each host writes to first. Hosts that chose for themselves, at random, would give the
+// Which logs each host writes to. Hosts that chose for themselves, at random, would give the
 // busiest log of a large cluster twice the average load, and it would be the first to saturate.
 #pragma once
 
@@ -18,7 +18,8 @@ class LogDeal {
   // Deals again if hosts or nodes have come or gone, and says whether it did.
   bool update(const Roster::Records& records);
 
-  // Up to `copies` nodes in different failure domains. None for a host that is not registered.
+  // Up to `copies` first choices and then a spare, in different failure domains. None for a host
+  // that is not registered.
   std::vector<NodeId> of(const std::string& host) const;
   // Changes whenever the deal may have.
   uint64_t tag() const { return tag_; }

@@ -70,7 +70,7 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   reply.set_groups_tag(groups_tag_);
   pb::ClusterView& view = *reply.mutable_view() = nodes_;
   view.set_revision(revision_);
-  for (const NodeId node : deal_.of(pulse.heartbeat().host().name())) view.add_first_logs(node);
+  for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
   if (pulse.groups_tag() != groups_tag_) *view.mutable_groups() = groups_.groups();
   return reply;
 }

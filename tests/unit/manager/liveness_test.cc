@@ -51,6 +51,18 @@ TEST_F(Registration, TotalsSurviveAHostsRestart) {
   EXPECT_EQ(ask(admin::kStatus).written_bytes(), 1001U);
 }
 
+TEST_F(View, TellsEachHostItsShareOfTheLogs) {
+  start(2, 6, 3);
+  world.run_for(1s);
+  std::set<NodeId> first_choices;
+  for (const auto& [name, host] : hosts) {
+    const auto& logs = host.uplink->directory().view().logs();
+    ASSERT_EQ(logs.size(), 3);
+    first_choices.insert({logs[0], logs[1]});
+  }
+  EXPECT_GE(first_choices.size(), 5);
+}
+
 TEST_F(View, ShowsADeadOrFailedNodeEvenWhileEtcdIsDown) {
   start(2, 4, 1);
   EXPECT_EQ(nodes_up(), "n0 n1 n2 n3");

@@ -21,12 +21,13 @@ Roster::Records site_of(int hosts, int nodes, int domains = 1000) {
   return records;
 }
 
-std::map<NodeId, int> loads_of(const Roster::Records& records) {
+std::map<NodeId, int> loads_of(const Roster::Records& records, int count = 2) {
   LogDeal deal;
   deal.update(records);
   std::map<NodeId, int> loads;
   for (const auto& [name, host] : records.hosts) {
-    for (const NodeId node : deal.of(name)) ++loads[node];
+    const std::vector<NodeId> hand = deal.of(name);
+    for (const NodeId node : hand | std::views::take(count)) ++loads[node];
   }
   return loads;
 }
@@ -44,6 +45,8 @@ TEST(LogDeal, NoLogGetsMoreThanOneHostAboveItsShare) {
   for (const int nodes : {3, 6, 24, 100, 1000}) {
     const auto loads = loads_of(site_of(4 * nodes, nodes));
     EXPECT_LE(std::ranges::max(loads | std::views::values), 9) << nodes << " nodes";
+    const auto with_spares = loads_of(site_of(4 * nodes, nodes), 3);
+    EXPECT_LE(std::ranges::max(with_spares | std::views::values), 13) << nodes << " nodes";
   }
 }
 
