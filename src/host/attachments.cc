@@ -124,8 +124,10 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   }
   const bool evicts = connected();
   attachment->revoked.set();
-  if (evicts)
-    co_await disk.amend([this](pb::Disk& record) { disk::displace(record, context_.host); });
+  if (evicts) {
+    const auto evict = order.bar() ? disk::bar : disk::displace;
+    co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); });
+  }
   while (attachment->clients > 0) co_await attachment->clients_changed.wait();
   co_await disk.detach();
 }

@@ -33,7 +33,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   auto [disk, revision] = co_await reread(reader, seen);
   const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
   if (!disk.owner().empty() || !source.owner().empty()) {
-    co_await release(context, disk.owner().empty() ? source : disk, false);
+    co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
     co_return false;
   }
 

@@ -80,7 +80,8 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force) {
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
   if (disk.owner().empty()) co_return true;
-  co_await release(context, disk, force && disk.term() == seen.term());
+  co_await release(context, disk,
+                   force && disk.term() == seen.term() ? Clients::kCutOff : Clients::kRefuse);
   co_return false;
 }
 

@@ -140,11 +140,12 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   co_return true;
 }
 
-Task<> release(Context& context, pb::Disk disk, bool force) {
+Task<> release(Context& context, pb::Disk disk, Clients clients) {
   if (co_await rescue(context, disk)) co_return;
   pb::DetachOrder order;
   order.set_disk(disk.id());
-  order.set_force(force);
+  order.set_force(clients != Clients::kRefuse);
+  order.set_bar(clients == Clients::kBar);
   order.set_term(disk.term());
   co_await context.hosts.order(disk.owner(), control::kDetach, order);
 }

@@ -58,8 +58,15 @@ std::vector<std::string> to_vector(const Range& names) {
 // in which case `disk` is out of date. Throws kDamaged if the disk is down for lost records.
 Task<bool> rescue(Context& context, pb::Disk disk);
 
-// One step towards a disk with no owner. Throws kBusy if it has a client, unless `force`.
-Task<> release(Context& context, pb::Disk disk, bool force);
+// What becomes of a client of a disk that is to be released.
+enum class Clients : uint8_t {
+  kRefuse,  // with kBusy
+  kCutOff,
+  kBar,  // the contents are about to change, and the client must not reconnect to them
+};
+
+// One step towards a disk with no owner.
+Task<> release(Context& context, pb::Disk disk, Clients clients);
 
 // Whether the command has taken that snapshot already. Throws kExists if another has.
 Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);

@@ -61,7 +61,7 @@ Task<bool> try_remove(Context& context, DiskId id) {
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
   if (!disk.owner().empty()) {
-    co_await release(context, disk, false);
+    co_await release(context, disk, Clients::kRefuse);
     co_return false;
   }
   // Taking a snapshot changes the disk's record, so this also expects that it has none.

@@ -106,7 +106,8 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
   if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
   if (!disk.owner().empty()) {
-    co_await release(context, disk, force && disk.term() == seen.term());
+    co_await release(context, disk,
+                     force && disk.term() == seen.term() ? Clients::kBar : Clients::kRefuse);
     co_return false;
   }
   meta::Transaction transaction(context.meta);
@@ -136,7 +137,8 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
   }
   const Result<Target>& found = targets.at(to_origin ? seen.origin() : request.snapshot());
   if (to_origin && !found && found.error().code() == Code::kNotFound) {
-    throw Error(Code::kNotFound, "disk {} was cloned from {}, which is gone: name a snapshot for it with --to",
+    throw Error(Code::kNotFound,
+                "disk {} was cloned from {}, which is gone: name a snapshot for it with --to",
                 seen.name(), seen.origin());
   }
   const Target target = unwrap(found);

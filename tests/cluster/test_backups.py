@@ -195,5 +195,6 @@ def test_a_refused_backup_changes_nothing(
     if fault != "no copy":
         diff.write_bytes(sound)
         cluster.cli("disk", "reset", copy, "--to", f"{copy}@a", "--force")
+        cluster.cli("disk", "attach", copy, "--host", "host0")
         cluster.cli("disk", "import-diff", copy, diff)
         assert_same(cluster.read(copy), cluster.read(disk))

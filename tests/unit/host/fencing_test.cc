@@ -135,6 +135,20 @@ TEST_P(Barring, OutlastsAnAttachThatWasOrderedBeforeIt) {
   EXPECT_FALSE(try_open(0));
 }
 
+TEST_P(Barring, KeepsAClientThatAResetCutOffFromTheNewContents) {
+  client->write(0, 1);
+  snapshot("d@s");
+  client->write(0, 2);
+  pb::ResetRequest reset;
+  reset.add_names("d");
+  reset.set_snapshot("d@s");
+  reset.set_force(true);
+  admin::require_success(command(admin::kReset, reset));
+  EXPECT_FALSE(try_open(0));
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
 TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {
   client->write(0, 1);
   wires.isolate(host(0));
