@@ -78,7 +78,8 @@ std::optional<uint64_t> room_of(const Picture& picture, const std::vector<NodeId
 
 // The roomiest nodes, if together they have much more room than any group that can be written.
 std::vector<NodeId> roomier_group(const Picture& picture) {
-  std::vector<NodeId> members = complete(picture, {}, [](const NodeState& node) { return ~node.destage_room; });
+  std::vector<NodeId> members =
+      complete(picture, {}, [](const NodeState& node) { return ~node.destage_room; });
   if (members.empty()) return {};
   const uint64_t room = *room_of(picture, members);
   for (const GroupState& group : picture.groups) {

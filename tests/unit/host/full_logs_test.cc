@@ -35,15 +35,15 @@ class FullLogs : public Site {
     cluster.store().available = true;
   }
   void fill_with_single_copies() {
-  for (size_t i = 0; i < 3; ++i) add_disks(i);
-  // For too short a time to change any epoch, each host reaches one node only.
-  for (size_t i = 0; i < 3; ++i) {
-    for (const sim::Member* node : nodes()) {
-      if (node != nodes()[i]) wires.cut_one_way(host(i), node->process);
+    for (size_t i = 0; i < 3; ++i) add_disks(i);
+    // For too short a time to change any epoch, each host reaches one node only.
+    for (size_t i = 0; i < 3; ++i) {
+      for (const sim::Member* node : nodes()) {
+        if (node != nodes()[i]) wires.cut_one_way(host(i), node->process);
+      }
     }
-  }
-  send_writes(1);
-  world.run_for(300ms);
+    send_writes(1);
+    world.run_for(300ms);
   }
   void expect_all_written() {
     for (const std::unique_ptr<Client>& guest : clients) {
