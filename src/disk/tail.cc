@@ -5,6 +5,8 @@ namespace {
 
 // A record's entries in the queue and in the overlay, and its buffer's header.
 constexpr uint64_t kRecordBytes = 160;
+// However small a host is, its writes outlast a few seconds in which one node holds up destage.
+constexpr uint64_t kLeastRecords = 8192;
 
 }  // namespace
 
@@ -13,7 +15,7 @@ bool Tail::crowds_memory() const {
 }
 
 bool Tail::has_too_many_records() const {
-  return memory_.records * kRecordBytes > memory_.limit / 4 &&
+  return memory_.records > std::max(kLeastRecords, memory_.limit / 4 / kRecordBytes) &&
          size() * memory_.holders >= memory_.records;
 }
 
