@@ -15,10 +15,26 @@ using Access = History::Access;
 using Outcome = History::Outcome;
 using Session = History::Session;
 
+// An unanswered write of a closed connection lands before a restore, but may land after the command
+// was given. Only a read during the command can tell.
+enum class Pass : uint8_t {
+  kAroundRestores,  // as if it landed before the command, leaving out those reads
+  kEveryRead,       // it may land until the command returns
+};
+
+bool overlaps_restore(const History& history, const Access& access) {
+  const Session& session = history.sessions[access.session];
+  return !session.snapshot &&
+         std::ranges::any_of(history.restores, [&](const History::Restore& restore) {
+           return restore.disk == session.disk && restore.time.end != kForever &&
+                  restore.time.start < access.time.end && access.time.start < restore.time.end;
+         });
+}
+
 class Checker {
  public:
-  explicit Checker(const History& history)
-      : history_(history), contents_(history), visits_(history) {}
+  Checker(const History& history, Pass pass)
+      : history_(history), pass_(pass), contents_(history), visits_(history) {}
 
   std::vector<Violation> run() {
     for (size_t session = 0; session < history_.sessions.size(); ++session) {
@@ -30,7 +46,8 @@ class Checker {
       check_answer(access);
       if (access.kind == History::Kind::kWrite) {
         add_write(access);
-      } else if (access.outcome == Outcome::kDone) {
+      } else if (access.outcome == Outcome::kDone &&
+                 (pass_ == Pass::kEveryRead || !overlaps_restore(history_, access))) {
         reads.push_back(&access);
       }
     }
@@ -66,7 +83,9 @@ class Checker {
     }
     for (const History::Restore& restore : history_.restores) {
       if (restore.disk != session.disk || restore.time.end == kForever) continue;
-      if (session.closed < restore.time.start) time = std::min(time, restore.time.start - 1);
+      if (pass_ == Pass::kAroundRestores && session.closed < restore.time.start) {
+        time = std::min(time, restore.time.start - 1);
+      }
       if (session.opened < restore.time.start) time = std::min(time, restore.time.end);
     }
     return time;
@@ -186,6 +205,7 @@ class Checker {
   }
 
   const History& history_;
+  Pass pass_;
   Contents contents_;
   Visits visits_;
   std::vector<Tick> overtaken_;  // for each session
@@ -194,6 +214,10 @@ class Checker {
 
 }  // namespace
 
-std::vector<Violation> check(const History& history) { return Checker(history).run(); }
+std::vector<Violation> check(const History& history) {
+  std::vector<Violation> violations = Checker(history, Pass::kEveryRead).run();
+  if (!violations.empty() || history.restores.empty()) return violations;
+  return Checker(history, Pass::kAroundRestores).run();
+}
 
 }  // namespace millpond::sim

@@ -271,6 +271,25 @@ TEST_F(CheckerTest, ARollbackUndoesEvenUnansweredWrites) {
   EXPECT_NE(reading(again, {3}), kAllowed);
 }
 
+TEST_F(CheckerTest, AnUnansweredWriteMayLandDuringARollbackButNotOutliveIt) {
+  write(vm, 1);
+  const size_t taken = snapshot();
+  write(vm, 2);
+  const size_t sibling = open(0);
+  send(vm, 3);
+  close(vm);
+  roll_back(taken);
+  EXPECT_NE(reading(sibling, {3}), kAllowed);
+  read(sibling, 2);
+  read(sibling, 3);
+  close(sibling);
+  history.restores.back().time.end = history.sessions[sibling].closed;
+  const size_t again = open(0);
+  EXPECT_EQ(reading(again, {1}), kAllowed);
+  EXPECT_NE(reading(again, {2}), kAllowed);
+  EXPECT_NE(reading(again, {3}), kAllowed);
+}
+
 TEST_F(CheckerTest, AFullFileSystemExcusesOnlyTheWritesOfItsTime) {
   answer(send(vm, 1), Outcome::kNoSpace);
   const Interval write = history.accesses.back().time;
