@@ -45,8 +45,8 @@ void check_removable(const Context& context, const pb::Node& node, bool force) {
     }
   } else if (holdings.sole_groups != 0 && !force) {
     throw Error(Code::kBusy,
-                "node {} has the only whole copy of {} placement groups; bring it back, or give "
-                "them up with --force",
+                "node {} may have the only whole copy of {} placement groups; bring it or its "
+                "partners back, or give them up with --force",
                 node.name(), holdings.sole_groups);
   }
 }

@@ -27,7 +27,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports);
 struct Holdings {
   uint32_t groups = 0;
   uint64_t bytes = 0;
-  uint32_t sole_groups = 0;  // of which no other node is known to have a whole copy
+  uint32_t sole_groups = 0;  // of which no node that is up is known to have another whole copy
   std::string obstacle;      // why its groups cannot all move elsewhere, if they cannot
 };
 

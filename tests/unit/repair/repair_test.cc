@@ -265,6 +265,16 @@ TEST_F(RepairTest, SaysWhyANodeCannotBeDrained) {
   write(4);
 }
 
+TEST_F(RepairTest, APartnerThatIsDownIsNoReasonToLetANodeGo) {
+  start_cluster(2);
+  write(4);
+  const auto sole = [&] { return holdings_of(nodes[0].id, directory.view(), reports).sole_groups; };
+  EXPECT_EQ(sole(), 0U);
+  nodes[1].process.kill();
+  world.run_for(3s);
+  EXPECT_GT(sole(), 0U);
+}
+
 TEST_F(RepairTest, ANewManagerResumesACopy) {
   start_cluster(2);
   write_mebibytes(20);
