@@ -14,7 +14,7 @@ void trim(Tail& tail) {
 }
 
 TEST(Tail, TrimsTakeMemoryAndStopOnlyTheDiskThatHasMost) {
-  TailMemory memory{.limit = kMiB};
+  TailMemory memory{.limit = 8 * kMiB};  // enough for the share to bind, and not the least count
   Tail busy(memory, 0);
   Tail quiet(memory, 0);
   trim(quiet);
