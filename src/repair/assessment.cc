@@ -92,8 +92,9 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
     }
     ++holdings.groups;
     holdings.bytes += group.bytes - group.copied_for(node);
-    holdings.sole_groups += std::ranges::none_of(
-        members, [&](NodeId id) { return id != node && picture.node(id).readable && picture.is_verified(group, id); });
+    holdings.sole_groups += std::ranges::none_of(members, [&](NodeId id) {
+      return id != node && picture.node(id).readable && picture.is_verified(group, id);
+    });
     if (group.is_moving()) continue;
     const std::vector<NodeId> partners = without(group.final_nodes(), node);
     if (!picture.has_source(group)) {
