@@ -105,16 +105,19 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   const uint64_t intent = request.intent().id();
   // Sent again, the command must not renew a leave that has been used since.
   if (migration.id() == intent) co_return true;
-  // The destination has owned the disk since the command began, so there was nothing to do.
-  if (meta::evicted_since(disk, request.host(), seen.term())) co_return true;
-  if (request.host().empty() || request.host() == disk.owner()) {
+  // If the destination has owned the disk since the command began, the command counts as of then.
+  const bool was_there = meta::evicted_since(disk, request.host(), seen.term());
+  if (was_there && migration.id() != seen.migration().id()) co_return true;
+  if (request.host().empty() || request.host() == disk.owner() || was_there) {
     migration.clear_to();
   } else if (migration.to() != request.host()) {
     migration.set_id(intent);
     migration.set_to(request.host());
   }
   auto& barred = *disk.mutable_barred();
-  barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
+  if (!was_there) {
+ barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
+}
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / disk.id(), revision);
