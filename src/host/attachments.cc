@@ -132,6 +132,10 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   co_await disk.detach();
 }
 
+void Attachments::stop_asking_for(DiskId disk) {
+  if (const auto found = held_.find(disk); found != held_.end()) found->second->unwanted.set();
+}
+
 Task<> Attachments::reclaim() {
   Result<std::vector<meta::Versioned<pb::DiskRef>>> refs;
   do {
@@ -165,7 +169,8 @@ Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> c
 Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order) {
   std::optional<Error> why;
   try {
-    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order));
+    attachment->disk =
+        std::make_unique<disk::Disk>(context_, co_await acquire(order, attachment->unwanted));
     co_await attachment->disk->open(order.accept_loss());
     attachment->opened.set();
     why = co_await attachment->disk->ended();
@@ -180,9 +185,9 @@ Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder
   if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
 }
 
-Task<disk::Claim> Attachments::acquire(pb::AttachOrder order) {
+Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted) {
   for (;;) {
-    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order));
+    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, unwanted));
     if (claim && *claim) co_return std::move(**claim);
     if (!claim && claim.error().code() != Code::kUndecided) throw Error(claim.error());
     co_await context_.env.sleep(kRetryPause);
@@ -190,7 +195,8 @@ Task<disk::Claim> Attachments::acquire(pb::AttachOrder order) {
 }
 
 // Gives nothing if the disk's record must be read again.
-Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order) {
+Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order,
+                                                             Promise<> unwanted) {
   co_await context_.links.wait_for_log_set();
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto seen = co_await reader.get(meta::disks() / order.disk());
@@ -210,7 +216,8 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
       throw Error(Code::kBusy, "another process has started as {}", context_.host);
     }
   } else if (!disk.owner().empty() && order.take_from() == 0) {
-    if (co_await ask_for(network_, uplink_, disk, order.migration()) == Handover::kReleased)
+    if (co_await ask_for(network_, uplink_, disk, order.migration(), unwanted) ==
+        Handover::kReleased)
       co_return std::nullopt;
   }
   co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before());

@@ -28,6 +28,9 @@ class Attachments {
   // As owned, but throws kBusy unless the disk admits the clients of `migration`.
   Task<std::shared_ptr<Attachment>> visited(DiskId disk, uint64_t migration);
 
+  // Stops asking the owner to give way to a migration, which would cut its VM off for nobody.
+  void stop_asking_for(DiskId disk);
+
   // Takes back the disks of this host's last run.
   Task<> reclaim();
 
@@ -37,8 +40,8 @@ class Attachments {
  private:
   Task<> give_way(DiskId disk, uint64_t migration);
   Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
-  Task<disk::Claim> acquire(pb::AttachOrder order);
-  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order);
+  Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
+  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Promise<> unwanted);
   Task<> take_back(DiskId disk, SessionId from);
 
   rpc::Network& network_;

@@ -53,12 +53,18 @@ Task<> watch_for_silence(Env& env, cluster::Uplink& uplink, SessionId owner,
   outcome.set(Handover::kSilent);
 }
 
+Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
+  co_await unwanted.get();
+  outcome.fail(Error(Code::kUnavailable, "the client left while its disk was on its way"));
+}
+
 }  // namespace
 
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                       uint64_t migration) {
+                       uint64_t migration, Promise<> unwanted) {
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
+  if (migration != 0) askers.spawn(give_up_when(unwanted, outcome));
   askers.spawn(keep_asking(network, uplink.meta(), disk, migration, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();

@@ -113,7 +113,11 @@ Task<> Visit::revoked() {
 
 void Visit::disconnected() {
   gone_ = true;
-  if (client_) client_->disconnected();
+  if (client_) {
+    client_->disconnected();
+  } else if (arriving_.held() > 0) {
+    attachments_.stop_asking_for(disk_);
+  }
 }
 
 Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {

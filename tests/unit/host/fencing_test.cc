@@ -149,6 +149,23 @@ TEST_P(Barring, KeepsAClientThatAResetCutOffFromTheNewContents) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
+TEST_P(Barring, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
+  pb::MigrateRequest migrate;
+  migrate.add_names("d");
+  migrate.set_host(host(1).name());
+  admin::require_success(command(admin::kMigrate, migrate));
+  std::unique_ptr<Client> visitor = open(1);
+  wires.cut(host(0), host(1));
+  visitor->send_write(0, 2);
+  world.run_for(200ms);
+  visitor.reset();
+  world.run_for(200ms);
+  wires.heal_all();
+  world.run_for(10s);
+  client->write(0, 1);
+  EXPECT_EQ(client->read(0), 1);
+}
+
 TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {
   client->write(0, 1);
   wires.isolate(host(0));
