@@ -116,8 +116,8 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   }
   auto& barred = *disk.mutable_barred();
   if (!was_there) {
- barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
-}
+    barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
+  }
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / disk.id(), revision);
