@@ -1,5 +1,6 @@
 """Nodes are lost, come back, are added and are drained, and the pool keeps its copies."""
 
+import mmap
 import os
 import random
 from typing import Any, Callable
@@ -109,6 +110,20 @@ def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> 
     assert cluster.json("check")["mended"] == 0
     lose(cluster, "node1")
     assert_same(read_cold(cluster, "read"), data)
+
+
+def test_check_reports_a_block_that_is_damaged_in_every_copy(make_cluster: Make) -> None:
+    cluster = make_cluster(pool_size="64M")
+    block = fill(cluster, "d", 1)[8192:12288]
+    copies = 0
+    for name in cluster.processes("node"):
+        with open(cluster.dir / name / "pool", "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
+            if (offset := pool.find(block)) >= 0:
+                pool[offset] ^= 0x10
+                pool.flush()
+                copies += 1
+    assert copies == 2
+    assert "damaged in every copy" in cluster.cli("check", status=1).stdout
 
 
 def test_a_full_pool_stays_degraded_says_why_and_serves(make_cluster: Make) -> None:

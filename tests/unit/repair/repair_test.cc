@@ -182,7 +182,9 @@ TEST_F(RepairTest, WhatIsLeftOfADamagedSegmentIsCopiedOnceItsPartnerIsRemoved) {
   remove(absent);
   wait_until_whole();
   world.run(host, read_and_compare(written, 4, 4, pool::Purpose::kGuest));
-  EXPECT_THAT(check().damaged, testing::ElementsAre(written.address.segment));
+  const CheckReport report = check();
+  EXPECT_THAT(report.damaged, testing::ElementsAre(written.address.segment));
+  EXPECT_THAT(report.problems, testing::IsEmpty());
 }
 
 TEST_F(RepairTest, AWipedNodeIsRebuiltAtOnce) {
@@ -311,6 +313,7 @@ TEST_F(RepairTest, CheckReadsAndMendsEveryCopy) {
   EXPECT_EQ(report.checked_bytes, 8 * kMiB);
   EXPECT_EQ(report.mended_segments, 3);
   EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_THAT(report.damaged, testing::IsEmpty());
   expect_all_copies();
   nodes[0].process.kill();
   world.run_for(2s);
