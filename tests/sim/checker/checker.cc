@@ -71,7 +71,7 @@ class Checker {
     const Session& b = history_.sessions[earlier];
     if (!writes_same_disk(a, b)) return false;
     return a.host == b.host ? a.dialled > b.closed
-                            : visits_.claim(later).start > visits_.claim(earlier).end;
+                            : visits_.has_had_its_turn(earlier, visits_.claim(later).start);
   }
 
   // The time after which nothing that the session sent may take effect.

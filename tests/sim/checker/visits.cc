@@ -17,17 +17,17 @@ Visits::Visits(const History& history)
     }
   }
   for (const History::Session& session : history.sessions) {
-    visitors_.push_back(may_visit(session));
+    visitors_.push_back(may_visit(session, session.dialled));
     claims_.push_back(visitors_.back() ? first_done_[claims_.size()]
                                        : Interval{session.dialled, session.opened});
   }
 }
 
-bool Visits::may_visit(const History::Session& session) const {
+bool Visits::may_visit(const History::Session& session, Tick at) const {
   return !session.snapshot &&
          std::ranges::any_of(history_.migrations, [&](const History::Migration& migration) {
            return migration.disk == session.disk && migration.host == session.host &&
-                  migration.time.start < session.opened && !is_over(migration, session.dialled);
+                  migration.time.start < session.opened && !is_over(migration, at);
          });
 }
 
@@ -44,6 +44,12 @@ bool Visits::is_over(const History::Migration& migration, Tick by) const {
     return later.disk == migration.disk && later.host != migration.host &&
            later.time.start > migration.time.end && later.time.end < by;
   });
+}
+
+bool Visits::has_had_its_turn(size_t session, Tick by) const {
+  if (claims_[session].end < by) return true;
+  const History::Session& visitor = history_.sessions[session];
+  return visitors_[session] && by != kForever && visitor.closed < by && !may_visit(visitor, by);
 }
 
 bool Visits::may_have_yielded(size_t session, Tick by) const {

@@ -17,11 +17,14 @@ class Visits {
   // The session's host surely had the disk at some time in this interval, which starts at kForever
   // if there is no such time.
   Interval claim(size_t session) const { return claims_[session]; }
+  // Whether the session had made any claim that it will ever make. A visitor that was acknowledged
+  // nothing has had its chance once it is closed and its migration is over.
+  bool has_had_its_turn(size_t session, Tick by) const;
   // Whether a visitor on another host may have taken the session's disk by then.
   bool may_have_yielded(size_t session, Tick by) const;
 
  private:
-  bool may_visit(const History::Session& session) const;
+  bool may_visit(const History::Session& session, Tick at) const;
   bool is_over(const History::Migration& migration, Tick by) const;
 
   const History& history_;

@@ -153,6 +153,19 @@ TEST_F(CheckerTest, AGroupHoldsNoWriteWithoutThoseBeforeItOnOtherDisks) {
   EXPECT_EQ(reading(reader, {1}), kAllowed);
 }
 
+TEST_F(CheckerTest, AVisitorsUnansweredWriteCannotLandAfterALaterOwnersWrite) {
+  migrate(1);
+  const size_t visitor = open(1);
+  send(visitor, 1);
+  close(visitor);
+  migrate(std::nullopt);
+  close(vm);
+  const size_t next = open(2);
+  EXPECT_EQ(reading(next, {1}), kAllowed);
+  write(next, 2);
+  EXPECT_EQ(reading(next, {1}), kOneWriter);
+}
+
 TEST_F(CheckerTest, AReadGivesTheLatestAcknowledgedWrite) {
   EXPECT_EQ(reading(vm, {kZeros}), kAllowed);
   write(vm, 1);
