@@ -10,6 +10,7 @@ namespace millpond::host {
 namespace {
 
 constexpr size_t kReclaimsAtOnce = 64;
+constexpr Duration kReclaimEvery = 30s;
 // A client that has just hung up may not have been noticed yet.
 constexpr Duration kClientGrace = 500ms;
 constexpr Duration kRetryPause = 10ms;
@@ -136,6 +137,13 @@ void Attachments::stop_asking_for(DiskId disk) {
   if (const auto found = held_.find(disk); found != held_.end()) found->second->unwanted.set();
 }
 
+Task<> Attachments::keep_reclaiming() {
+  for (;;) {
+    co_await reclaim();
+    co_await context_.env.sleep(kReclaimEvery);
+  }
+}
+
 Task<> Attachments::reclaim() {
   Result<std::vector<meta::Versioned<pb::DiskRef>>> refs;
   do {
@@ -147,8 +155,10 @@ Task<> Attachments::reclaim() {
     co_return;
   }
   std::vector<Task<>> takeovers;
-  for (const auto& ref : *refs)
+  for (const auto& ref : *refs) {
+    if (ref.record.owner_session() == context_.session) continue;
     takeovers.push_back(take_back(ref.record.disk(), ref.record.owner_session()));
+  }
   co_await run_all(context_.env, std::move(takeovers), kReclaimsAtOnce);
 }
 

@@ -31,8 +31,9 @@ class Attachments {
   // Stops asking the owner to give way to a migration, which would cut its VM off for nobody.
   void stop_asking_for(DiskId disk);
 
-  // Takes back the disks of this host's last run.
-  Task<> reclaim();
+  // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
+  // them sent may be applied at any later time.
+  Task<> keep_reclaiming();
 
   // Runs a call on an attachment's disk to its end, even if the caller is cancelled.
   Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
@@ -42,6 +43,7 @@ class Attachments {
   Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
   Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Promise<> unwanted);
+  Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 
   rpc::Network& network_;

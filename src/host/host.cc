@@ -41,7 +41,7 @@ class Host {
       stop.fail(error);
       co_return;
     }
-    co_await attachments_.reclaim();
+    co_await attachments_.keep_reclaiming();
   }
 
   // The addresses are taken first, so that a second copy of a running host changes nothing.

@@ -1,4 +1,5 @@
 // Which writes a new owner finds, and when it must wait or stay down.
+#include "meta/client.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -51,6 +52,22 @@ TEST_P(Takeover, GivesASecondCopyToAWriteThatItKeeps) {
   spare->process.resume();
   delay_destage(200us);
   EXPECT_EQ(open(2)->read(0), 1);
+}
+
+TEST_P(Takeover, FollowsAClaimOfTheHostsLastRunThatWasAppliedLate) {
+  create("e");
+  pb::Disk claimed = record("e");
+  claimed.set_term(1);
+  claimed.set_owner(host(1).name());
+  claimed.set_owner_session(2);
+  pb::DiskRef owned;
+  owned.set_disk(claimed.id());
+  owned.set_owner_session(claimed.owner_session());
+  meta::Transaction late({stage.env, cluster.store()});
+  late.put(meta::disks() / claimed.id(), claimed);
+  late.put(meta::owned_by(claimed.owner()) / claimed.id(), owned);
+  ASSERT_TRUE(world.run(stage.process, late.commit()));
+  EXPECT_TRUE(eventually([&] { return record("e").term() == 2; }, 1min));
 }
 
 TEST_P(Takeover, DestagesWhatTheLogsDoNotTake) {
