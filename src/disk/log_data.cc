@@ -33,6 +33,7 @@ Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
   while (!missing.empty()) {
     check_in_log(tenure, missing.begin()->first);
     probe("disk.read_from_log");
+    const Revision asked_at = tenure.revision();
     appender::Fetched fetched = co_await appender::fetch(context.links, tenure.record(), missing);
     for (auto& [seq, data] : fetched.data) {
       records.at(seq).data = std::move(data);
@@ -46,6 +47,8 @@ Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
       // The logs also drop a record after a commit whose answer is late, or after a takeover.
       co_await tenure.refresh(co_await tenure.lock());
       check_in_log(tenure, first);
+      // A takeover's commit moves records to an epoch that this fetch did not know of.
+      if (tenure.revision() != asked_at) continue;
       co_await tenure.declare_loss(fmt::format("no node can produce acknowledged write {}", first));
     }
     co_await context.env.sleep(kRereadPause);
