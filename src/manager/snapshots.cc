@@ -94,6 +94,16 @@ Task<> remove_one(Context& context, Target target, std::set<DiskId>& disks) {
   disks.insert(target.snapshot.disk());
 }
 
+// A VM on a host that lost the disk must not reconnect to other contents. A host that is up has had
+// the chance to bring its VM back, and so is taken to have none, unless the operator used force.
+void bar_displaced(const Context& context, pb::Disk& disk, bool force) {
+  for (const std::string& name : disk.displaced()) {
+    const pb::Host* host = context.roster.host(name);
+    const bool up = host != nullptr && !context.hosts.is_silent(host->session());
+    if ((force || !up) && std::ranges::count(disk.barred(), name) == 0) disk.add_barred(name);
+  }
+}
+
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
 Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
                        uint64_t intent, bool force) {
@@ -120,6 +130,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   disk.set_size(target.snapshot.size());
   disk.set_intent(intent);
   end_migration(disk);
+  bar_displaced(context, disk, force);
   if (target.snapshot.disk() != disk.id()) {
     disk.set_origin(target.path);
     disk.set_origin_layer(parent.id());

@@ -149,6 +149,22 @@ TEST_P(Barring, KeepsAClientThatAResetCutOffFromTheNewContents) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
+TEST_P(Barring, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
+  client->write(0, 1);
+  snapshot("d@s");
+  client->write(0, 2);
+  host(0).pause();
+  world.run_for(5s);
+  pb::SnapshotRequest rollback;
+  rollback.set_snapshot("d@s");
+  command(admin::kRollback, rollback);
+  host(0).resume();
+  world.run_for(2s);
+  EXPECT_FALSE(try_open(0));
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
 TEST_P(Barring, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
   pb::MigrateRequest migrate;
   migrate.add_names("d");
