@@ -46,6 +46,10 @@ with always sending three copies.
 | An attach order that had been held up in the network ran after the host had lost the disk again, and lifted the new bar. The old VM then had 133 writes acknowledged | The independent check, once in about 80 minutes | Below |
 | A late `detach --force` cut off a later client | The independent check, in 10 of 14 tries | Forcing orders name their term |
 | `reset --force` cut a VM off, and let it reconnect to the new contents | Reading the code | It bars the host |
+| A rollback let the VM of a frozen or dead host do the same | The independent check | It bars a displaced host that is still away |
+| A destage that began during a takeover asked for records in an epoch that the takeover then ended, and declared them lost. The fix for full logs had made that possible | The simulator, at seed 49,514 | A loss is declared only if the record did not change during the search |
+| A killed host's claim was applied after its next run had listed its disks, so nobody took the disk | The simulator, at seed 46,641 | A host lists them again every 30 s |
+| A migration's destination went on asking for the disk after its client had left, and cut the source off seconds later | The simulator, in 2 of the first 20,000 seeds | The request is dropped with the client |
 
 **Full logs.** The design gives takeovers a reserve, which several of them can split so that none
 finishes. The first fix made a host's takeovers take turns, and left the same deadlock between hosts.
