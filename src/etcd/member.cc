@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 using Members = std::vector<Membership::Member>;
 
 constexpr Duration kRetryPause = 100ms;
+// How long members that are running get to elect a leader, before this one lends them its vote.
+constexpr Duration kElectionPatience = 15s;
 
 // etcd binds only to numeric addresses.
 std::string listening_url(const std::string& address) {
@@ -98,10 +100,23 @@ class Starter {
     co_return std::nullopt;
   }
 
+  // Whether a majority of all members is running without this one.
+  Task<bool> others_are_enough() {
+    size_t running = 0;
+    for (const MemberAddress& member : options_.members) {
+      if (member.name == self_.name) continue;
+      if (co_await attempt(with_timeout(env_, 1s, env_.connect(member.client)))) ++running;
+    }
+    co_return running > options_.members.size() / 2;
+  }
+
   Task<std::vector<std::string>> try_to_prepare() {
     const bool has_data = fs::exists(data() / "wal");
     const std::optional<View> view = co_await ask_others();
     if (!view) {
+      if (has_data && env_.now() < began_ + kElectionPatience && co_await others_are_enough()) {
+        throw Error(Code::kUnavailable, "the other members have not chosen a leader yet");
+      }
       if (has_data || options_.founding) co_return arguments("new", options_.members);
       if (others_.empty()) {
         throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
@@ -182,6 +197,7 @@ class Starter {
 
   Env& env_;
   MemberOptions options_;
+  const Time began_ = env_.now();
   MemberAddress self_;
   std::deque<Membership> others_;
 };

@@ -1,4 +1,5 @@
 #include "etcd/membership.h"
+#include "io/task_group.h"
 #include "unit/etcd/cluster.h"
 
 namespace millpond::etcd {
@@ -9,6 +10,11 @@ using os::error_of;
 Task<size_t> count_learners(Env& env, const Options& options) {
   Membership membership(env, options.endpoints[2], options.credentials);
   co_return std::ranges::count_if(co_await membership.list(), &Membership::Member::is_learner);
+}
+
+Task<> thaw_soon(Env& env, TestCluster& cluster, size_t member) {
+  co_await env.sleep(2500ms);
+  cluster.signal(member, SIGCONT);
 }
 
 Task<> lose_members(Env& env) {
@@ -23,7 +29,11 @@ Task<> lose_members(Env& env) {
   EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
 
   // A member with data cannot show that it is recent, so it has no vote until it has caught up.
+  // That holds even if the others are briefly without a leader.
   cluster.kill(0);
+  cluster.signal(1, SIGSTOP);
+  TaskGroup thawing(env);
+  thawing.spawn(thaw_soon(env, cluster, 1));
   co_await cluster.launch(0);
   EXPECT_EQ(co_await count_learners(env, cluster.options()), 1);
   co_await cluster.await(0);
