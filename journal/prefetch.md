@@ -51,6 +51,24 @@ those close behind it reach blocks before they are reported. That share shrinks 
 image, and a site has 300. In the simulator, a second boot of 509 reads on a cold host waits for 61: its
 first 32, and the last 29, which the first boot never reported.
 
+### On a quiet machine
+
+Commit febe784 on 32 cores, 900 desktops for 10 s, three alternating pairs. For reading on demand,
+`kStepsPerReport` was raised to 999. Latencies are in ms.
+
+| | Demand | Prefetch |
+|---|---|---|
+| Read p50 | 0.79, 0.63, 0.67 | 0.35, 0.46, 0.41 |
+| Read p99 | 7.9, 7.3, 8.3 | 5.3, 16.0, 5.8 |
+| Read p99.9 | 44, 58, 152 | 36, 197, 38 |
+| Write p50 | 3.97, 3.36, 3.39 | 3.33, 4.09, 4.03 |
+| Write p99 | 21, 45, 79 | 20, 96, 12 |
+| Hosts' CPU for each request, µs | 91, 88, 89 | 86, 86, 85 |
+| Hosts' memory, GiB | 6.9, 7.0, 7.0 | 7.7, 7.6, 7.7 |
+
+The median read is about 40% quicker, and hosts use about 4% less CPU and 10% more memory. This load is
+near saturation, and the tails overlap.
+
 ## Limits
 
 - A route is lost when its node restarts, and is learnt again by the next boot.
