@@ -84,9 +84,31 @@ the other copy was cut off at the same time. Since a read without a lease was so
 machines are now started again elsewhere as soon as their host is paused or isolated. The probes also
 showed that no seed in 1,500 reached ENOSPC; with smaller pools, 8 in 800 did.
 
+## 100,000 seeds
+
+A first attempt stopped after 20 failures in 9,810 seeds. In 17, a host of 1 MiB made writes wait for a
+destage that a slow node held up. In 3 the checker was wrong: it took an unanswered write to land before
+a rollback was asked for, and a second connection saw it land during the command.
+
+Then 100,000 seeds ran at commit e548383, with 144 million requests and 36 days of virtual time. 14 failed:
+
+| Seeds | Cause |
+|---|---|
+| 4 | `node remove` let a node go while its partner was down, and the partner came back empty. One seed lost data |
+| 4 | `disk migrate` did nothing if its destination had just lost the disk, and so left an earlier migration in force |
+| 3 | A migration's destination went on asking for the disk after its client had left |
+| 2 | A destage during a takeover declared a loss that had not happened |
+| 1 | A dead host's claim was applied late, and nobody took the disk |
+
+Each cause is fixed, and all 14 seeds pass at 60e1880. [takeover.md](takeover.md) has most of them. None
+of them would have shown in the few hundred seeds that CI runs.
+
+The run reached all but 12 of 115 probes. It missed `admission.paced`, `etcd.batch_split`,
+`log.queue_full`, `log.waited_for_preparation`, `manager.metadata_went_back`, `map.partial_fold`,
+`meta.page_read_again`, `nbd.hoarder_closed`, `nbd.refused`, `nbd.too_many_clients`,
+`poolstore.scrub_found_damage` and `rpc.call_waited_for_backlog`.
+
 ## Cost
 
-At commit 63ae9d6, 7,000 seeds passed in 127 s on 10 cores of a busy machine, with 7.0 million
-requests and 61 hours of virtual time. By arithmetic, 100,000 seeds take 13 minutes on 24 cores. They
-reached 77 of the 93 probes. An earlier profile was flat: the allocator took about 23%, copying 9% and
+Those seeds took 25 minutes with 24 jobs on a busy machine. An earlier profile was flat: the allocator took about 23%, copying 9% and
 checksums 7%.
