@@ -21,6 +21,14 @@ size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* tex
   return size;
 }
 
+// libcurl calls this before each sending. If a reused connection dies unanswered it sends the
+// request again, although the server may have acted on it.
+int send_only_once(void* was_sent, char* /*far*/, char* /*near*/, int /*far_port*/,
+                   int /*near_port*/) {
+  return std::exchange(*static_cast<bool*>(was_sent), true) ? CURL_PREREQFUNC_ABORT
+                                                            : CURL_PREREQFUNC_OK;
+}
+
 }  // namespace
 
 // Destroying it abandons the request, and closes its connection if it is unfinished.
@@ -81,6 +89,8 @@ Task<Http::Response> Http::post(const std::string& url, const std::string& body,
   transfer.set(CURLOPT_POSTFIELDS, body.data());
   transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
   transfer.set(CURLOPT_WRITEDATA, &response.body);
+  transfer.set(CURLOPT_PREREQFUNCTION, send_only_once);
+  transfer.set(CURLOPT_PREREQDATA, &response.was_sent);
   transfer.set(CURLOPT_ERRORBUFFER, transfer.error.data());
   transfer.set(CURLOPT_CAINFO, credentials_.authority.c_str());
   transfer.set(CURLOPT_CAPATH, nullptr);  // the system's authorities count for nothing
@@ -93,11 +103,10 @@ Task<Http::Response> Http::post(const std::string& url, const std::string& body,
   CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
   co_await transfer.finished.wait();
 
-  long sent = 0;
-  curl_easy_getinfo(transfer.easy, CURLINFO_REQUEST_SIZE, &sent);
-  response.was_sent = sent > 0;
   if (transfer.result == CURLE_OK) {
     curl_easy_getinfo(transfer.easy, CURLINFO_RESPONSE_CODE, &response.status);
+  } else if (transfer.result == CURLE_ABORTED_BY_CALLBACK) {
+    response.body = "the connection broke";
   } else {
     response.body =
         transfer.error[0] != 0 ? transfer.error.data() : curl_easy_strerror(transfer.result);

@@ -29,6 +29,7 @@ class Http {
   // No request may be in flight.
   ~Http();
 
+  // Sends the request at most once.
   Task<Response> post(const std::string& url, const std::string& body, Duration timeout);
 
  private:

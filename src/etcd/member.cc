@@ -21,6 +21,8 @@ using Members = std::vector<Membership::Member>;
 constexpr Duration kRetryPause = 100ms;
 // How long members that are running get to elect a leader, before this one lends them its vote.
 constexpr Duration kElectionPatience = 15s;
+// How long another member gets to start, once it has been admitted as a learner.
+constexpr Duration kLearnerPatience = 5s;
 
 // etcd binds only to numeric addresses.
 std::string listening_url(const std::string& address) {
@@ -100,14 +102,33 @@ class Starter {
     co_return std::nullopt;
   }
 
+  Task<bool> is_listening(std::string address) {
+    co_return (co_await attempt(with_timeout(env_, 1s, env_.connect(address)))).has_value();
+  }
+
   // Whether a majority of all members is running without this one.
   Task<bool> others_are_enough() {
     size_t running = 0;
     for (const MemberAddress& member : options_.members) {
       if (member.name == self_.name) continue;
-      if (co_await attempt(with_timeout(env_, 1s, env_.connect(member.client)))) ++running;
+      if (co_await is_listening(member.client)) ++running;
     }
     co_return running > options_.members.size() / 2;
+  }
+
+  // etcd admits one learner at a time. One that has died loses nothing with its place, since it
+  // rejoins empty in any case.
+  Task<> claim_learners_place(const View& view) {
+    const auto learner = std::ranges::find_if(view.members, &Membership::Member::is_learner);
+    if (learner == view.members.end() || learner->peer == self_.peer) co_return;
+    for (const Time deadline = env_.now() + kLearnerPatience; env_.now() < deadline;) {
+      if (co_await is_listening(learner->peer)) {
+        throw Error(Code::kUnavailable, "the member at {} is catching up first", learner->peer);
+      }
+      co_await env_.sleep(kRetryPause);
+    }
+    spdlog::warn("removing the learner at {}, which is not running", learner->peer);
+    co_await view.source->remove(learner->id);
   }
 
   Task<std::vector<std::string>> try_to_prepare() {
@@ -129,6 +150,7 @@ class Starter {
         options_.founding) {
       co_return arguments("new", options_.members);
     }
+    co_await claim_learners_place(*view);
     if (listed != nullptr) co_await view->source->remove(listed->id);
     set_data_aside();
     co_await view->source->add_learner(self_.peer);

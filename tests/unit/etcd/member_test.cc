@@ -56,5 +56,22 @@ Task<> lose_members(Env& env) {
 }
 TEST(Members, CatchUpBeforeTheyVote) { os::run(lose_members); }
 
+// etcd admits one learner at a time.
+Task<> rejoin_past_a_dead_learner(Env& env) {
+  TestCluster cluster(env, 5);
+  co_await cluster.start_all();
+  cluster.kill(0);
+  co_await cluster.launch(0);
+  cluster.kill(0);
+
+  cluster.kill(1);
+  co_await with_timeout(env, 60s, cluster.launch(1));
+  co_await cluster.await(1);
+  co_await with_timeout(env, 60s, cluster.launch(0));
+  co_await cluster.await(0);
+  EXPECT_EQ(co_await count_learners(env, cluster.options()), 0);
+}
+TEST(Members, ADeadLearnerKeepsNobodyOut) { os::run(rejoin_past_a_dead_learner); }
+
 }  // namespace
 }  // namespace millpond::etcd

@@ -150,5 +150,57 @@ Task<> go_back_in_time(Env& env) {
 }
 TEST(Store, NoticesEtcdGoingBackInTime) { os::run(go_back_in_time); }
 
+// Stands between a store and a member, and can break a connection just as an answer comes.
+class Relay {
+ public:
+  Relay(Env& env, std::string member)
+      : env_(env), member_(std::move(member)), listener_(env.listen("127.0.0.1:0")), tasks_(env) {
+    tasks_.spawn(accept());
+  }
+
+  std::string address() const { return listener_->address(); }
+  void lose_next_answer() { losing_ = true; }
+
+ private:
+  Task<> accept() {
+    while (true) {
+      const std::shared_ptr<Stream> near = co_await listener_->accept();
+      const std::shared_ptr<Stream> far = co_await env_.connect(member_);
+      tasks_.spawn(forward(near, far, false));
+      tasks_.spawn(forward(far, near, true));
+    }
+  }
+
+  Task<> forward(std::shared_ptr<Stream> from, std::shared_ptr<Stream> to, bool answers) {
+    while (const Result<Bytes> bytes = co_await attempt(from->read_some(1, kMiB))) {
+      if (answers && std::exchange(losing_, false)) break;
+      to->write(*bytes);
+    }
+    to->close();
+  }
+
+  Env& env_;
+  std::string member_;
+  std::unique_ptr<Listener> listener_;
+  bool losing_ = false;
+  TaskGroup tasks_;
+};
+
+// A second copy would find the first one's change, and be answered "not applied".
+Task<> lose_an_answer(Env& env) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  Options options = cluster.options();
+  Relay relay(env, options.endpoints[0]);
+  options.endpoints.insert(options.endpoints.begin(), relay.address());
+  const auto store = open_store(env, options);
+  co_await store->read({});
+
+  relay.lose_next_answer();
+  EXPECT_EQ(co_await error_of(store->commit(change("a", 0, "applied"))), Code::kUnavailable);
+  EXPECT_EQ(value_in(co_await store->read(lookup("a"))), "applied");
+}
+TEST(Store, NeverResendsACommitWhoseAnswerIsLost) { os::run(lose_an_answer); }
+
 }  // namespace
 }  // namespace millpond::etcd
