@@ -54,6 +54,11 @@ bool all_zeros(ByteSpan bytes) {
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
 }
 
+Superblock superblock_in(const Bytes& front) {
+  const auto first = load<Superblock>(front, 0);
+  return first.intact() ? first : load<Superblock>(front, kSpareAt);
+}
+
 Superblock new_superblock(Env& env, uint64_t size, NodeId node) {
   const uint64_t room = std::min(size, kMaxLogBytes) - Layout::kFirstChunkAt;
   const uint64_t chunk_bytes =
@@ -96,8 +101,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
                 kMinLogBytes / kMiB);
   }
   const Bytes front = co_await read_patiently(*file, 0, kBlankBytes);
-  auto superblock = load<Superblock>(front, 0);
-  if (!superblock.intact()) superblock = load<Superblock>(front, kSpareAt);
+  Superblock superblock = superblock_in(front);
   if (!superblock.intact()) {
     const Bytes back = co_await read_patiently(*file, size - kBlankBytes, kBlankBytes);
     if (!all_zeros(front.slice(0, kSpareAt)) || !all_zeros(front.slice(Layout::kFirstChunkAt)) ||
@@ -119,6 +123,13 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     co_await file->write(position, block, File::Durability::kOnReturn);
   }
   co_return Device(std::move(file), superblock.layout);
+}
+
+Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
+  const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
+  if (file->size() < kMinLogBytes) co_return 0;
+  const Superblock superblock = superblock_in(co_await read_patiently(*file, 0, kBlankBytes));
+  co_return superblock.intact() ? superblock.node : 0;
 }
 
 Task<Window> Device::read(uint64_t start, uint64_t end) {

@@ -15,6 +15,8 @@ class Device {
   // Formats it if it is blank. Throws kInvalid if it is too small, or holds anything other than
   // the log of `node`.
   static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node);
+  // The node whose log it holds, or zero.
+  static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
 
   const Layout& layout() const { return layout_; }
   uint64_t written_bytes() const { return written_bytes_; }

@@ -1,10 +1,16 @@
 // Commands about nodes, hosts and the cluster as a whole.
+#include "cluster/figures.h"
 #include "manager/commands.h"
 #include "repair/assessment.h"
 #include "repair/check.h"
 
 namespace millpond::manager {
 namespace {
+
+constexpr Duration kProofTimeout = 1s;
+
+// The nodes that have just answered, with a sound log and pool, in the boot that is on record.
+using Witnesses = std::map<NodeId, BootId>;
 
 template <class Record>
 Task<Record> resolve_member(Context& context, const pb::MemberRequest& request,
@@ -29,10 +35,34 @@ Task<bool> try_drain(Context& context, const pb::Node& seen, bool draining) {
   co_return (co_await transaction.commit()).has_value();
 }
 
-void check_removable(const Context& context, const pb::Node& node, bool force) {
-  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
-  const repair::Holdings holdings = repair::holdings_of(node.id(), context.overview.plain_view(),
-                                                        context.liveness.last_pool_reports());
+Task<> call_witness(rpc::Network& network, pb::Node node, Witnesses& witnesses) {
+  const auto log =
+      co_await attempt(network.peer(node.log_address()).call(cluster::kFigures, {}, kProofTimeout));
+  if (!log || log->log().boot() != node.boot() || !log->log().failure().empty()) co_return;
+  const auto pool = co_await attempt(
+      network.peer(node.pool_address()).call(cluster::kFigures, {}, kProofTimeout));
+  if (!pool || pool->pool().boot() != node.boot() || !pool->pool().failure().empty()) co_return;
+  witnesses.emplace(node.id(), node.boot());
+}
+
+// Heartbeats will not do: a node counts as up for kSilence after its last, which may itself have
+// been long on its way. Marks as down those that give no answer.
+Task<Witnesses> call_witnesses(rpc::Network& network, pb::ClusterView& view) {
+  Witnesses witnesses;
+  std::vector<Task<>> calls;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (node.up()) calls.push_back(call_witness(network, node.node(), witnesses));
+  }
+  co_await run_all(network.env(), std::move(calls));
+  for (pb::NodeView& node : *view.mutable_nodes())
+    node.set_up(witnesses.contains(node.node().id()));
+  co_return witnesses;
+}
+
+void check_pool_is_spare(const Context& context, const pb::ClusterView& view, const pb::Node& node,
+                         bool force) {
+  const repair::Holdings holdings =
+      repair::holdings_of(node.id(), view, context.liveness.last_pool_reports());
   if (context.liveness.node_up(node.boot())) {
     if (!node.draining()) {
       throw Error(Code::kBusy, "node {0} is up; empty it first with `millpond node drain {0}`",
@@ -52,17 +82,17 @@ void check_removable(const Context& context, const pb::Node& node, bool force) {
 }
 
 // An epoch may hold records on any of its members. A node that is up is waited for. One that is
-// down may go if it leaves the others whole, since a takeover can be waiting for just that.
-Task<> check_log_is_spare(const Context& context, meta::Reader& reader, pb::Node node) {
-  std::set<NodeId> up;
-  for (const pb::Node& each : context.roster.records().nodes) {
-    if (context.liveness.node_up(each.boot())) up.insert(each.id());
-  }
+// down may go if the others are whole: one that has restarted may be on an old copy of its log.
+Task<> check_log_is_spare(meta::Reader& reader, const Witnesses& witnesses, pb::Node node,
+                          bool up) {
+  const auto may_lack_records = [&](const pb::Member& member) {
+    const auto witness = witnesses.find(member.node());
+    return member.node() != node.id() &&
+           (witness == witnesses.end() || witness->second != member.boot());
+  };
   const auto needs_it = [&](const pb::Epoch& epoch) {
-    const auto other_is_down = [&](NodeId id) { return id != node.id() && !up.contains(id); };
     return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) != 0 &&
-           (up.contains(node.id()) ||
-            std::ranges::any_of(epoch.members(), other_is_down, &pb::Member::node));
+           (up || std::ranges::any_of(epoch.members(), may_lack_records));
   };
   size_t disks = 0;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
@@ -70,9 +100,8 @@ Task<> check_log_is_spare(const Context& context, meta::Reader& reader, pb::Node
   });
   if (disks == 0) co_return;
   throw Error(Code::kBusy, "{} disks may have writes in the log of node {}; {}", disks, node.name(),
-              up.contains(node.id())
-                  ? "wait for their hosts to destage them"
-                  : "bring it or its partners back, or give those up with --force");
+              up ? "wait for their hosts to destage them"
+                 : "bring it or its partners back, or give those up with --force");
 }
 
 Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
@@ -81,8 +110,15 @@ Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   const auto node = co_await reader.get(key);
   if (!node || node->record.id() != seen.id()) co_return true;
   co_await context.roster.refresh(kOperatorPatience);
-  check_removable(context, node->record, force);
-  if (!force) co_await check_log_is_spare(context, reader, node->record);
+  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
+  pb::ClusterView view = context.overview.plain_view();
+  Witnesses witnesses;
+  if (!force) witnesses = co_await call_witnesses(context.network, view);
+  check_pool_is_spare(context, view, node->record, force);
+  if (!force) {
+    co_await check_log_is_spare(reader, witnesses, node->record,
+                                context.liveness.node_up(node->record.boot()));
+  }
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.erase(key);

@@ -6,6 +6,7 @@
 #include "io/task_group.h"
 #include "log/protocol.h"
 #include "logstore/service.h"
+#include "node/inheritance.h"
 #include "poolstore/service.h"
 
 namespace millpond::node {
@@ -58,12 +59,14 @@ Task<> serve_log(Env& env, Identity identity) {
 Task<> serve(rpc::Network& network, Options options) {
   Env& env = network.env();
   const BootId boot = draw_boot(env);
-  const auto pool = co_await poolstore::Service::open(network,
-                                                      {.path = options.pool_path,
-                                                       .size_if_new = options.pool_bytes,
-                                                       .cache_bytes = options.cache_bytes,
-                                                       .destage_limit = options.destage_limit},
-                                                      boot);
+  const auto pool = co_await poolstore::Service::open(
+      network,
+      {.path = options.pool_path,
+       .size_if_new = options.pool_bytes,
+       .cache_bytes = options.cache_bytes,
+       .destage_limit = options.destage_limit,
+       .id_if_new = std::bind_front(inherit_id, std::ref(network), options)},
+      boot);
   std::unique_ptr<Listener> listener = env.listen(options.pool_address);
   cluster::Uplink uplink(network, options.managers, [&pool] {
     pb::Heartbeat heartbeat;

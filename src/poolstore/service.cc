@@ -253,8 +253,8 @@ Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Service::~Service() = default;
 
 Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options, BootId boot) {
-  std::unique_ptr<Store> store =
-      co_await Store::open(network.env(), options.path, options.size_if_new, options.destage_limit);
+  std::unique_ptr<Store> store = co_await Store::open(
+      network.env(), options.path, options.size_if_new, options.destage_limit, options.id_if_new);
   co_return std::unique_ptr<Service>(new Service(
       std::make_unique<State>(network, std::move(options), std::move(boot), std::move(store))));
 }

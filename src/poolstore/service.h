@@ -6,6 +6,7 @@
 
 #include "cluster/directory.h"
 #include "meta/client.h"
+#include "poolstore/superblock.h"
 #include "rpc/network.h"
 
 namespace millpond::poolstore {
@@ -16,6 +17,7 @@ struct Options {
   uint64_t cache_bytes = kGiB;
   uint64_t destage_limit = 0;       // bytes a second of new segments; zero for no limit
   Duration scrub_period = 7 * 24h;  // in which every block is read once
+  IdSource id_if_new = {};
 };
 
 class Service {

@@ -14,6 +14,7 @@
 #include "poolstore/device.h"
 #include "poolstore/free_space.h"
 #include "poolstore/index.h"
+#include "poolstore/superblock.h"
 
 namespace millpond::poolstore {
 
@@ -34,7 +35,7 @@ class Store {
 
   // Throws as open_or_format does.
   static Task<std::unique_ptr<Store>> open(Env& env, std::string path, uint64_t size_if_new,
-                                           uint64_t write_limit = 0);
+                                           uint64_t write_limit = 0, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
   // Throws kInvalid if the pool belongs to another cluster.

@@ -16,9 +16,9 @@ Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Super
       tasks_(env) {}
 
 Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t size_if_new,
-                                         uint64_t write_limit) {
+                                         uint64_t write_limit, IdSource id_if_new) {
   std::unique_ptr<File> file = co_await env.open(path, round_down(size_if_new, kBlockBytes));
-  const Superblock superblock = co_await open_or_format(env, *file, path);
+  const Superblock superblock = co_await open_or_format(env, *file, path, std::move(id_if_new));
   std::unique_ptr<Store> store(
       new Store(env, std::move(path), std::move(file), superblock, write_limit));
   co_await store->recover();

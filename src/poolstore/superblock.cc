@@ -48,8 +48,9 @@ Task<bool> is_blank(File& file) {
 
 // A small pool has a slot for every block. A large one has a slot for every kRunsPerEntry blocks,
 // which no fragmentation can exhaust.
-Superblock design(Env& env, uint64_t bytes) {
+Superblock design(Env& env, uint64_t bytes, NodeId node) {
   Superblock superblock{.blocks = std::min(bytes / kBlockBytes, kMaxPoolBlocks - kEntriesPerPage)};
+  superblock.node = node;
   while (superblock.node == 0) superblock.node = env.random();
   const uint64_t slots =
       std::max(std::min(superblock.blocks, kSmallPoolBlocks), superblock.blocks / kRunsPerEntry);
@@ -63,7 +64,7 @@ Task<> write_superblock(File& file, Superblock superblock) {
   for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
 }
 
-Task<Superblock> open_or_format(Env& env, File& file, std::string path) {
+Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new) {
   if (file.size() < kMinPoolBytes) {
     throw Error(Code::kInvalid, "{} is too small for a pool: give it at least {} MiB", path,
                 kMinPoolBytes / kMiB);
@@ -80,7 +81,9 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path) {
       throw Error(Code::kInvalid, "{} holds something other than a pool: name another, or erase it",
                   path);
     }
-    const Superblock superblock = design(env, file.size());
+    NodeId node = 0;
+    if (id_if_new) node = co_await id_if_new();
+    const Superblock superblock = design(env, file.size(), node);
     co_await write_superblock(file, superblock);
     spdlog::info("formatted a pool of {} MiB in {}", file.size() / kMiB, path);
     co_return superblock;

@@ -68,6 +68,10 @@ class Site : public testing::TestWithParam<int> {
   Reply command(rpc::Method<Request, Reply> method, Request request) {
     return world.run(stage.process, stage.admin.call(method, std::move(request)), kPatience);
   }
+  template <class Request, class Reply>
+  Result<Reply> try_command(rpc::Method<Request, Reply> method, Request request) {
+    return world.run(stage.process, attempt(stage.admin.call(method, std::move(request))), 1min);
+  }
   void create(const std::string& disk);
   void snapshot(const std::string& path);
   void attach(size_t host, bool force = false);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "cluster/figures.h"
 #include "manager/manager.h"
 
 namespace millpond::manager {
@@ -65,7 +66,7 @@ Task<> Site::run_node(Node& node, std::string name) {
   record.set_domain(name);
   record.set_log_address(node.process->name() + ":1");
   record.set_pool_address(node.process->name() + ":2");
-  cluster::Uplink uplink(network, manager_addresses_, [&] {
+  const auto report = [&] {
     pb::Heartbeat heartbeat;
     pb::LogReport& log = *heartbeat.mutable_log();
     log.set_node(node.id);
@@ -80,7 +81,17 @@ Task<> Site::run_node(Node& node, std::string name) {
     heartbeat.mutable_pool()->set_boot(record.boot());
     heartbeat.mutable_pool()->set_capacity_bytes(kTiB);
     return heartbeat;
+  };
+  cluster::Uplink uplink(network, manager_addresses_, report);
+  rpc::Router router;
+  router.on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
+    pb::Figures figures;
+    *figures.mutable_log() = report().log();
+    *figures.mutable_pool() = report().pool();
+    return cluster::stamped(env, std::move(figures));
   });
+  const rpc::Server log(network, env.listen(record.log_address()), router);
+  const rpc::Server pool(network, env.listen(record.pool_address()), router);
   const Result<> registered = co_await attempt(uplink.register_node(record));
   if (registered) co_await env.sleep_until(kNever);
   node.refusal = registered.error();
