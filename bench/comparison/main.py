@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=int, default=30, help="of each timed run (30)")
     add("--aged", default="8M", help="scattered over each aged desktop (8M)")
     add("--data-mib", type=int, default=4096, help="for sequential and uncached rows (4096)")
+    add("--written-mib", type=int, default=9216, help="of each pool, written beforehand (9216)")
     add("--ceph-osds", type=int, default=6, help="each takes $OSD_SIZE_MIB of the disk (6)")
     add("--ceph-order", type=int, default=12, help="cloned images have 2^N-byte objects (12)")
     add("--build", type=Path, help="use this build folder's programs instead of building HEAD")
@@ -65,13 +66,13 @@ def prepare(name: str, arguments: argparse.Namespace, settings: Settings) -> Pee
         program = build_floor(arguments.folder / "floor.cc", settings.scratch)
         return lambda row: partial(row.floor, settings, program) if row.floor else None
     store: Store
+    scratch = settings.scratch
     if name == "ceph":
         script, driver = arguments.folder / "ceph-cluster", from_head("rbd-storm")
-        store = Ceph(script, driver, settings.scratch, arguments.ceph_osds, arguments.ceph_order)
-    elif name == "baseline":
-        store = Millpond(build("baseline", "millpond", settings.scratch), settings.scratch)
+        store = Ceph(script, driver, scratch, arguments.ceph_osds, arguments.ceph_order)
     else:
-        store = Millpond(from_head("millpond"), settings.scratch)
+        binary = from_head("millpond") if name == "head" else build(name, "millpond", scratch)
+        store = Millpond(binary, scratch, arguments.written_mib * MIB)
     return lambda row: partial(row.store, settings, store)
 
 

@@ -8,18 +8,21 @@ import re
 import subprocess
 import tempfile
 import time
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any, Callable, Sequence
+from typing import Any, Callable, Iterator, Sequence
 
 from .fio import Result, fio
 from .stores import FioTarget, Store
-from .tools import GIB, MIB, Failure, cpu_seconds, run
+from .tools import GIB, MIB, Failure, cpu_seconds, device_counts, run
 
 Metrics = dict[str, float]
 
 DISKS, DEPTH = 32, 16
+DEVICE_WRITES = "written to the device, MiB/s"
+DIRECT = ["--ioengine=libaio", "--direct=1"]
 WRITES_PER_DESKTOP, DESKTOPS_PER_HOST = 39, 30
 
 
@@ -118,22 +121,32 @@ def make_image(store: Store, size: int) -> None:
     fill(store, [store.create("golden", size, for_clones=True)], size)
 
 
-def write_to_clones(
-    settings: Settings, store: Store, stem: str, **shape: object
-) -> tuple[Result, float]:
-    """Also returns the servers' microseconds of CPU for each write."""
+def with_device_speed(settings: Settings, write: Callable[[], Result]) -> tuple[Result, float]:
+    """Also returns the MiB a second that reached the device meanwhile."""
+    before = device_counts(settings.scratch).written_bytes
+    result = write()
+    written = device_counts(settings.scratch).written_bytes - before
+    return result, written / MIB / (result.requests / result.per_second)
+
+
+def write_to_clones(settings: Settings, store: Store, stem: str, **shape: object) -> Metrics:
     clones = store.clone("golden", stem, DISKS)
     pids = store.processes().values()
     before = cpu_seconds(pids)
-    result = fio(clones, store.env, rw="randwrite", iodepth=DEPTH, **shape, **settings.timed())
-    return result, (cpu_seconds(pids) - before) * 1e6 / result.requests
+    options = {"rw": "randwrite", "iodepth": DEPTH, **shape, **settings.timed()}
+    result, device = with_device_speed(settings, partial(fio, clones, store.env, **options))
+    store.finish_writes(stem, DISKS)
+    return {
+        "writes/s": result.per_second,
+        "server CPU a write, us": (cpu_seconds(pids) - before) * 1e6 / result.requests,
+        DEVICE_WRITES: device,
+    }
 
 
 def random_writes(settings: Settings, store: Store) -> Metrics:
     with store.running():
         make_image(store, min(GIB, settings.data_bytes))
-        result, cpu = write_to_clones(settings, store, "clone", bs="4k")
-    return {"writes/s": result.per_second, "server CPU a write, us": cpu}
+        return write_to_clones(settings, store, "clone", bs="4k")
 
 
 def odd_writes(settings: Settings, store: Store) -> Metrics:
@@ -143,11 +156,12 @@ def odd_writes(settings: Settings, store: Store) -> Metrics:
         "small": {"bsrange": "512-3584", "norandommap": 1},
     }
     metrics: Metrics = {}
-    with store.running():
-        make_image(store, min(GIB, settings.data_bytes))
-        for name, shape in shapes.items():
-            result, cpu = write_to_clones(settings, store, name, **shape)
-            metrics |= {f"{name} writes/s": result.per_second, f"{name}: server CPU, us": cpu}
+    for name, shape in shapes.items():
+        # A cluster each, so that none inherits the others' caches, full logs or cleaning.
+        with store.running():
+            make_image(store, min(GIB, settings.data_bytes))
+            figures = write_to_clones(settings, store, name, **shape)
+        metrics |= {f"{name}: {figure}": value for figure, value in figures.items()}
     return metrics
 
 
@@ -169,10 +183,13 @@ def cached_reads(settings: Settings, store: Store) -> Metrics:
 
 
 def read_each_block_once(
-    settings: Settings, targets: Sequence[FioTarget], env: dict[str, str]
+    settings: Settings, targets: Sequence[FioTarget], env: dict[str, str], depth: int = DEPTH
 ) -> Metrics:
-    result = fio(targets, env, rw="randread", bs="4k", iodepth=DEPTH, runtime=settings.seconds)
-    return {"reads/s": result.per_second}
+    """With less than one device read for each, a cache has served some."""
+    before = device_counts(settings.scratch).reads
+    result = fio(targets, env, rw="randread", bs="4k", iodepth=depth, runtime=settings.seconds)
+    reads = device_counts(settings.scratch).reads - before
+    return {"reads/s": result.per_second, "device reads for each": reads / result.requests}
 
 
 def uncached_reads(settings: Settings, store: Store) -> Metrics:
@@ -184,13 +201,25 @@ def uncached_reads(settings: Settings, store: Store) -> Metrics:
         return read_each_block_once(settings, disks, store.env)
 
 
+def write_and_read(
+    settings: Settings, targets: Sequence[FioTarget], env: dict[str, str], **how: object
+) -> Metrics:
+    options = {"bs": "1M", "iodepth": DEPTH, "size": settings.data_bytes}
+    write = partial(fio, targets, env, rw="write", **options, **how)
+    written, device = with_device_speed(settings, write)
+    read = fio(targets, env, rw="read", **options)
+    return {
+        "write, MiB/s": written.mib_per_second,
+        DEVICE_WRITES: device,
+        "read, MiB/s": read.mib_per_second,
+    }
+
+
 def sequential(settings: Settings, store: Store) -> Metrics:
     size = settings.data_bytes
     with store.running():
         disk = store.create("disk", size)
-        written = fill(store, [disk], size)
-        read = fio([disk], store.env, rw="read", bs="1M", iodepth=DEPTH)
-    return {"write, MiB/s": written.mib_per_second, "read, MiB/s": read.mib_per_second}
+        return write_and_read(settings, [disk], store.env)
 
 
 def import_and_export(settings: Settings, store: Store) -> Metrics:
@@ -242,13 +271,33 @@ def floor_single_writes(settings: Settings, program: Path) -> Metrics:
     return {"write p50, ms": said["p50"], "write p99, ms": said["p99"]}
 
 
-def raw_reads(settings: Settings) -> Metrics:
-    size = settings.data_bytes // DISKS
+@contextmanager
+def raw_files(settings: Settings, count: int) -> Iterator[list[FioTarget]]:
+    """Written and synced, so that nothing is left for the device to do."""
     with tempfile.TemporaryDirectory(dir=settings.scratch) as folder:
-        direct = ["--ioengine=libaio", "--direct=1"]
-        files = [[*direct, f"--filename={folder}/{i}"] for i in range(DISKS)]
-        fio(files, {}, rw="write", bs="1M", size=size)
-        return read_each_block_once(settings, files, {})
+        files = [[*DIRECT, f"--filename={folder}/{i}"] for i in range(count)]
+        size = settings.data_bytes // count
+        fio(files, {}, rw="write", bs="1M", iodepth=4, size=size, end_fsync=1)
+        yield files
+
+
+def raw_reads(settings: Settings) -> Metrics:
+    """The same reads in flight, from as many threads as suit the device best."""
+    tries = []
+    for threads in (2, 4, DISKS):
+        with raw_files(settings, threads) as files:
+            tries.append(read_each_block_once(settings, files, {}, DISKS * DEPTH // threads))
+    return max(tries, key=lambda figures: figures["reads/s"])
+
+
+def raw_sequential(settings: Settings) -> Metrics:
+    """Each write is durable, as a store's must be. Unsynced ones would measure a cache."""
+    with raw_files(settings, 1) as files:
+        return write_and_read(settings, files, {}, sync="dsync")
+
+
+def raw_bandwidth(settings: Settings) -> Metrics:
+    return {DEVICE_WRITES: raw_sequential(settings)["write, MiB/s"]}
 
 
 def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
@@ -262,11 +311,11 @@ def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
             Row(f"time-to-desktop:{n}", partial(time_to_desktop, n)),
         ]
     return rows + [
-        Row("random-writes", random_writes, floor_random_writes),
+        Row("random-writes", random_writes, floor_random_writes, raw_bandwidth),
         Row("single-writes", single_writes, floor_single_writes),
         Row("odd-writes", odd_writes),
         Row("cached-reads", cached_reads),
         Row("uncached-reads", uncached_reads, disk=raw_reads),
-        Row("sequential", sequential),
+        Row("sequential", sequential, disk=raw_sequential),
         Row("import-export", import_and_export),
     ]

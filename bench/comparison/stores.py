@@ -6,12 +6,13 @@ import json
 import os
 import shutil
 import signal
+import time
 from abc import ABC, abstractmethod
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, ContextManager, Iterator, Sequence
 
-from .tools import run
+from .tools import MIB, Failure, run, write_zeros
 
 FioTarget = list[str]  # the options that aim one fio job at one disk
 
@@ -41,6 +42,9 @@ class Store(ABC):
     def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
         """Clones of a new snapshot of the disk."""
 
+    def finish_writes(self, stem: str, count: int) -> None:
+        """Does whatever work the writes to those clones have left for later."""
+
     @abstractmethod
     def import_file(self, name: str, file: Path) -> None:
         """Makes a disk from a raw image."""
@@ -61,8 +65,9 @@ class Store(ABC):
 class Millpond(Store):
     FIO_HOSTS = 8
 
-    def __init__(self, binary: Path, scratch: Path) -> None:
+    def __init__(self, binary: Path, scratch: Path, written_bytes: int) -> None:
         self.binary = binary
+        self.written_bytes = written_bytes  # of each pool, before the cluster starts
         self.dir = scratch / "pond"
         self.env = {"MILLPOND_CONFIG": str(self.dir / "millpond.toml")}
         self.attached = 0
@@ -78,11 +83,31 @@ class Millpond(Store):
         self.dir.mkdir()
         try:
             self.cli("dev", "up", self.dir, *size)
+            self.wait_for_logs()
+            self.write_pools()
             yield
         finally:
             if Path(self.env["MILLPOND_CONFIG"]).exists():
                 self.cli("dev", "down", self.dir)
             shutil.rmtree(self.dir)
+
+    def wait_for_logs(self) -> None:
+        """A new node writes its whole log once, which would compete with the measurement."""
+        deadline = time.monotonic() + 300
+        for log in self.dir.glob("node*/log"):
+            while log.stat().st_blocks * 512 < log.stat().st_size * 0.99:
+                if time.monotonic() > deadline:
+                    raise Failure(f"{log} has not been written out")
+                time.sleep(0.1)
+
+    def write_pools(self) -> None:
+        """Writes zeros over each empty pool, past its superblocks, as is done for Ceph."""
+        if self.written_bytes == 0:
+            return
+        self.cli("dev", "down", self.dir)
+        for pool in self.dir.glob("node*/pool"):
+            write_zeros(pool, MIB, self.written_bytes)
+        self.cli("dev", "up", self.dir)
 
     def processes(self) -> dict[str, int]:
         listed: list[dict[str, Any]] = json.loads(self.cli("dev", "ps", self.dir, "--json"))
@@ -105,7 +130,14 @@ class Millpond(Store):
         self.cli("disk", "detach", name)
         self.cli("snapshot", "create", f"{name}@{stem}")
         self.cli("clone", f"{name}@{stem}", stem, "--count", count)
-        return [self.attach(f"{stem}-{i + 1:04}") for i in range(count)]
+        return [self.attach(clone) for clone in self.clone_names(stem, count)]
+
+    @staticmethod
+    def clone_names(stem: str, count: int) -> list[str]:
+        return [f"{stem}-{i + 1:04}" for i in range(count)]
+
+    def finish_writes(self, stem: str, count: int) -> None:
+        self.cli("disk", "detach", *self.clone_names(stem, count))
 
     def import_file(self, name: str, file: Path) -> None:
         self.cli("disk", "import", name, file)

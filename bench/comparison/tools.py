@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import subprocess
 from pathlib import Path
-from typing import Iterable, Mapping
+from typing import Iterable, Mapping, NamedTuple
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 MIB, GIB = 1 << 20, 1 << 30
@@ -37,6 +37,26 @@ def cpu_seconds(pids: Iterable[int]) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         ticks += int(fields[11]) + int(fields[12])
     return ticks / os.sysconf("SC_CLK_TCK")
+
+
+class DeviceCounts(NamedTuple):
+    reads: int  # before the kernel merged any
+    written_bytes: int
+
+
+def device_counts(folder: Path) -> DeviceCounts:
+    """What the folder's block device has done so far, for anyone. Zeros if it has none."""
+    device = folder.stat().st_dev
+    counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    if not counters.exists():
+        return DeviceCounts(0, 0)
+    fields = [int(field) for field in counters.read_text().split()]
+    return DeviceCounts(fields[0] + fields[1], fields[6] * 512)
+
+
+def write_zeros(file: Path, offset: int, size: int) -> None:
+    place = [f"of={file}", "bs=4M", f"seek={offset}B", f"count={size}B"]
+    run("dd", "if=/dev/zero", *place, "oflag=direct", "conv=fsync,notrunc")
 
 
 def commit_of(revision: str) -> str:

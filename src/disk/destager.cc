@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "disk/bases.h"
 #include "meta/catalog.h"
 
 namespace millpond::disk {
@@ -27,14 +28,8 @@ constexpr size_t kBatchesAtOnce = 32;
 // Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
 constexpr uint64_t kBatchBytesPerRecord = 400;
 constexpr size_t kBlocksBetweenRests = 64;
-constexpr size_t kBaseReadsAtOnce = 16;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
-
-Task<Bytes> read_base(Context& context, const LayerView& view, uint64_t block) {
-  co_return flatten(co_await view.read(context.env, context.pool, block * kBlockBytes, kBlockBytes,
-                                       pool::Purpose::kDestage));
-}
 
 }  // namespace
 
@@ -88,7 +83,8 @@ Task<> Destager::run() {
       continue;
     }
     const std::shared_ptr<const LayerView> view = stack_.view();
-    const Result<> done = co_await attempt(destage());
+    // If the last try ran out of room, a second batch could take what the first needs again.
+    const Result<> done = co_await attempt(run_flights(pause == kLeastRetryPause));
     if (done) {
       pause = kLeastRetryPause;
       continue;
@@ -102,12 +98,56 @@ Task<> Destager::run() {
   }
 }
 
+bool Destager::has_batch_to_follow() const {
+  return flights_.size() < kMostFlights && flights_.back().end && tenure_.record().cuts().empty() &&
+         (tail_.size() >= 2 * kBatchRecords || tail_.written_bytes() >= 2 * context_.budget.batch);
+}
+
+// One batch, and as many as can follow it. None is cancelled, since it may hold the tenure's lock.
+Task<> Destager::run_flights(bool overlap) {
+  TaskGroup tasks(context_.env);
+  Result<> outcome;
+  for (launch(tasks); !flights_.empty();) {
+    if (flights_.front().committed.settled()) {
+      const auto done = co_await attempt(flights_.front().committed.get());
+      if (outcome && !done) outcome = std::unexpected(done.error());
+      flights_.pop_front();
+    } else if (overlap && outcome && has_batch_to_follow()) {
+      probe("disk.batches_overlapped");
+      launch(tasks);
+    } else {
+      co_await wake_.wait();
+    }
+  }
+  unwrap(std::move(outcome));
+}
+
+void Destager::launch(TaskGroup& tasks) {
+  Flight flight{.after = tail_.destaged(), .floor = stack_.next_segment().counter};
+  if (flights_.empty()) {
+    flight.earlier.set();
+  } else {
+    flight.after = *flights_.back().end;
+    flight.earlier = flights_.back().committed;
+  }
+  tasks.spawn(fly(flights_.emplace_back(std::move(flight))));
+}
+
+Task<> Destager::fly(Flight& flight) {
+  if (const Result<> done = co_await attempt(destage(flight))) {
+    flight.committed.set();
+  } else {
+    flight.committed.fail(done.error());
+  }
+  wake_.notify_all();
+}
+
 // A batch stays within one layer, and within bounds that keep its memory and its time small.
-Seq Destager::batch_end(uint64_t most_bytes) const {
+Seq Destager::batch_end(Seq after, uint64_t most_bytes) const {
   const auto& cuts = tenure_.record().cuts();
   const Seq limit =
-      std::min(cuts.empty() ? tail_.last() : cuts[0].through(), tail_.destaged() + kBatchRecords);
-  Seq end = tail_.destaged();
+      std::min(cuts.empty() ? tail_.last() : cuts[0].through(), after + kBatchRecords);
+  Seq end = after;
   for (uint64_t bytes = 0; end < limit && bytes < most_bytes;) {
     const TailRecord& record = tail_.at(++end);
     bytes += record.block_bytes() + kBatchBytesPerRecord;
@@ -115,7 +155,7 @@ Seq Destager::batch_end(uint64_t most_bytes) const {
   return end;
 }
 
-Task<> Destager::destage() {
+Task<> Destager::destage(Flight& flight) {
   const Budget& budget = context_.budget;
   const Semaphore::Permit writing = co_await writing_.acquire();
   // What arrives during the wait for memory joins the batch only as far as the permit covers it.
@@ -123,23 +163,28 @@ Task<> Destager::destage() {
   const uint64_t share =
       std::clamp(needed + needed / 4, budget.destaging() / kBatchesAtOnce, budget.batch);
   const Semaphore::Permit memory = co_await context_.destaging.acquire(share);
-  Seq end = 0;
   {
     // A snapshot holds the lock from fixing its cut to committing it.
     const Tenure::Lock lock = co_await tenure_.lock();
     tenure_.check();
-    end = batch_end(share);
+    flight.end = batch_end(flight.after, share);
   }
+  wake_.notify_all();
 
-  const Batch batch = co_await build(end);
+  const Batch batch = co_await build(flight);
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   const std::vector<pool::Address> segments = co_await write(batch, writer);
+  if (const auto earlier = co_await attempt(flight.earlier.get()); !earlier) {
+    probe("disk.earlier_batch_failed");
+    writer.discard();
+    throw Error(earlier.error());
+  }
   co_await remember(batch, segments);
   map::LayerMap map = *stack_.view()->top;
   if (map::Extents changes = extents_of(batch, segments); !changes.empty()) {
     map = co_await map.apply(std::move(changes), writer);
   }
-  if (!co_await commit(end, map, writer)) {
+  if (!co_await commit(flight, map, writer)) {
     probe("disk.destage_conflict");
     writer.discard();
     throw Error(Code::kBusy, "a placement group changed during the batch");
@@ -151,21 +196,22 @@ Task<> Destager::destage() {
   on_progress_();
 }
 
-Task<Batch> Destager::build(Seq end) {
+Task<Batch> Destager::build(const Flight& flight) {
   std::vector<TailRecord> records;
-  records.reserve(end - tail_.destaged());
-  for (Seq seq = tail_.destaged() + 1; seq <= end; ++seq) records.push_back(tail_.at(seq));
+  records.reserve(*flight.end - flight.after);
+  for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) records.push_back(tail_.at(seq));
   if (records.empty()) co_return {};
   Survivors survivors = co_await compute(
       context_.env, [records = std::move(records)] { return find_survivors(records); });
   co_await load_data(context_, tenure_, survivors.records);
 
-  const std::shared_ptr<const LayerView> view = stack_.view();
-  std::vector<Task<Bytes>> reads;
-  reads.reserve(survivors.partial_blocks.size());
-  for (const uint64_t block : survivors.partial_blocks)
-    reads.push_back(read_base(context_, *view, block));
-  std::vector<Bytes> bases = co_await gather(context_.env, std::move(reads), kBaseReadsAtOnce);
+  std::vector<Bytes> bases;
+  if (!survivors.partial_blocks.empty()) {
+    // What lies under them may be in the batch before.
+    co_await flight.earlier.get();
+    const std::shared_ptr<const LayerView> view = stack_.view();
+    bases = co_await read_bases(context_.env, context_.pool, *view, survivors.partial_blocks);
+  }
   co_return co_await compute(context_.env,
                              [survivors = std::move(survivors), bases = std::move(bases)] {
                                return assemble(survivors, bases);
@@ -190,7 +236,9 @@ Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& 
   }
 }
 
-Task<bool> Destager::commit(Seq end, const map::LayerMap& map, const pool::Writer& writer) {
+Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
+                            const pool::Writer& writer) {
+  const Seq end = *flight.end;
   const Tenure::Lock lock = co_await tenure_.lock();
   const auto& cuts = tenure_.record().cuts();
   const bool finishes_layer = !cuts.empty() && cuts[0].through() == end;
@@ -200,6 +248,8 @@ Task<bool> Destager::commit(Seq end, const map::LayerMap& map, const pool::Write
     layer = stack_.filling().record;
     map.store_in(layer);
     writer.prepare_commit(transaction, layer);
+    // A sweep would take the next batch's segments for garbage.
+    if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);
     if (finishes_layer) {
       disk.mutable_cuts()->DeleteSubrange(0, 1);
       layer.clear_disk();

@@ -1,9 +1,11 @@
-// Moves a disk's tail into its layers, one batch at a time, and decides when.
+// Moves a disk's tail into its layers, in batches, and decides when.
 //
 // The order is: every copy durable; commit; switch the view and drop the tail, in one step. The
-// commit releases the log.
+// commit releases the log. A disk that is behind writes one batch's segments while the batch before
+// it waits for its syncs and its commit. Batches commit in order, and none after one that failed.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "disk/batch.h"
@@ -30,18 +32,33 @@ class Destager {
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
   // Keeps batches out while somebody else writes segments for the filling layer.
-  Task<Semaphore::Permit> exclude() { return writing_.acquire(); }
+  Task<Semaphore::Permit> exclude() { return writing_.acquire(kMostFlights); }
 
  private:
+  static constexpr size_t kMostFlights = 2;
+
+  // A batch on its way.
+  struct Flight {
+    Seq after = 0;
+    std::optional<Seq> end;  // chosen once it has its memory
+    uint32_t floor = 0;      // none of its segments has a lower counter
+    Promise<> earlier;       // the commit of everything through `after`
+    Promise<> committed;
+  };
+
   bool is_pressing() const;
   Time due_at() const;
-  Seq batch_end(uint64_t most_bytes) const;
+  bool has_batch_to_follow() const;
+  Seq batch_end(Seq after, uint64_t most_bytes) const;
 
-  Task<> destage();
-  Task<Batch> build(Seq end);
+  Task<> run_flights(bool overlap);
+  void launch(TaskGroup& tasks);
+  Task<> fly(Flight& flight);
+  Task<> destage(Flight& flight);
+  Task<Batch> build(const Flight& flight);
   Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
-  Task<bool> commit(Seq end, const map::LayerMap& map, const pool::Writer& writer);
+  Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
 
   Context& context_;
   Tenure& tenure_;
@@ -49,7 +66,8 @@ class Destager {
   Tail& tail_;
   std::function<void()> on_progress_;
 
-  Semaphore writing_;
+  Semaphore writing_{kMostFlights};
+  std::deque<Flight> flights_;
   Seq wanted_ = 0;
   Time oldest_due_ = kNever;
   Time last_record_;

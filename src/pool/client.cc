@@ -75,9 +75,9 @@ Task<Rope> Client::read(Address address, uint32_t count, uint64_t tag, Purpose p
     throw Error(Code::kDamaged, "{} cannot have {} blocks from slot {}", describe(address.segment),
                 count, address.slot);
   }
-  const bool use_cache = purpose == Purpose::kGuest || purpose == Purpose::kDestage;
-  SealedBlocks blocks = co_await (use_cache ? state_->cached.read(address, count)
-                                            : state_->copies.read(address, count, purpose));
+  SealedBlocks blocks =
+      co_await (purpose == Purpose::kGuest ? state_->cached.read(address, count)
+                                           : state_->copies.read(address, count, purpose));
   Rope pieces;
   pieces.reserve(count);
   for (SealedBlock& block : blocks) {

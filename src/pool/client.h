@@ -22,6 +22,16 @@ class Client : public BlockSource {
 
   Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
 
+  // A few blocks of one segment, with the tag of the first.
+  struct Short {
+    Address address;
+    uint32_t count = 0;
+    uint64_t tag = 0;
+  };
+  // As read, for each of up to a few hundred, with one request to a node for many. It takes what
+  // the cache has, and adds nothing to it. Gives all their blocks, in order.
+  Task<Rope> read_scattered(std::vector<Short> reads);
+
   // As read, past the cache and with whatever tags the blocks have: for moving scattered blocks
   // with one request. The pieces are slices of one buffer.
   Task<std::vector<Block>> read_blocks(Address address, uint32_t count);

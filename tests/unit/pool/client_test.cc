@@ -19,6 +19,19 @@ class ClientTest : public testing::Test, protected Rig {
     return reads;
   }
 
+  // Two of every three blocks of a segment.
+  Task<> read_scattered_and_compare(Written written, uint64_t tag_error = 0) {
+    std::vector<Client::Short> reads;
+    for (uint32_t slot = 0; slot + 2 <= written.count; slot += 3) {
+      reads.push_back({written.address + slot, 2, slot + tag_error});
+    }
+    const Rope blocks = co_await client.read_scattered(reads);
+    EXPECT_EQ(blocks.size(), 2 * reads.size());
+    for (size_t i = 0; i < blocks.size(); ++i) {
+      EXPECT_TRUE(blocks[i] == content_of(written.seed, i / 2 * 3 + i % 2)) << i;
+    }
+  }
+
   // The longest that any block of the segments takes, read one at a time past the host's cache.
   Duration slowest_read() {
     Duration slowest{};
@@ -56,6 +69,30 @@ TEST_F(ClientTest, ABlockCostsOneDeviceReadHoweverOftenItIsAskedFor) {
   world.run(host, run_all(host.env(), std::move(reads)));
   world.run(host, read_and_compare(written, 77, 1, Purpose::kPage));
   EXPECT_EQ(device_reads() - before, 1);
+}
+
+TEST_F(ClientTest, ScatteredReadsTakeWhatIsCachedAndGetPastBadCopies) {
+  const Written written = write(kMaxSegmentBlocks);
+  world.run(host, read_and_compare(written, 4, 9, Purpose::kGuest));
+  corrupt(*holders(written)[0], written, 30);
+  corrupt(*holders(written)[1], written, 34);
+  world.run(host, read_scattered_and_compare(written));
+}
+
+TEST_F(ClientTest, ScatteredReadsGetPastAFrozenNode) {
+  for (int i = 0; i < 6; ++i) write(8);
+  nodes[0].process.pause();
+  for (const Written& written : committed) world.run(host, read_scattered_and_compare(written));
+}
+
+TEST_F(ClientTest, ScatteredReadsFailAsOthersDo) {
+  const Written written = write(8);
+  const auto code = [&](uint64_t tag_error) {
+    return world.run(host, attempt(read_scattered_and_compare(written, tag_error))).error().code();
+  };
+  EXPECT_EQ(code(1), Code::kDamaged);
+  world.run(host, client.erase({{written.address.segment, written.address.group}}));
+  EXPECT_EQ(code(0), Code::kStale);
 }
 
 TEST_F(ClientTest, RefusesABlockWithAnotherTag) {
