@@ -8,11 +8,10 @@ import tempfile
 from pathlib import Path
 
 from .network import enter_namespace
+from .pond import PROGRAM
 from .record import load
 from .run import run
 from .verdict import judge
-
-PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
 
 
 def main() -> int:
@@ -23,9 +22,12 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, help="a new folder, in which the record and logs stay")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD",
                         help="only check these records of earlier runs, and add up the results")
+    parser.add_argument("--machines", type=Path, nargs="+", default=[], metavar="RECORD",
+                        help="with --judge, what a cluster's own machines recorded meanwhile")
     options = parser.parse_args()
     if options.judge:
-        verdict = judge(map(load, options.judge))
+        verdict = judge(map(load, options.judge),
+                        [event for path in options.machines for event in load(path)])
         print(verdict.report())
         return int(bool(verdict.violations))
 

@@ -43,7 +43,7 @@ def check_copies(history: History, shape: Shape, findings: Findings) -> None:
                                f"too few nodes ran from {start} to {end} for", sent)
 
 
-def check_names(history: History, findings: Findings) -> None:
+def check_names(history: History, shape: Shape, findings: Findings) -> None:
     """A listing has what was made and not removed, and nothing that was refused or removed."""
     made: dict[str, set[str]] = {}
     removed: dict[str, set[str]] = {}
@@ -57,7 +57,8 @@ def check_names(history: History, findings: Findings) -> None:
             case ["disk" | "snapshot", "rm", name]:
                 removed.setdefault(name, set()).add(command.outcome)
             case ["disk", "ls", "--json"] if command.outcome == DONE:
-                listed = {disk["name"] for disk in json.loads(command.output)}
+                listed = {disk["name"] for disk in json.loads(command.output)
+                          if disk["name"].startswith(shape.prefix)}
                 _compare(listed, {name for name in made if "@" not in name},
                          made, removed, findings)
             case ["snapshot", "ls", disk, "--json"] if command.outcome == DONE:

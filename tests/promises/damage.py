@@ -16,6 +16,13 @@ def wipe(folder: Path) -> None:
     folder.mkdir(mode=0o700)
 
 
+def discard(folder: Path) -> None:
+    """It is never seen half removed."""
+    litter = folder.with_name(f"{folder.name}.litter")
+    shutil.rmtree(litter, ignore_errors=True)
+    shutil.rmtree(folder.rename(litter))
+
+
 def copy(source: Path, target: Path) -> None:
     shutil.rmtree(target, ignore_errors=True)
     subprocess.run(["cp", "-a", "--sparse=always", str(source), str(target)], check=True)

@@ -1,6 +1,5 @@
 """Waiting for what must come about once faults are healed, and recording whether it did."""
 
-import json
 import time
 from collections.abc import Callable
 
@@ -14,9 +13,14 @@ class Stuck(Exception):
     """A demand was not met, so that further faults could exceed what the design survives."""
 
 
+def patience(pond: Pond) -> float:
+    """The time by which what is asked for now must have come about."""
+    return max(time.monotonic(), pond.faults_end) + PATIENCE
+
+
 def demand(pond: Pond, what: str, attempt: Callable[[], bool]) -> None:
-    start = time.monotonic()
-    while not (met := attempt()) and time.monotonic() < start + PATIENCE:
+    start, deadline = time.monotonic(), patience(pond)
+    while not (met := attempt()) and time.monotonic() < deadline:
         time.sleep(0.3)
     detail = "" if met else pond.command("status").output
     pond.recorder.add(Demand(what, start, time.monotonic(), met, detail))
@@ -25,12 +29,8 @@ def demand(pond: Pond, what: str, attempt: Callable[[], bool]) -> None:
 
 
 def demand_health(pond: Pond) -> None:
-    def healthy() -> bool:
-        status = pond.command("status", "--json")
-        return status.outcome == DONE and json.loads(status.output)["health"] == "ok"
-
     demand(pond, "every member of etcd votes", pond.etcd_is_whole)
-    demand(pond, "health is ok", healthy)
+    demand(pond, "health is ok", pond.is_healthy)
 
 
 def demand_clean_check(pond: Pond) -> None:

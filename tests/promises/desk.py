@@ -21,6 +21,7 @@ class Site:
 
     pond: Pond
     edges: list[int]
+    prefix: str = ""
     disks: list[str] = field(default_factory=list)
     snapshots: list[str] = field(default_factory=list)
     desks: list["Desk"] = field(default_factory=list)
@@ -213,7 +214,7 @@ class Desk(threading.Thread):
             self.guests.pop(0).kill()
 
     def _host(self, but: str = "") -> str:
-        return self._rng.choice([host for host in self._pond.names("host") if host != but])
+        return self._rng.choice([host for host in self._pond.hosts if host != but])
 
     def _any(self, names: list[str]) -> list[str]:
         names = names.copy()

@@ -5,8 +5,6 @@ nodes or one member of etcd at a time, and only in a cluster that has called its
 """
 
 import contextlib
-import functools
-import itertools
 import random
 import signal
 import threading
@@ -15,23 +13,22 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from . import damage
-from .demands import PATIENCE, demand, demand_clean_check, demand_health
+from .demands import demand_clean_check, demand_health
 from .desk import Site
-from .guest import sweep
+from .dev import DevPond
+from .hog import Hog
 from .network import Network
-from .record import DONE, Fault
-
-FILL_LIMIT = 60.0
+from .record import Fault
 
 Harm = contextlib.AbstractContextManager[None]
 
 
 class Faults:
-    def __init__(self, site: Site, network: Network | None, copies: int, seed: float) -> None:
-        self._site, self._pond, self._network, self._copies = site, site.pond, network, copies
+    def __init__(self, site: Site, pond: DevPond, network: Network | None, copies: int,
+                 seed: float) -> None:
+        self._site, self._pond, self._network, self._copies = site, pond, network, copies
         self._rng = random.Random(seed)
         self._free: list[str] = []  # The processes that this round has not yet touched.
-        self._hogs = (f"hog-{number}" for number in itertools.count())
         self._deadline = 0.0
 
     def play(self, seconds: float) -> None:
@@ -107,35 +104,17 @@ class Faults:
         demand_health(self._pond)
 
     def _full_pool(self) -> None:
-        """A hog writes, under faults, until it is refused. All that it wrote must then be there."""
-        site, hog, host = self._site, next(self._hogs), self._rng.choice(self._pond.names("host"))
-        demand(self._pond, "a disk can be made",
-               lambda: site.make("disk", "create", hog, "--size", "256M"))
-
-        def goes_through(kind: str, deadline: float, *outcomes: str) -> bool:
-            self._pond.command("disk", "attach", hog, "--host", host)
-            return sweep(self._pond, hog, host, kind,
-                         lambda: time.monotonic() > deadline) in (DONE, *outcomes)
-
-        def fill() -> None:
-            deadline = min(self._deadline, time.monotonic() + FILL_LIMIT)
-            while time.monotonic() < deadline and not goes_through("write", deadline, "ENOSPC"):
-                time.sleep(0.2)
-
+        hog = Hog(self._site, self._rng.choice(self._pond.names("host")), "256M")
         with self._noted("hog", []):
-            filler = threading.Thread(target=fill, daemon=True)
+            filler = threading.Thread(target=hog.fill, args=[self._deadline], daemon=True)
             filler.start()
             while filler.is_alive():
-                self._free = [name for name in self._pond.ports if name != host]
+                self._free = [name for name in self._pond.ports if name != hog.host]
                 self._passing()
                 filler.join(self._rng.uniform(1, 8))
             self._free = list(self._pond.ports)
             self._passing()
-        for kind in self._rng.choice([["read"], ["read", "trim"]]):
-            demand(self._pond, f"a {kind} of a hog's whole disk ends",
-                   functools.partial(goes_through, kind, time.monotonic() + PATIENCE))
-        demand(self._pond, "a hog's disk can be removed",
-               lambda: site.insist("disk", "rm", hog).outcome == DONE)
+        hog.leave(self._rng)
         demand_health(self._pond)
 
     def _victims(self) -> list[str]:

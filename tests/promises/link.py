@@ -1,7 +1,9 @@
 """One NBD connection that records all that passes over it, and never blocks for long."""
 
+import contextlib
 import errno
 import itertools
+import os
 import select
 import socket
 import time
@@ -15,7 +17,7 @@ from .stamp import SECTOR, identify, payload
 
 TICK_MS = 50
 
-_numbers = itertools.count(1)
+_numbers = itertools.count(os.getpid() * 10**8)  # Loads that share a cluster share no stamp.
 
 
 class Link:
@@ -24,7 +26,7 @@ class Link:
     def __init__(self, pond: Pond, export: str, host: str) -> None:
         self._pond = pond
         self._record = Connection(next(_numbers), export, host, time.monotonic())
-        self._socket = socket.socket(socket.AF_UNIX)
+        self._socket: socket.socket | None = None
         self._handle = nbd.NBD()
         self._buffers: dict[int, bytearray | None] = {}
         self.pending: dict[int, Request] = {}
@@ -32,8 +34,11 @@ class Link:
 
     def open(self, give_up: Callable[[], bool]) -> bool:
         try:
-            self._socket.setblocking(False)
-            self._socket.connect(str(self._pond.socket(self._record.host)))
+            self._socket = self._pond.connect(self._record.host)
+            if self._socket.family != socket.AF_UNIX:
+                self._handle.set_tls(nbd.TLS_REQUIRE)
+                self._handle.set_tls_username(self._pond.remote_key.read_text().partition(":")[0])
+                self._handle.set_tls_psk_file(str(self._pond.remote_key))
             self._handle.set_export_name(self._record.export)
             self._handle.aio_connect_socket(self._socket.dup().detach())
             while self._handle.aio_is_connecting() and not give_up():
@@ -81,10 +86,10 @@ class Link:
     def close(self) -> None:
         """Hangs up without a word, as a killed client does."""
         self._record.end = time.monotonic()
-        if self._record.opened is not None:
-            self._record.dropped = not self.alive
-            self._socket.shutdown(socket.SHUT_RDWR)
-        self._socket.close()
+        self._record.dropped = self._record.opened is not None and not self.alive
+        if self._socket:
+            with self._socket, contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
         del self._handle
         for request in self.pending.values():
             request.end = self._record.end
@@ -112,7 +117,8 @@ class Link:
     def _poll(self, wait_ms: int) -> None:
         sending = self._handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE
         poller = select.poll()
-        poller.register(self._socket, select.POLLIN | (select.POLLOUT if sending else 0))
+        poller.register(self._handle.aio_get_fd(),
+                        select.POLLIN | (select.POLLOUT if sending else 0))
         for _, events in poller.poll(wait_ms):
             if events == select.POLLOUT:
                 self._handle.aio_notify_write()

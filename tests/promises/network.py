@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 
-from .pond import Pond
+from .dev import DevPond
 
 CLONE_NEWNET = 0x40000000
 
@@ -30,7 +30,7 @@ class Network:
     Packets are dropped on arrival, so that their sender is told nothing.
     """
 
-    def __init__(self, pond: Pond) -> None:
+    def __init__(self, pond: DevPond) -> None:
         assert pond.marked
         self._pond = pond
         marks = [f"ct state new meta skgid {group} ct mark set {group}"

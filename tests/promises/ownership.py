@@ -103,12 +103,13 @@ class Ownership:
     def _was_taken(self, claim: Claim) -> bool:
         """Whether the disk was taken from under this link, and not given up by an idle host."""
         old, ousted = claim.link, self._ousted[claim.link.id]
+        if any(fault.kind in ENDING and old.host in fault.targets
+               and claim.start < fault.end < ousted for fault in self._history.faults):
+            return False  # Its host had started again, without the link.
         if ousted < old.end:
             return True
         detached = any(command.start < ousted and claim.start < latest_effect(command)
                        for command in self._history.runs_of("disk", "detach", self._life.disk))
-        restarted = any(fault.kind in ENDING and old.host in fault.targets
-                        and claim.start < fault.end < ousted for fault in self._history.faults)
         reopened = any(link.host == old.host and link.start < ousted and old.end < link.end
                        for link, _ in self._opened)
-        return old.dropped and not (detached or restarted or reopened)
+        return old.dropped and not (detached or reopened)

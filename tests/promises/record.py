@@ -14,7 +14,8 @@ DONE = "done"
 REFUSED = "refused"
 UNANSWERED = "unanswered"
 
-ENDING = ("kill", "kill all", "stop")  # The faults after which a process is started again.
+ROLES = ("etcd", "manager", "node", "host")
+ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
 
 Run = tuple[int, int, int]  # First sector, end sector, and the stamp that they all bear.
 
@@ -82,10 +83,12 @@ class Demand:
 
 @dataclass
 class Shape:
-    """The cluster."""
+    """The cluster, and the Unix time at which this record's clock read zero."""
 
     copies: int
     nodes: int
+    epoch: float = 0.0
+    prefix: str = ""  # Of the disks that are this record's, where several share a cluster.
 
 
 Event = Connection | Request | Command | Fault | Demand | Shape
@@ -97,17 +100,13 @@ class Recorder:
     """Appends finished events to a file, one JSON object a line. Any thread may call it."""
 
     def __init__(self, path: Path) -> None:
-        self._file = path.open("w")
+        self._file = path.open("a", buffering=1)
         self._lock = threading.Lock()
 
     def add(self, event: Event) -> None:
         line = json.dumps({"event": type(event).__name__, **vars(event)}) + "\n"
         with self._lock:
             self._file.write(line)
-
-    def flush(self) -> None:
-        with self._lock:
-            self._file.flush()
 
 
 def load(path: Path) -> list[Event]:

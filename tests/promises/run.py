@@ -1,15 +1,21 @@
 """One run: a cluster, its desks, faults for a time, and then the demands of a calm cluster."""
 
+import contextlib
 import functools
 import random
 import threading
+import time
+import tomllib
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 
 from .demands import Stuck, demand, demand_clean_check, demand_health
 from .desk import Desk, Site
+from .dev import DevPond
 from .faults import Faults
 from .guest import draw_edges
+from .hog import FILL_LIMIT, Hog
 from .network import Network
 from .pond import Pond
 from .record import DONE, Demand, Recorder, Shape
@@ -21,34 +27,60 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool) -> N
     """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
     rng = random.Random(seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
-    recorder = Recorder(folder / "record.jsonl")
-    recorder.add(shape)
-    threading.excepthook = lambda failure: recorder.add(Demand(
-        "the test's own threads run", 0, 0, False,
-        "".join(traceback.format_exception(failure.exc_value))))
-    pond = Pond(program, folder / "pond", recorder, marked=cuts)
-    site = Site(pond, draw_edges(rng))
-    desks = site.desks = [Desk(site, f"desk{number}", rng.random()) for number in range(DESKS)]
+    pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts)
+    pond.recorder.add(shape)
+    site = _site(pond, rng, "")
     try:
         pond.up(_options(shape, rng))
-        faults = Faults(site, Network(pond) if cuts else None, shape.copies, rng.random())
-        demand_health(pond)
-        for desk in desks:
+        faults = Faults(site, pond, Network(pond) if cuts else None, shape.copies, rng.random())
+        with contextlib.suppress(Stuck), _working(site):  # The record says why.
+            faults.play(seconds)
+    finally:
+        pond.demand_alive(list(pond.ports))
+        pond.down()
+
+
+def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hog_size: str | None) -> None:
+    """The same work on a cluster that runs elsewhere, and that others harm for `seconds`."""
+    rng = random.Random(seed)
+    copies = tomllib.loads(pond.config.read_text())["cluster"]["copies"]
+    site = _site(pond, rng, f"load{seed}-")
+    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic(), site.prefix))
+    pond.faults_end = time.monotonic() + seconds
+    with contextlib.suppress(Stuck), _working(site):
+        while (left := pond.faults_end - time.monotonic()) > 0:
+            time.sleep(min(left, rng.uniform(60, 120)))
+            if hog_size and time.monotonic() + FILL_LIMIT < pond.faults_end:
+                hog = Hog(site, rng.choice(list(pond.hosts)), hog_size)
+                hog.fill(pond.faults_end)
+                hog.leave(rng)
+
+
+def _site(pond: Pond, rng: random.Random, prefix: str) -> Site:
+    threading.excepthook = lambda failure: pond.recorder.add(Demand(
+        "the test's own threads run", 0, 0, False,
+        "".join(traceback.format_exception(failure.exc_value))))
+    site = Site(pond, draw_edges(rng), prefix)
+    site.desks = [Desk(site, f"{prefix}desk{number}", rng.random()) for number in range(DESKS)]
+    return site
+
+
+@contextlib.contextmanager
+def _working(site: Site) -> Iterator[None]:
+    """Desks work meanwhile. Faults must have been healed by the end."""
+    try:
+        demand_health(site.pond)
+        for desk in site.desks:
             desk.start()
-        faults.play(seconds)
-        _calm(site, desks)
-    except Stuck:
-        pass  # The record says why.
+        yield
+        _calm(site, site.desks)
     finally:
         site.calm.set()
         site.over.set()
-        pond.demand_alive(list(pond.ports))
-        for desk in desks:
+        for desk in site.desks:
             if desk.ident:
                 desk.join()
             desk.stop()
-        recorder.flush()
-        pond.down()
 
 
 def _options(shape: Shape, rng: random.Random) -> list[str]:
@@ -87,4 +119,4 @@ def _read_cold(site: Site, export: str) -> bool:
         return (all(site.pond.command("disk", *step).outcome == DONE for step in steps)
                 and site.read_whole(export, host, 60))
 
-    return all(map(read, site.pond.names("host")))
+    return all(map(read, site.pond.hosts))

@@ -1,5 +1,6 @@
 """The checker: from records to findings. It touches no cluster."""
 
+import dataclasses
 from collections.abc import Iterable
 
 from .answers import check_copies, check_errors, check_names
@@ -7,24 +8,41 @@ from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
 from .ownership import Ownership
-from .record import Demand, Event, Shape, only
+from .record import Demand, Event, Fault, Shape, only
+
+SKEW = 0.25  # Machines' clocks must agree within this.
 
 
-def judge(records: Iterable[list[Event]]) -> Findings:
+def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -> Findings:
+    """With `machines`, what those recorded in Unix time while all the `records` were made."""
     findings = Findings()
+    spans = []
     for events in records:
-        history = History(events)
+        shape = only(Shape, events)[0]
+        history = History([*events, *_certain(only(Fault, machines or []), shape.epoch)])
         contents = Contents(history, findings)
         for life in history.lives:
             ownership = Ownership(history, life)
             ownership.check(findings)
             contents.check(life, ownership.fenced_at())
         check_errors(history, findings)
-        check_copies(history, only(Shape, events)[0], findings)
-        check_names(history, findings)
-        for demand in only(Demand, events):
-            findings.check(Promise.PROGRESS, demand.met, "not met:", demand.what,
-                           f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
-        findings.faults.update(fault.kind for fault in history.faults)
-        findings.seconds += history.commands[-1].end - history.commands[0].start
+        check_copies(history, shape, findings)
+        check_names(history, shape, findings)
+        _tally(events, findings)
+        spans.append(history.commands[-1].end - history.commands[0].start)
+    _tally(machines or [], findings)
+    findings.seconds = max(spans) if machines else sum(spans)
     return findings
+
+
+def _certain(faults: list[Fault], epoch: float) -> list[Fault]:
+    """The part of each fault that surely held, on a clock that read zero at `epoch`."""
+    return [dataclasses.replace(fault, start=fault.start - epoch + SKEW,
+                                end=fault.end - epoch - SKEW) for fault in faults]
+
+
+def _tally(events: list[Event], findings: Findings) -> None:
+    for demand in only(Demand, events):
+        findings.check(Promise.PROGRESS, demand.met, "not met:", demand.what,
+                       f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
+    findings.faults.update(fault.kind for fault in only(Fault, events))

@@ -1,0 +1,96 @@
+"""The processes of one `millpond dev` cluster."""
+
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .pond import Pond
+from .process import deliver, thread_states
+from .record import ROLES, Demand, Recorder
+
+FIRST_GROUP = 60_000
+
+
+class DevPond(Pond):
+    """Only one thread starts and signals processes.
+
+    With `marked`, each process runs under a group id of its own, by which a firewall knows it.
+    """
+
+    def __init__(self, program: Path, folder: Path, recorder: Recorder, marked: bool) -> None:
+        super().__init__(program, folder / "millpond.toml", recorder)
+        self.folder, self.marked = folder, marked
+        self.ports: dict[str, list[int]] = {}
+        self._pids: dict[str, int] = {}
+        self._starters: list[subprocess.Popen[bytes]] = []
+
+    def up(self, options: list[str]) -> None:
+        self._dev("up", *options)
+        for role in ROLES:
+            for name, table in self.tables(role).items():
+                addresses = [value for key, value in table.items() if key.endswith("address")]
+                self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
+        self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
+        if self.marked:
+            self.down()
+            self.start(list(self.ports))
+        self._note_pids(list(self.ports))
+
+    def down(self) -> None:
+        self.thaw(list(self._pids))
+        for starter in self._starters:
+            starter.kill()
+            starter.wait()
+        self._dev("down")
+        self._pids.clear()
+
+    def names(self, role: str) -> list[str]:
+        return [name for name in self.ports if name.startswith(role)]
+
+    def group(self, name: str) -> int:
+        return FIRST_GROUP + list(self.ports).index(name)
+
+    def start(self, names: list[str]) -> None:
+        """Does not wait for them to serve, which other faults may prevent."""
+        for name in names:
+            starter = subprocess.Popen(
+                [self.program, "dev", "start", self.folder, name], stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL, group=self.group(name) if self.marked else None)
+            self._starters.append(starter)
+            while name not in self._pids:
+                ended = starter.poll() is not None
+                self._note_pids([name])
+                if ended:
+                    break
+        self.demand_alive(names)
+
+    def kill(self, names: list[str], how: signal.Signals = signal.SIGKILL) -> None:
+        self.demand_alive(names)
+        self._signal(names, how)
+        for name in names:
+            self._pids.pop(name, None)
+
+    def freeze(self, names: list[str]) -> None:
+        self._signal(names, signal.SIGSTOP)
+
+    def thaw(self, names: list[str]) -> None:
+        self._signal(names, signal.SIGCONT)
+
+    def demand_alive(self, names: list[str]) -> None:
+        for name in names:
+            now, alive = time.monotonic(), bool(thread_states(self._pids.get(name, 0)))
+            self.recorder.add(Demand(f"{name} runs until it is stopped", now, now, alive))
+
+    def _signal(self, names: list[str], how: signal.Signals) -> None:
+        deliver(how, [self._pids[name] for name in names if name in self._pids])
+
+    def _note_pids(self, names: list[str]) -> None:
+        for process in json.loads(self._dev("ps", "--json")):
+            if process["name"] in names and process["pid"]:
+                self._pids[process["name"]] = process["pid"]
+
+    def _dev(self, verb: str, *words: str) -> str:
+        line = [str(self.program), "dev", verb, str(self.folder), *words]
+        return subprocess.run(line, capture_output=True, text=True, check=True).stdout
