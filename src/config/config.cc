@@ -67,14 +67,15 @@ class Loader {
   }
 
   // The usual one is not reserved: of two processes on a machine, the second goes without it.
-  static std::string http_address(const Section& section, std::string_view key, int usual_port) {
+  static std::string http_address(const Section& section, std::string_view key, int usual_port,
+                                  Wildcard wildcard) {
     if (!section.has(key)) return fmt::format("127.0.0.1:{}", usual_port);
-    return section.text(key) == "off" ? "" : section.address(key);
+    return section.text(key) == "off" ? "" : section.address(key, wildcard);
   }
 
   void read_metrics_address(const Section& section, const char* role, int usual_port) {
     config_.metrics_addresses[{role, section.name()}] =
-        http_address(section, "metrics_address", usual_port);
+        http_address(section, "metrics_address", usual_port, Wildcard::kAllowed);
   }
 
   void read_etcd(const Section& root, const Section& cluster) {
@@ -119,7 +120,7 @@ class Loader {
       config_.managers.push_back(
           {.name = section.name(),
            .options = shared,
-           .page_address = http_address(section, "page_address", kPagePort)});
+           .page_address = http_address(section, "page_address", kPagePort, Wildcard::kRefused)});
       config_.manager_addresses.push_back(shared.address);
     }
     if (config_.managers.empty()) {

@@ -67,15 +67,18 @@ std::string Section::path(std::string_view key, const std::optional<std::string>
   return file_.parent_path() / text(key, fallback);
 }
 
-std::string Section::address(std::string_view key) const { return checked_address(key, text(key)); }
+std::string Section::address(std::string_view key, Wildcard wildcard) const {
+  return checked_address(key, text(key), wildcard);
+}
 
-std::string Section::checked_address(std::string_view key, std::string value) const {
+std::string Section::checked_address(std::string_view key, std::string value,
+                                     Wildcard wildcard) const {
   static const std::regex form(R"(([A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4}))");
   std::smatch parts;
   if (!std::regex_match(value, parts, form) || std::stoi(parts[2]) > UINT16_MAX) {
     refuse(key, fmt::format("'{}' is not HOST:PORT, such as 10.0.0.1:7400", value));
   }
-  if (parts[1] == "0.0.0.0" || parts[1] == "[::]") {
+  if (wildcard == Wildcard::kRefused && (parts[1] == "0.0.0.0" || parts[1] == "[::]")) {
     refuse(key, "other machines connect to this address, so it must name one machine");
   }
   return value;
@@ -89,7 +92,7 @@ std::vector<std::string> Section::addresses(std::string_view key) const {
     refuse(key, R"(expected a list, such as ["10.0.0.1:2379", "10.0.0.2:2379"])");
   }
   for (const toml::node& element : *array) {
-    values.push_back(checked_address(key, element.ref<std::string>()));
+    values.push_back(checked_address(key, element.ref<std::string>(), Wildcard::kRefused));
   }
   return values;
 }

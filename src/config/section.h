@@ -13,6 +13,9 @@
 
 namespace millpond::config {
 
+// Whether an address may stand for all of a machine's, as 0.0.0.0 does.
+enum class Wildcard : uint8_t { kRefused, kAllowed };
+
 // Every mistake is thrown as kInvalid, with its file and line. The table outlives the Section.
 class Section {
  public:
@@ -35,7 +38,7 @@ class Section {
   // With no `fallback`, the key is required.
   std::string text(std::string_view key, const std::optional<std::string>& fallback = {}) const;
   std::string path(std::string_view key, const std::optional<std::string>& fallback = {}) const;
-  std::string address(std::string_view key) const;
+  std::string address(std::string_view key, Wildcard wildcard = Wildcard::kRefused) const;
   std::vector<std::string> addresses(std::string_view key) const;
   bool flag(std::string_view key, bool fallback) const;
   int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most) const;
@@ -46,7 +49,7 @@ class Section {
   [[noreturn]] void refuse(std::string_view key, std::string_view why) const;
 
  private:
-  std::string checked_address(std::string_view key, std::string value) const;
+  std::string checked_address(std::string_view key, std::string value, Wildcard wildcard) const;
   // A string, or an integer in decimal.
   std::string quantity(std::string_view key) const;
 

@@ -77,6 +77,15 @@ TEST(Config, ReadsWhatWindowsSaves) {
 
 TEST(Config, TakesANumberInQuotes) { EXPECT_EQ(mistake("copies = 3", "copies = '3'"), "accepted"); }
 
+TEST(Config, ServesOnlyMetricsOnEveryInterface) {
+  const auto with = [](const std::string& line) {
+    return mistake("[manager.a]", "[manager.a]\n" + line);
+  };
+  EXPECT_EQ(with("metrics_address = '0.0.0.0:7411'"), "accepted");
+  EXPECT_EQ(with("metrics_address = '[::]:7411'"), "accepted");
+  EXPECT_THAT(with("page_address = '0.0.0.0:7410'"), HasSubstr("must name one machine"));
+}
+
 TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake(std::string(kSample), ""), HasSubstr("the file sets nothing"));
   EXPECT_THAT(mistake("copies = 3", "copies = "), HasSubstr("/nowhere/millpond.toml, line 3"));
