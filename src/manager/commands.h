@@ -5,7 +5,9 @@
 // intent's id. See era.h for attempts that were abandoned.
 #pragma once
 
-#include "manager/context.h"
+#include "manager/converge.h"
+#include "manager/lookup.h"
+#include "manager/release.h"
 
 namespace millpond::manager {
 

@@ -4,6 +4,7 @@
 
 #include "admin/methods.h"
 #include "cluster/methods.h"
+#include "manager/chronicle.h"
 #include "manager/commands.h"
 #include "manager/era.h"
 #include "manager/status.h"
@@ -73,6 +74,7 @@ class Manager {
   cleaner::Cleaner cleaner_;
   Context context_;
   Status status_;
+  Chronicle chronicle_;
   rpc::Router router_;
   TaskGroup tasks_;
   rpc::Server server_;
@@ -95,6 +97,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                overview_, hosts_,
                cleaner_},
       status_(context_, store_, peers_, failover_),
+      chronicle_(context_, peers_),
       tasks_(env_),
       server_(network, env_.listen(options.address), router_) {
   store_.on_roster_change = [this](Revision revision) {

@@ -1,8 +1,8 @@
-// The cluster's health, as `millpond status` tells it, and as the log does.
+// The cluster's health, as `millpond status` tells it.
 #pragma once
 
 #include "manager/census.h"
-#include "manager/chronicle.h"
+
 #include "manager/failover.h"
 
 namespace millpond::manager {
@@ -10,12 +10,7 @@ namespace millpond::manager {
 class Status {
  public:
   Status(Context& context, const WatchedStore& store, const Peers& peers, const Failover& failover)
-      : context_(context),
-        store_(store),
-        peers_(peers),
-        failover_(failover),
-        census_(context),
-        chronicle_(context, peers) {}
+      : context_(context), store_(store), peers_(peers), failover_(failover), census_(context) {}
 
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
   // question. That takes a quarter of a second, or two seconds just after a failure.
@@ -33,7 +28,6 @@ class Status {
   const Peers& peers_;
   const Failover& failover_;
   Census census_;
-  Chronicle chronicle_;
 };
 
 }  // namespace millpond::manager

@@ -1,0 +1,29 @@
+// From the names in a command to records. The errors are written for the operator.
+#pragma once
+
+#include <string>
+#include <vector>
+#include "manager/context.h"
+
+namespace millpond::manager {
+
+// The disks that had these names when the command began, or why there was none.
+Task<std::vector<Result<pb::Disk>>> resolve_all(Context& context, pb::Intent intent,
+                                                std::vector<std::string> names);
+
+Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
+
+// The present record of a resolved disk. Throws kNotFound if it has been removed.
+Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
+
+Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer);
+
+Error no_such_member(std::string_view role, std::string_view name);
+
+// Throws kInvalid unless `text` is DISK@SNAPSHOT.
+meta::Path parse_snapshot_path(std::string_view text);
+
+// Whether the command has taken that snapshot already. Throws kExists if another has.
+Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);
+
+}  // namespace millpond::manager

@@ -1,0 +1,31 @@
+// Parting a disk from its owner, its visitors and its writable layer, so that a command can
+// change it.
+#pragma once
+
+#include "manager/context.h"
+
+namespace millpond::manager {
+
+// Has a live host take the disk, if its owner has restarted or is silent. Returns whether it did,
+// in which case `disk` is out of date. Throws kDamaged if the disk is down for lost records.
+Task<bool> rescue(Context& context, pb::Disk disk);
+
+// What becomes of a client of a disk that is to be released.
+enum class Clients : uint8_t {
+  kRefuse,  // with kBusy
+  kCutOff,
+  kBar,  // the contents are about to change, and the client must not reconnect to them
+};
+
+// One step towards a disk with no owner.
+Task<> release(Context& context, pb::Disk disk, Clients clients);
+
+// For a disk that is given other contents. A visitor is no client, and must not go on with them.
+inline void end_migration(pb::Disk& disk) {
+  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+}
+
+// Marks a writable layer as one that its disk will write no more.
+void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer);
+
+}  // namespace millpond::manager
