@@ -36,11 +36,6 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
   poll.changed.notify_all();
 }
 
-Task<> forward(Task<Bytes> call, Promise<Bytes> answer) {
-  const Result<Bytes> result = co_await attempt(std::move(call));
-  result ? answer.set(*result) : answer.fail(result.error());
-}
-
 Task<> watch(rpc::Network& network, std::string manager, Promise<Bytes> answer) {
   do {
     co_await network.env().sleep(kPingInterval);
@@ -113,7 +108,7 @@ Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope 
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());
   rpc::Caller& caller = network_.peer(manager);
-  tasks.spawn(forward(caller.call_bytes(method, std::move(request), kNoLimit), answer));
+  tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
   tasks.spawn(watch(network_, manager, answer));
   co_return co_await answer.get();
 }

@@ -34,9 +34,7 @@ Bytes Bytes::copy(ByteSpan from) {
   return bytes;
 }
 
-Bytes Bytes::copy(std::string_view from) {
-  return copy(ByteSpan(reinterpret_cast<const uint8_t*>(from.data()), from.size()));
-}
+Bytes Bytes::copy(std::string_view from) { return copy(bytes_in(from)); }
 
 size_t total_size(const Rope& rope) {
   size_t size = 0;

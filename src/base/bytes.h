@@ -17,6 +17,10 @@ namespace millpond {
 
 using ByteSpan = std::span<const uint8_t>;
 
+inline ByteSpan bytes_in(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
+
 // A counted reference to a range of a buffer. Whoever allocates a buffer fills it before sharing
 // it; from then on it does not change, and may cross threads. A slice keeps its whole buffer alive,
 // so anything that holds bytes for long takes a copy().

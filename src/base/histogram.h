@@ -33,9 +33,4 @@ class Histogram {
   Duration max_{};
 };
 
-inline double in_ms(Duration time) {
-  return std::chrono::duration<double, std::milli>(time).count();
-}
-inline double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
-
 }  // namespace millpond

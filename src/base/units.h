@@ -25,4 +25,9 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr Time kNever = Time::max();
 
+inline double in_ms(Duration time) {
+  return std::chrono::duration<double, std::milli>(time).count();
+}
+inline double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
 }  // namespace millpond

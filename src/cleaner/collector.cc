@@ -38,8 +38,6 @@ constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 // The segments of the absorbed layers that are too many, those with the least to move first.
 std::vector<Candidate> crowding_segments(const Holding& holding) {
   std::map<LayerId, uint64_t> live;
@@ -147,7 +145,7 @@ Task<std::vector<pool::StoredSegment>> Collector::restock(const Inventory& inven
 
 void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
   const Time now = tools_.meta.env.now();
-  const double elapsed = last_round_ ? seconds(now - *last_round_ + 1ms) : 0;
+  const double elapsed = last_round_ ? in_seconds(now - *last_round_ + 1ms) : 0;
   const double rate = last_round_ ? static_cast<double>(fresh_blocks) / elapsed : 0;
   const double trickle =
       kTrickleBlocksPerSecond + kTrickleShareOfLive * static_cast<double>(round.space.live);

@@ -67,7 +67,7 @@ Goal set_goal(const Space& space) {
 
 // Blocks freed for each one copied, times age: in a young segment, waiting frees more for nothing.
 double benefit_for_cost(const Candidate& candidate) {
-  const double age = std::chrono::duration<double>(candidate.age + 1ms).count();
+  const double age = in_seconds(candidate.age + 1ms);
   return (1 - candidate.use()) / (candidate.use() + 0.01) * age;
 }
 

@@ -8,78 +8,9 @@
 #include "cli/commands.h"
 #include "cli/storm_command.h"
 #include "config/quantities.h"
-#include "os/os.h"
 
 namespace millpond::cli {
 namespace {
-
-constexpr uint32_t kMaxDesktops = 1'000'000;
-
-// The options that decide how much a storm writes.
-void add_extent_options(CLI::App& command, bench::Options& options) {
-  command.add_option("--desktops", options.desktops, "How many, in all shards; else by the cores")
-      ->check(CLI::Range(1U, kMaxDesktops));
-  command.add_option("--seconds", options.seconds, "How long they boot; else 30")
-      ->check(CLI::Range(0.1, 86400.0));
-  command
-      .add_option("--images", options.images, "Golden images; else one for 20 desktops, up to 30")
-      ->check(CLI::Range(1U, 1000U));
-  add_size(command, "--aged", options.aged_bytes, "First scatter this much over each desktop");
-}
-
-void parse_shard(const std::string& text, bench::Options& options) {
-  std::istringstream in(text);
-  char slash = 0;
-  if (!(in >> options.shard >> slash >> options.shards) || slash != '/' || !in.eof() ||
-      options.shard >= options.shards || options.shards > kMaxDesktops) {
-    throw CLI::ValidationError("--shard", "expected I/N, with I from 0 to N-1, such as 0/4");
-  }
-}
-
-void parse_watched(const std::vector<std::string>& texts, bench::Options& options) {
-  for (const std::string& text : texts) {
-    std::istringstream in(text);
-    bench::Watched& process = options.watched.emplace_back();
-    if (!(std::getline(in, process.role, '=') >> process.pid) || !in.eof() || process.pid <= 0) {
-      throw CLI::ValidationError("--watch", "expected ROLE=PID, such as node=1234");
-    }
-  }
-}
-
-int print(const bench::Report& report, bool json) {
-  fmt::print("{}", json ? bench::to_json_text(report) + "\n" : bench::to_text(report));
-  std::fflush(stdout);
-  return report.right() && report.tally.failures.count == 0 ? 0 : 1;
-}
-
-Task<> report_on(bench::Storm& storm, bool json, Promise<int> status) {
-  const Result<bench::Report> report = co_await attempt(storm.run());
-  if (report) {
-    status.set(print(*report, json));
-  } else {
-    status.fail(report.error());
-  }
-}
-
-Task<> interrupt(Env& env, Promise<int> status) {
-  co_await os::stop_signal(env);
-  status.fail(Error(Code::kUnavailable, "interrupted"));
-}
-
-Task<> storm_and_clean_up(Env& env, const bench::SiteFactory& sites, const bench::Options& options,
-                          bool json, int& exit_status) {
-  bench::Storm storm(env, sites, options,
-                     [](const std::string& line) { fmt::print(stderr, "storm: {}\n", line); });
-  const Promise<int> status;
-  TaskGroup race(env);
-  race.spawn(report_on(storm, json, status));
-  race.spawn(interrupt(env, status));
-  const Result<int> outcome = co_await attempt(status.get());
-  race.cancel();
-  const Result<> cleaned = co_await attempt(storm.clean_up());
-  exit_status = unwrap(outcome);
-  unwrap(cleaned);
-}
 
 void add_storm(CLI::App& family, Context& context) {
   struct Arguments {
@@ -129,7 +60,7 @@ void add_merge(CLI::App& family, Context& context) {
   command.callback([&] {
     bench::Report sum = read_report(files.front());
     for (size_t i = 1; i < files.size(); ++i) sum += read_report(files[i]);
-    context.exit_status = print(sum, context.json);
+    context.exit_status = print_report(sum, context.json);
   });
 }
 
@@ -155,42 +86,6 @@ void add_sizing(CLI::App& family, Context& context) {
 }
 
 }  // namespace
-
-void add_storm_options(CLI::App& command, bench::Options& options) {
-  add_extent_options(command, options);
-  command.add_option("--aged-snapshots", options.aged_snapshots, "Taken while ageing; else 4")
-      ->check(CLI::Range(0U, 1000U));
-  add_size(command, "--image-size", options.image_size, "Of each disk; else 40G");
-  command.add_flag("--closed-loop", options.closed_loop,
-                   "Boot flat out, and report time to desktop");
-  command.add_option("--clones", options.clones, "Made during the storm; else up to 2000")
-      ->check(CLI::Range(0U, kMaxDesktops));
-  command.add_option("--snapshots", options.snapshots, "Taken during the storm; else up to 200")
-      ->check(CLI::Range(0U, kMaxDesktops));
-  command.add_option("--seed", options.seed, "Repeat an earlier storm; else a new one");
-  CLI::Option* start = command.add_option("--start-at", options.start_at,
-                                          "When to start, as from `date +%s`; else when ready");
-  command
-      .add_option_function<std::string>(
-          "--shard", [&](const std::string& text) { parse_shard(text, options); },
-          "Run part I of N, counting from 0")
-      ->type_name("I/N")
-      ->needs(start);
-  command.add_option("--threads", options.threads, "The client's; else one for 100 desktops")
-      ->check(CLI::Range(1U, 1024U));
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--watch", [&](const std::vector<std::string>& texts) { parse_watched(texts, options); },
-          "Report these processes' CPU and memory too")
-      ->type_name("ROLE=PID");
-  command.add_flag("--keep", options.keep, "Do not remove the disks afterwards");
-}
-
-int run_storm(const bench::SiteFactory& sites, const bench::Options& options, bool json) {
-  int exit_status = 0;
-  os::run([&](Env& env) { return storm_and_clean_up(env, sites, options, json, exit_status); });
-  return exit_status;
-}
 
 void add_bench_commands(CLI::App& app, Context& context) {
   CLI::App& family = add_family(app, "bench", "Measure the cluster");

@@ -2,7 +2,7 @@
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/status_report.h"
-#include "cli/vm_arguments.h"
+
 #include "dev/processes.h"
 #include "dev/startup.h"
 

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/core.h>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <algorithm>
 
 namespace millpond::cli {
@@ -26,6 +28,14 @@ std::string date_text(int64_t unix_seconds) {
 
 std::string count_text(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string shell_word(const std::string& text) {
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("-._/@=,:+").contains(c);
+  };
+  if (!text.empty() && std::ranges::all_of(text, is_plain)) return text;
+  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
 }
 
 Table::Table(std::vector<std::string> headings) {

@@ -23,6 +23,8 @@ std::string or_dash(const std::string& text);
 std::string date_text(int64_t unix_seconds);
 // "1 disk", "2 disks".
 std::string count_text(uint64_t count, std::string_view noun);
+// `text`, quoted if a shell would take it for anything but one word.
+std::string shell_word(const std::string& text);
 
 class Table {
  public:

@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 #include <unistd.h>
+#include "base/units.h"
 
 namespace millpond::cli {
-
-using namespace std::chrono_literals;
 
 Progress::Progress()
     : on_terminal_(isatty(STDERR_FILENO) == 1), next_(start_ + (on_terminal_ ? 500ms : 3s)) {}
@@ -23,8 +22,6 @@ void Progress::show(std::string_view activity) {
   std::fputs((on_terminal_ ? "\r\033[K\033[?7l" + line + "\033[?7h" : line + "\n").c_str(), stderr);
 }
 
-double Progress::elapsed_seconds() const {
-  return std::chrono::duration<double>(Clock::now() - start_).count();
-}
+double Progress::elapsed_seconds() const { return in_seconds(Clock::now() - start_); }
 
 }  // namespace millpond::cli

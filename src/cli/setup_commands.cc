@@ -7,8 +7,9 @@
 #include <set>
 
 #include "cli/commands.h"
-#include "cli/vm_arguments.h"
-#include "config/secrets.h"
+#include "cli/output.h"
+
+#include "base/address.h"
 #include "setup/backup.h"
 #include "setup/setup.h"
 
@@ -105,7 +106,7 @@ void explain_invitations(const config::Config& config) {
   std::vector<std::string> others;
   for (const config::Manager& manager : config.managers) {
     if (manager.name == config.machine) {
-      here = config::host_of(manager.options.address);
+      here = host_of(manager.options.address);
     } else {
       others.push_back(manager.name);
     }

@@ -1,10 +1,9 @@
 #include "cli/status_report.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include "config/quantities.h"
-#include "monitor/activity.h"
+#include "monitor/activity_json.h"
 
 namespace millpond::cli {
 namespace {
@@ -27,10 +26,6 @@ std::string up_text(const Members& members) {
   return fmt::format("{} of {} up",
                      std::ranges::count_if(members, [](const auto& m) { return m.up(); }),
                      members.size());
-}
-
-std::string severity_text(const pb::Problem& problem) {
-  return absl::AsciiStrToLower(pb::Problem::Severity_Name(problem.severity()));
 }
 
 std::string node_state(const pb::NodeStatus& node) {
@@ -84,7 +79,7 @@ void print_status(const pb::ClusterStatus& status) {
 
 void print_problems(std::FILE* to, const pb::ClusterStatus& status) {
   for (const pb::Problem& problem : status.problems()) {
-    fmt::print(to, "{}: {}\n", severity_text(problem), problem.what());
+    fmt::print(to, "{}: {}\n", monitor::severity_text(problem), problem.what());
     if (!problem.why().empty()) fmt::print(to, "  why: {}\n", problem.why());
     if (!problem.action().empty()) fmt::print(to, "  do:  {}\n", problem.action());
   }

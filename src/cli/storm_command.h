@@ -2,11 +2,18 @@
 #pragma once
 
 #include "bench/options.h"
+#include "bench/report.h"
 #include "cli/arguments.h"
 
 namespace millpond::cli {
 
+// Those that decide how much a storm writes.
+void add_extent_options(CLI::App& command, bench::Options& options);
+// All of them.
 void add_storm_options(CLI::App& command, bench::Options& options);
+
+// Gives the exit status.
+int print_report(const bench::Report& report, bool json);
 
 // Runs a storm, prints its report and removes its disks, also after SIGINT. Gives the exit status.
 int run_storm(const bench::SiteFactory& sites, const bench::Options& options, bool json);

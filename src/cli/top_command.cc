@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/top_report.h"
+#include "monitor/activity_json.h"
 
 namespace millpond::cli {
 namespace {
@@ -40,8 +41,7 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
       context.exit_status = 1;
     }
     if (context.json) {
-      const Json json = monitor::activity_json(view.status, view.activity);
-      fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+      fmt::print("{}\n", monitor::compact(monitor::activity_json(view.status, view.activity)));
     } else if (live) {
       draw(view);
     } else {

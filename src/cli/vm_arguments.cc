@@ -1,13 +1,13 @@
 #include "cli/vm_arguments.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <sstream>
 
+#include "admin/uri.h"
 #include "base/error.h"
+#include "cli/output.h"
 #include "process/spawn.h"
 
 namespace millpond::cli {
@@ -15,19 +15,6 @@ namespace {
 
 // Longer than an upgrade of the host, or a wait for etcd to elect a leader.
 constexpr int kReconnectSeconds = 300;
-
-bool is_plain(char c, std::string_view punctuation) {
-  return absl::ascii_isalnum(c) || punctuation.contains(c);
-}
-
-std::string percent_encoded(const std::string& text) {
-  std::string encoded;
-  for (const char c : text) {
-    encoded +=
-        is_plain(c, "-._~/@") ? std::string(1, c) : fmt::format("%{:02X}", static_cast<uint8_t>(c));
-  }
-  return encoded;
-}
 
 std::string xml_text(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}});
@@ -75,16 +62,6 @@ bool libvirt_ignores_reconnect() {
   return text >> version.first >> dot >> version.second && version < std::pair(9, 2);
 }
 
-std::string nbd_uri(const Attachment& disk) {
-  return fmt::format("nbd+unix:///{}?socket={}", percent_encoded(disk.name),
-                     percent_encoded(disk.socket));
-}
-
-std::string shell_word(const std::string& text) {
-  if (!text.empty() && std::ranges::all_of(text, [](char c) { return is_plain(c, "-._/@=,:+"); })) {
-    return text;
-  }
-  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
-}
+std::string nbd_uri(const Attachment& disk) { return admin::nbd_uri(disk.name, disk.socket); }
 
 }  // namespace millpond::cli

@@ -18,7 +18,4 @@ std::string libvirt_xml(const Attachment& disk, size_t index);
 bool libvirt_ignores_reconnect();
 std::string nbd_uri(const Attachment& disk);
 
-// `text`, quoted if a shell would take it for anything but one word.
-std::string shell_word(const std::string& text);
-
 }  // namespace millpond::cli

@@ -1,5 +1,6 @@
 #include "config/secrets.h"
 
+#include "base/address.h"
 #include "etcd/certificates.h"
 
 namespace millpond::config {
@@ -35,10 +36,5 @@ void issue_missing_certificates(const Config& config) {
 }
 
 std::string random_word() { return tls::Key::generate().hex().substr(0, 12); }
-
-std::string host_of(const std::string& address) {
-  const std::string host = address.substr(0, address.rfind(':'));
-  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
-}
 
 }  // namespace millpond::config

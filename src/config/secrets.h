@@ -14,7 +14,4 @@ void issue_missing_certificates(const Config& config);
 // Twelve hexadecimal digits.
 std::string random_word();
 
-// "10.0.0.1" for "10.0.0.1:2379", and "::1" for "[::1]:2379".
-std::string host_of(const std::string& address);
-
 }  // namespace millpond::config

@@ -15,13 +15,7 @@ constexpr Duration kReclaimEvery = 30s;
 constexpr Duration kClientGrace = 500ms;
 constexpr Duration kRetryPause = 10ms;
 
-Task<> report(std::shared_ptr<Attachment> /*kept alive*/, Task<> call, Promise<> done) {
-  if (Result<> result = co_await attempt(std::move(call))) {
-    done.set();
-  } else {
-    done.fail(std::move(result.error()));
-  }
-}
+Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
 
 }  // namespace
 
@@ -171,7 +165,7 @@ Task<> Attachments::take_back(DiskId disk, SessionId from) {
 
 Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> call) {
   const Promise<> done;
-  tasks_.spawn(report(std::move(attachment), std::move(call), done));
+  tasks_.spawn(keeping(std::move(attachment), relay(std::move(call), done)));
   co_await done.get();
 }
 

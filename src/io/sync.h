@@ -47,6 +47,20 @@ class Promise {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+// Settles `promise` with what becomes of `task`. Spawn it to wait for the first of several tasks,
+// or for one that must outlive its caller.
+template <class T, class Value>
+Task<> relay(Task<T> task, Promise<Value> promise) {
+  Result<T> result = co_await attempt(std::move(task));
+  if (!result) {
+    promise.fail(std::move(result.error()));
+  } else if constexpr (std::is_void_v<T>) {
+    promise.set();
+  } else {
+    promise.set(std::move(*result));
+  }
+}
+
 // A counted resource, granted in order of arrival. With a capacity of one it is a mutex. It must
 // outlive its permits.
 class Semaphore {

@@ -1,21 +1,11 @@
 // Where disks are served.
-#include <absl/strings/ascii.h>
 
+#include "admin/uri.h"
 #include "manager/commands.h"
 #include "meta/eviction.h"
 
 namespace millpond::manager {
 namespace {
-
-std::string uri_of(const std::string& name, const std::string& socket) {
-  std::string uri = fmt::format("nbd+unix:///{}?socket=", name);
-  for (const char c : socket) {
-    const auto byte = static_cast<unsigned char>(c);
-    const bool plain = absl::ascii_isalnum(byte) || std::string_view("/-._~").contains(c);
-    uri += plain ? std::string(1, c) : fmt::format("%{:02X}", byte);
-  }
-  return uri;
-}
 
 bool is_served(const Context& context, const pb::Disk& disk) {
   const pb::Host* owner = context.roster.host(disk.owner());
@@ -58,7 +48,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (record == nullptr) co_return false;
   outcome.set_host(host);
   outcome.set_socket(record->socket());
-  outcome.set_uri(uri_of(outcome.name(), record->socket()));
+  outcome.set_uri(admin::nbd_uri(outcome.name(), record->socket()));
   co_return true;
 }
 

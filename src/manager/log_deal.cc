@@ -16,7 +16,7 @@ struct Log {
   uint64_t spare_of = 0;
 };
 
-uint64_t hash_of(const std::string& name) { return checksum(Bytes::copy(name)); }
+uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
 
 // Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
 // below `bound`. So when a host or a node comes or goes, most hosts keep their logs.

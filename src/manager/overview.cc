@@ -18,8 +18,8 @@ constexpr uint64_t kNotableShare = 256;
 constexpr Duration kUsageInterval = 2s;
 
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
-  const Bytes bytes = Bytes::copy(part.SerializeAsString());
-  return uint64_t{bytes.size() + 1} << 32 | checksum(bytes, informed ? 1 : 0);
+  const std::string bytes = part.SerializeAsString();
+  return uint64_t{bytes.size() + 1} << 32 | checksum(bytes_in(bytes), informed ? 1 : 0);
 }
 
 uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }

@@ -23,7 +23,7 @@ Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::st
     : network_(network), self_(self), tasks_(network.env()) {
   if (std::ranges::count(all, self) == 0) all.push_back(self);
   for (std::string& address : all) {
-    const uint64_t seed = checksum(Bytes::copy(address));
+    const uint64_t seed = checksum(bytes_in(address));
     peers_.push_back({.address = std::move(address), .seed = seed});
   }
   for (Peer& peer : peers_) {

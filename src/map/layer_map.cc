@@ -41,7 +41,7 @@ LayerMap::LayerMap(PageCache& pages, const pb::Layer& layer) {
   const auto bad = [&](std::string_view what) {
     return Error(Code::kDamaged, "the map of layer {:016x} has {}", layer.id(), what);
   };
-  ByteSpan rest(reinterpret_cast<const uint8_t*>(layer.map().data()), layer.map().size());
+  ByteSpan rest = bytes_in(layer.map());
   const auto header = load<RootHeader>(rest);
   if (header.version != kRootVersion) throw bad("an unknown version");
   if (header.levels == 0 || header.levels > kMaxLevels) throw bad("an impossible header");

@@ -19,9 +19,7 @@ std::string header_for(uint64_t commit) {
 }
 
 ValueHeader header_of(const pb::Entry& entry) {
-  const std::string& value = entry.value();
-  const auto header =
-      load<ValueHeader>({reinterpret_cast<const uint8_t*>(value.data()), value.size()});
+  const auto header = load<ValueHeader>(bytes_in(entry.value()));
   if (header.version != ValueHeader::kVersion) {
     throw Error(Code::kDamaged, "the record {} has format {}, which this version cannot read",
                 entry.key(), int{header.version});

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
@@ -74,8 +73,5 @@ struct Activity {
 
 // A member that is missing from either sample, or restarted between them, counts as idle.
 Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after);
-
-nlohmann::ordered_json problems_json(const pb::ClusterStatus& status);
-nlohmann::ordered_json activity_json(const pb::ClusterStatus& status, const Activity& activity);
 
 }  // namespace millpond::monitor

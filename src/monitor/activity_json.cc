@@ -1,8 +1,8 @@
+#include "monitor/activity_json.h"
+
 #include <absl/strings/ascii.h>
 
 #include <cmath>
-
-#include "monitor/activity.h"
 
 namespace millpond::monitor {
 namespace {
@@ -52,7 +52,7 @@ Json json_of(const DiskActivity& disk) {
 }
 
 Json json_of(const pb::Problem& problem) {
-  return {{"severity", absl::AsciiStrToLower(pb::Problem::Severity_Name(problem.severity()))},
+  return {{"severity", severity_text(problem)},
           {"what", problem.what()},
           {"why", problem.why()},
           {"action", problem.action()}};
@@ -65,6 +65,10 @@ Json list_of(const auto& items) {
 }
 
 }  // namespace
+
+std::string severity_text(const pb::Problem& problem) {
+  return absl::AsciiStrToLower(pb::Problem::Severity_Name(problem.severity()));
+}
 
 Json problems_json(const pb::ClusterStatus& status) { return list_of(status.problems()); }
 
@@ -84,6 +88,10 @@ Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
           {"hosts", list_of(activity.hosts)},
           {"busiest", list_of(activity.busiest)},
           {"throttled", list_of(activity.throttled)}};
+}
+
+std::string compact(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 }  // namespace millpond::monitor

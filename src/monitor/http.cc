@@ -10,6 +10,7 @@
 #include <climits>
 #include <set>
 
+#include "base/address.h"
 #include "io/task_group.h"
 #include "os/descriptor.h"
 #include "os/endpoint.h"
@@ -24,12 +25,6 @@ constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr const char* kPolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-
-// Without its port or brackets.
-std::string host_of(std::string_view address) {
-  if (address.starts_with('[')) return std::string(address.substr(1, address.find(']') - 1));
-  return std::string(address.substr(0, address.find(':')));
-}
 
 int listen_at(const os::Endpoint& endpoint, const std::string& address) {
   const int fd = socket(endpoint.family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);

@@ -1,5 +1,7 @@
 #include "monitor/page.h"
 
+#include "monitor/activity_json.h"
+
 namespace millpond::monitor {
 namespace {
 
@@ -16,10 +18,6 @@ constexpr std::string_view kScript =
     ;
 
 Task<std::string> constant(std::string_view text) { co_return std::string(text); }
-
-std::string compact(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
 
 }  // namespace
 

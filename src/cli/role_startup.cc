@@ -1,0 +1,27 @@
+#include "cli/role_startup.h"
+
+#include "io/sync.h"
+#include "io/task_group.h"
+#include "os/files.h"
+
+namespace millpond::cli {
+
+namespace fs = std::filesystem;
+
+void make_parent(const fs::path& path) {
+  const fs::path parent = path.parent_path();
+  if (fs::exists(parent)) return;
+  make_parent(parent);
+  fs::create_directory(parent);
+  os::sync_parent(parent);
+}
+
+Task<> either(Env& env, Task<> one, Task<> other) {
+  const Promise<> ended;
+  TaskGroup tasks(env);
+  tasks.spawn(relay(std::move(one), ended));
+  tasks.spawn(relay(std::move(other), ended));
+  co_await ended.get();
+}
+
+}  // namespace millpond::cli
