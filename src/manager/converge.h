@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 #include <vector>
+
 #include "manager/context.h"
 
 namespace millpond::manager {

@@ -87,9 +87,16 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   meta::Reader reader(context.meta);
   const Usage usage = co_await Usage::read(reader);
   pb::DiskList list;
+  std::vector<LayerId> origins;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.name().starts_with(request.prefix())) *list.add_disks() = describe(disk, usage);
+    if (!disk.name().starts_with(request.prefix())) return;
+    *list.add_disks() = describe(disk, usage);
+    origins.push_back(disk.origin_layer());
   });
+  const auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
+  for (int i = 0; i < list.disks_size(); ++i) {
+    if (paths.contains(origins[i])) list.mutable_disks(i)->set_parent(paths.at(origins[i]));
+  }
   std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
             [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
   co_return list;
@@ -100,6 +107,8 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
   pb::DiskInfo info = describe(disk, co_await Usage::read(reader));
+  const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
+  if (!paths.empty()) info.set_parent(paths.begin()->second);
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()});
     if (freed) info.set_exclusive_bytes(freed->front());

@@ -48,6 +48,38 @@ Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer)
   co_return std::move(*record);
 }
 
+Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader,
+                                                    std::set<LayerId> layers) {
+  layers.erase(0);
+  if (layers.empty()) co_return {};
+  std::vector<pb::Snapshot> snapshots;
+  std::vector<meta::Key<pb::Disk>> keys;
+  co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+    if (!layers.contains(snapshot.layer())) return;
+    snapshots.push_back(snapshot);
+    keys.push_back(meta::disks() / snapshot.disk());
+  });
+  const auto disks = co_await reader.get_all(std::move(keys));
+  std::map<LayerId, std::string> paths;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (disks[i]) paths[snapshots[i].layer()] = disks[i]->record.name() + "@" + snapshots[i].name();
+  }
+  co_return paths;
+}
+
+Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks) {
+  std::set<LayerId> layers;
+  for (const Result<pb::Disk>& disk : disks) {
+    if (disk) layers.insert(disk->origin_layer());
+  }
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
+  const auto paths = co_await snapshot_paths(reader, std::move(layers));
+  for (Result<pb::Disk>& disk : disks) {
+    if (disk && paths.contains(disk->origin_layer()))
+      disk->set_origin(paths.at(disk->origin_layer()));
+  }
+}
+
 Error no_such_member(std::string_view role, std::string_view name) {
   return {Code::kNotFound, "there is no {} named {}; `millpond status` lists them", role, name};
 }

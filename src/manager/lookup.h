@@ -1,8 +1,12 @@
 // From the names in a command to records. The errors are written for the operator.
 #pragma once
 
+#include <map>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
+
 #include "manager/context.h"
 
 namespace millpond::manager {
@@ -17,6 +21,13 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
 
 Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer);
+
+// The DISK@SNAPSHOT that names each of `layers` now, for those that have one. A clone's `origin` is
+// the name at the time of cloning, and its image may have been renamed since.
+Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader, std::set<LayerId> layers);
+
+// Brings the `origin` of resolved disks up to the time when the command began.
+Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks);
 
 Error no_such_member(std::string_view role, std::string_view name);
 

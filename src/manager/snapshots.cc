@@ -203,7 +203,8 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
 
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {
   const std::vector names = to_vector(request.names());
-  const auto disks = co_await resolve_all(context, request.intent(), names);
+  auto disks = co_await resolve_all(context, request.intent(), names);
+  if (request.snapshot().empty()) co_await follow_origins(context, request.intent(), disks);
   std::set<std::string> paths;
   for (const Result<pb::Disk>& disk : disks) {
     if (disk) paths.insert(request.snapshot().empty() ? disk->origin() : request.snapshot());

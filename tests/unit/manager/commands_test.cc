@@ -173,6 +173,23 @@ TEST_F(Commands, ResetGoesToTheOriginOrToANewImageButNeverToANamesake) {
   EXPECT_EQ(layer(disk("desk-0001").layer()).parent(), records(meta::all_snapshots())[0].layer());
 }
 
+TEST_F(Commands, AClonesParentFollowsTheRenamingOfItsImage) {
+  desktops(1);
+  auto rename = about<pb::RenameRequest>("golden");
+  rename.set_new_name("old");
+  ask(admin::kRename, rename);
+  create("golden");
+  snapshot("golden@v1");
+
+  EXPECT_EQ(ask(admin::kDiskInfo, about<pb::DiskInfoRequest>("desk-0001")).parent(), "old@v1");
+  EXPECT_EQ(ask(admin::kListDisks).disks(0).parent(), "old@v1");
+  const LayerId image = layer(disk("desk-0001").layer()).parent();
+  const LayerId before = disk("desk-0001").layer();
+  admin::require_success(ask(admin::kReset, about<pb::ResetRequest>("desk-0001")));
+  EXPECT_NE(disk("desk-0001").layer(), before);
+  EXPECT_EQ(layer(disk("desk-0001").layer()).parent(), image);
+}
+
 TEST_F(Commands, ALateAttemptLeavesANewerDiskOfTheSameNameAlone) {
   create("a");
   const Revision then = store.revision();
