@@ -27,7 +27,7 @@ sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and 
 	ninja -C build-asan -j $(JOBS)
 	$(CTEST) --test-dir build-asan
 
-lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy and shellcheck
+lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck and the tree's structure
 	@scripts/install-packages lint
 	ninja -C build-asan -j $(JOBS) protos
 	@scripts/lint $(JOBS)
