@@ -3,6 +3,7 @@
 #include "base/mix.h"
 #include "base/probe.h"
 #include "pool/client_state.h"
+#include "pool/steps.h"
 
 namespace millpond::pool {
 
@@ -79,19 +80,12 @@ Task<std::vector<Step>> Prefetcher::ask_the_way(std::vector<Step> steps) {
 
 Task<> Prefetcher::fetch(NodeId node, std::vector<Step> steps) {
   Client::State& state = *client_.state_;
-  pb::ReadStepsRequest request;
-  request.set_node(node);
-  request.set_steps(encode_steps(steps));
   try {
-    rpc::Caller& caller = state.peers.caller(node, Lane::kLongRead);
-    const Bytes answer = co_await caller.call(kReadSteps, std::move(request), kTimeout);
-    uint32_t total = 0;
-    for (const Step& step : steps) total += step.count;
-    const SealedBlocks blocks = decode_blocks(answer, total);
+    const SealedBlocks blocks = co_await read_steps(state.peers, node, steps);
     auto block = blocks.begin();
     for (const Step& step : steps) {
       for (uint32_t i = 0; i < step.count; ++i, ++block) {
-        if (!is_intact(step.address + i, *block)) continue;
+        if (block->data.empty()) continue;
         state.cached.cache().insert(step.address + i, {block->seal, Bytes::copy(block->data)});
       }
     }
