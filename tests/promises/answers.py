@@ -1,11 +1,10 @@
-"""Holds errors, acknowledgements and listings against the faults and commands of their time."""
+"""Holds errors and acknowledgements against the faults and commands of their time."""
 
 import bisect
-import json
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, REFUSED, UNANSWERED, Shape
+from .record import DONE, ENDING, UNANSWERED, Shape
 
 
 def check_errors(history: History, findings: Findings) -> None:
@@ -31,7 +30,8 @@ def check_copies(history: History, shape: Shape, findings: Findings) -> None:
     writes = sorted((sent for sent in history.requests if sent.kind != "read"),
                     key=lambda sent: sent.start)
     starts = [sent.start for sent in writes]
-    outages = [(fault, node) for fault in history.faults if fault.kind in (*ENDING, "freeze")
+    outages = [(fault, node) for fault in history.faults
+               if fault.kind in (*ENDING, "freeze", "absent")
                for node in fault.targets if node.startswith("node")]
     for start in {fault.start for fault, _ in outages}:
         ends = sorted(fault.end for fault, _ in outages if fault.start <= start < fault.end)
@@ -41,38 +41,3 @@ def check_copies(history: History, shape: Shape, findings: Findings) -> None:
             for sent in writes[bisect.bisect(starts, start) : bisect.bisect(starts, end)]:
                 findings.check(Promise.COPIES, sent.outcome != DONE or sent.end >= end,
                                f"too few nodes ran from {start} to {end} for", sent)
-
-
-def check_names(history: History, shape: Shape, findings: Findings) -> None:
-    """A listing has what was made and not removed, and nothing that was refused or removed."""
-    made: dict[str, set[str]] = {}
-    removed: dict[str, set[str]] = {}
-    for command in history.commands:
-        match command.words:
-            case ["disk", "create", name, *_] | ["clone", _, name]:
-                made.setdefault(name, set()).add(command.outcome)
-            case ["snapshot", "create", *names]:
-                for name in names:
-                    made.setdefault(name, set()).add(command.outcome)
-            case ["disk" | "snapshot", "rm", name]:
-                removed.setdefault(name, set()).add(command.outcome)
-            case ["disk", "ls", "--json"] if command.outcome == DONE:
-                listed = {disk["name"] for disk in json.loads(command.output)
-                          if disk["name"].startswith(shape.prefix)}
-                _compare(listed, {name for name in made if "@" not in name},
-                         made, removed, findings)
-            case ["snapshot", "ls", disk, "--json"] if command.outcome == DONE:
-                listed = {f"{disk}@{entry['name']}" for entry in json.loads(command.output)}
-                _compare(listed, {name for name in made if name.startswith(f"{disk}@")},
-                         made, removed, findings)
-
-
-def _compare(listed: set[str], known: set[str], made: dict[str, set[str]],
-             removed: dict[str, set[str]], findings: Findings) -> None:
-    for name in listed | known:
-        creations, removals = made.get(name, set()), removed.get(name, set())
-        must = DONE in creations and removals <= {REFUSED}
-        may = not creations <= {REFUSED} and DONE not in removals
-        findings.check(Promise.NAMES, may if name in listed else not must, name,
-                       "is listed" if name in listed else "is not listed",
-                       "after creations", creations, "and removals", removals)

@@ -29,7 +29,8 @@ class Contents:
     def check(self, life: Life, fences: dict[int, float]) -> None:
         if life.parent is not None and not self._images[life.parent]:
             return  # Only in a run that was cut short, which is a violation itself.
-        base = self._images[life.parent] if life.parent else [(0, 1 << 62, ZERO)]
+        base = self._images[life.parent] if life.parent else []
+        base = [*base, (max((last for _, last, _ in base), default=0), 1 << 62, ZERO)]
         writes: list[tuple[Run, Span]] = [
             (run, Span(-math.inf, -math.inf, run[2], life)) for run in base]
         reads: list[tuple[Run, Span]] = []
@@ -65,7 +66,7 @@ class Contents:
         for sent in life.requests:
             if sent.kind == "read" and sent.outcome == DONE:
                 checked.update([Promise.FRESH, Promise.INTACT])
-                checked[Promise.CLONES] += life.parent is not None
+                checked[Promise.BACKUPS if life.restored else Promise.CLONES] += bool(life.parent)
             elif sent.kind != "read":
                 checked[{DONE: Promise.DURABLE, "ENOSPC": Promise.OVERLOAD}.get(
                     sent.outcome, Promise.ONE_WRITER)] += 1
@@ -74,11 +75,14 @@ class Contents:
     def _blame(self, life: Life, read: Span, write: Span | None, hider: Span | None) -> Promise:
         """Which promise a wrong read breaks most plainly."""
         origin = self._writes.get(read.stamp)
+        if life.restored:
+            return Promise.BACKUPS
         if read.stamp == GARBAGE or (read.stamp != ZERO and not origin):
             return Promise.INTACT
         if origin and origin.outcome == "ENOSPC":
             return Promise.OVERLOAD
-        if isinstance(read.source, Cut) or (hider and isinstance(hider.source, Cut)):
+        late = write and origin and origin.outcome == UNANSWERED
+        if isinstance(read.source, Cut) or (hider and isinstance(hider.source, Cut) and not late):
             return Promise.SNAPSHOT
         if not write and not any(origin is sent for sent in life.requests):
             return Promise.CLONES

@@ -4,59 +4,28 @@ import itertools
 import random
 import threading
 import time
-from dataclasses import dataclass, field
 
-from .guest import DISK_SECTORS, Guest, sweep
-from .pond import Pond
-from .record import DONE, REFUSED, UNANSWERED, Command
+from .guest import DISK_SECTORS, Guest
+from .record import DONE, UNANSWERED
+from .site import Site, any_of
 from .stamp import SECTOR
 
 STALL = 1.0
 ZOMBIE_LIFE = 8.0
 
 
-@dataclass
-class Site:
-    """What desks share. Disks and snapshots are listed while their contents can be known."""
-
-    pond: Pond
-    edges: list[int]
-    prefix: str = ""
-    disks: list[str] = field(default_factory=list)
-    snapshots: list[str] = field(default_factory=list)
-    desks: list["Desk"] = field(default_factory=list)
-    calm: threading.Event = field(default_factory=threading.Event)  # Start nothing new.
-    over: threading.Event = field(default_factory=threading.Event)  # Give up what was started.
-
-    def insist(self, *words: str) -> Command:
-        """Repeats a command until it is answered."""
-        while (command := self.pond.command(*words)).outcome == UNANSWERED:
-            if self.over.wait(0.2):
-                break
-        return command
-
-    def make(self, *words: str) -> bool:
-        """Whether the new name exists, through this command or an unanswered try of it."""
-        command = self.insist(*words)
-        return command.outcome == DONE or (
-            command.outcome == REFUSED and "exists" in command.output)
-
-    def read_whole(self, export: str, host: str, patience: float) -> bool:
-        deadline = time.monotonic() + patience
-        return DONE == sweep(self.pond, export, host, "read",
-                             lambda: self.over.is_set() or time.monotonic() > deadline)
-
-
 class Desk(threading.Thread):
     """Runs one command at a time on its own disk, beside its guests. No name is used twice."""
 
-    def __init__(self, site: Site, name: str, seed: float) -> None:
+    def __init__(self, site: Site, desks: list["Desk"], name: str, seed: float) -> None:
         super().__init__(daemon=True, name=name)
         self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
+        self._desks = desks
         self._names = (f"{name}-{number}" for number in itertools.count())
+        self._renames = itertools.count()
         self._disk = ""
         self._snapshots: list[str] = []
-        self._unread: set[str] = set()
+        self._unread: list[str] = []
         self._litter: list[str] = []
         self._turn = threading.Lock()  # Another desk holds it while it snapshots this one's disk.
         self.guests: list[Guest] = []  # The last is the VM, and the others are its zombies.
@@ -64,13 +33,15 @@ class Desk(threading.Thread):
     def run(self) -> None:
         actions = {self._snapshot: 6, self._read_snapshot: 4, self._drop_snapshot: 2,
                    self._move: 2, self._force: 2, self._start_twice: 1, self._detach: 1,
-                   self._roll_back: 1, self._reset: 1, self._replace: 1, self._migrate: 2}
+                   self._roll_back: 2, self._reset: 2, self._replace: 1, self._migrate: 3,
+                   self._resize: 1, self._rename: 1, self._limit: 1, self._ask_amiss: 1,
+                   self._look: 4}
         with self._turn:
             self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
             with self._turn:
                 self._tend()
-                if self._rng.random() < 0.6:
+                if self._rng.random() < 0.8:
                     self._rng.choices(list(actions), list(actions.values()))[0]()
         with self._turn:
             self._kill_guests(spare=1)
@@ -90,7 +61,9 @@ class Desk(threading.Thread):
         if len(self.guests) > 3 or now - vm.born > ZOMBIE_LIFE:
             self._kill_guests(spare=1)
         if now - vm.last_answer > STALL and self._rng.random() < 0.4:
-            if vm.connected or self._rng.random() < 0.5:
+            if self._rng.random() < 0.2:
+                self._rng.choice([self._roll_back, self._reset])()
+            elif vm.connected or self._rng.random() < 0.5:
                 self._start_guest(self._host(but=vm.host))
             else:
                 self._boot(self._host(), "--force")
@@ -104,22 +77,22 @@ class Desk(threading.Thread):
         """Sometimes with other desks' disks, at one instant."""
         while len(self._snapshots) >= 3:
             self._drop_snapshot()
-        others = self._rng.sample(self._site.desks, self._rng.choice([0, 0, 0, 3]))
+        others = self._rng.sample(self._desks, self._rng.choice([0, 0, 0, 3]))
         others = [desk for desk in others if desk._disk and desk._turn.acquire(blocking=False)]
         name = next(self._names)
         snapshots = {desk: f"{desk._disk}@{name}" for desk in [self, *others]}
         if self._site.make("snapshot", "create", *snapshots.values()):
             for desk, snapshot in snapshots.items():
                 desk._snapshots.append(snapshot)
-                desk._unread.add(snapshot)
+                desk._unread.append(snapshot)
                 self._site.snapshots.append(snapshot)
         for desk in others:
             desk._turn.release()
 
     def _read_snapshot(self) -> None:
         for snapshot in self._any(self._site.snapshots):
-            if self._site.read_whole(snapshot, self._host(), 3):
-                self._unread.discard(snapshot)
+            if self._site.read_whole(snapshot, self._host(), 3) and snapshot in self._unread:
+                self._unread.remove(snapshot)
 
     def _learn(self, snapshot: str) -> None:
         """Clones are judged against their snapshot's contents, so it is read before it goes."""
@@ -143,17 +116,17 @@ class Desk(threading.Thread):
         self._boot(self._host())
 
     def _migrate(self) -> None:
-        """The destination reads beside the source, and then writes or is cancelled."""
-        host = self._host(but=self.guests[-1].host)
+        """The destination reads beside the source. It may write before the cancel, or too late."""
+        host, destination = self._host(but=self.guests[-1].host), None
         if self._pond.command("disk", "migrate", self._disk, "--to", host).outcome == DONE:
             destination = self._start_guest(host, writing=False)
             time.sleep(self._rng.uniform(0, 1.5))
-            if self._rng.random() < 0.2:
-                self.guests.pop().kill()
-            else:
-                destination.writing = True
-                time.sleep(self._rng.uniform(0, 1.5))
+            destination.writing = self._rng.random() < 0.7
+            time.sleep(self._rng.choice([0, 0.1, 0.7, 1.5]))
         self._site.insist("disk", "migrate", self._disk, "--cancel")
+        if destination and not destination.writing:
+            destination.writing = True
+            self.guests.insert(0, self.guests.pop())
 
     def _force(self) -> None:
         self._boot(self._host(but=self.guests[-1].host), "--force")
@@ -171,14 +144,56 @@ class Desk(threading.Thread):
 
     def _reset(self) -> None:
         for snapshot in self._any(self._site.snapshots):
-            self._rewind("reset", self._disk, "--to", snapshot)
+            force = ["--force"] if self._rng.random() < 0.7 else []
+            self._rewind("reset", self._disk, "--to", snapshot, *force)
 
     def _rewind(self, *words: str) -> None:
-        self._kill_guests()
-        if self._pond.command("disk", *words).outcome == UNANSWERED:
+        """Mostly under live guests, which then get a moment alone with the disk."""
+        if self._rng.random() < 0.3:
+            self._kill_guests()
+        for guest in self.guests:
+            guest.hold(True)
+        outcome = self._pond.command("disk", *words).outcome
+        if outcome == UNANSWERED:
             self._replace()  # It may yet happen, at any time.
-        else:
+            return
+        for guest in self.guests:
+            guest.hold(False)
+        if outcome == DONE or not self.guests:
+            time.sleep(self._rng.choice([0, 0.6]))
             self._boot(self._host())
+
+    def _resize(self) -> None:
+        """To a size that is often smaller, and must then be refused."""
+        sectors = self._rng.choice([edge for edge in self._site.edges if edge >= DISK_SECTORS])
+        self._pond.command("disk", "resize", self._disk, "--size", str(sectors * SECTOR))
+
+    def _rename(self) -> None:
+        old, new = self._disk, f"{self._disk.partition('.')[0]}.r{next(self._renames)}"
+        if self._site.unmake("disk", "rename", old, new):
+            self._disk = new
+            for names in (self._site.disks, self._site.snapshots, self._snapshots, self._unread):
+                for name in [name for name in names.copy() if name.partition("@")[0] == old]:
+                    names.remove(name)
+                    names.append(new + name.removeprefix(old))
+            for guest in self.guests:
+                guest.disk = new
+
+    def _limit(self) -> None:
+        self._pond.command("disk", "limit", self._disk, "--weight", str(self._rng.randint(1, 9)),
+                           "--iops", self._rng.choice(["0", "0", "300", "5000"]))
+
+    def _ask_amiss(self) -> None:
+        """Asks for what must be refused."""
+        for snapshot in self._any(self._snapshots):
+            words = self._rng.choice([("disk", "rm", self._disk), ("clone", snapshot, self._disk),
+                                      ("disk", "create", self._disk, "--size", "4096")])
+            if self._pond.command(*words).outcome == UNANSWERED:
+                self._replace()  # It may yet come at a time when it is in order.
+
+    def _look(self) -> None:
+        self._pond.command(*self._rng.choice([("disk", "ls"), ("disk", "info", self._disk),
+                                              ("snapshot", "ls", self._disk)]), "--json")
 
     def _replace(self) -> None:
         """Goes on to a new disk, mostly a clone, and removes the old one under its clones."""
@@ -217,5 +232,4 @@ class Desk(threading.Thread):
         return self._rng.choice([host for host in self._pond.hosts if host != but])
 
     def _any(self, names: list[str]) -> list[str]:
-        names = names.copy()
-        return self._rng.sample(names, min(1, len(names)))
+        return any_of(names, self._rng)

@@ -1,6 +1,7 @@
 """The processes of one `millpond dev` cluster."""
 
 import json
+import secrets
 import signal
 import subprocess
 import time
@@ -23,20 +24,29 @@ class DevPond(Pond):
         super().__init__(program, folder / "millpond.toml", recorder)
         self.folder, self.marked = folder, marked
         self.ports: dict[str, list[int]] = {}
+        self.retired: str | None = None  # A node that is not part of the cluster now.
+        self._options: list[str] = []
         self._pids: dict[str, int] = {}
         self._starters: list[subprocess.Popen[bytes]] = []
 
-    def up(self, options: list[str]) -> None:
-        self._dev("up", *options)
-        for role in ROLES:
-            for name, table in self.tables(role).items():
-                addresses = [value for key, value in table.items() if key.endswith("address")]
-                self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
+    def up(self, nodes: int, options: list[str]) -> None:
+        """The last host is reached over TLS."""
+        self._dev("up", *options, "--nodes", str(nodes))
+        self._options = options
+        self._note_ports()
+        self.down()
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
-        if self.marked:
-            self.down()
-            self.start(list(self.ports))
-        self._note_pids(list(self.ports))
+        self._offer_tls(self.names("host")[-1])
+        self.start(self.names())
+
+    def add_node(self) -> str:
+        """Makes a new one, which is stopped again."""
+        count = len(self.names("node"))
+        self._dev("up", *self._options, "--nodes", str(count + 1))
+        self._note_ports()
+        self._note_pids([name := f"node{count}"])
+        self.kill([name])
+        return name
 
     def down(self) -> None:
         self.thaw(list(self._pids))
@@ -46,8 +56,8 @@ class DevPond(Pond):
         self._dev("down")
         self._pids.clear()
 
-    def names(self, role: str) -> list[str]:
-        return [name for name in self.ports if name.startswith(role)]
+    def names(self, role: str = "") -> list[str]:
+        return [name for name in self.ports if name.startswith(role) and name != self.retired]
 
     def group(self, name: str) -> int:
         return FIRST_GROUP + list(self.ports).index(name)
@@ -82,6 +92,22 @@ class DevPond(Pond):
         for name in names:
             now, alive = time.monotonic(), bool(thread_states(self._pids.get(name, 0)))
             self.recorder.add(Demand(f"{name} runs until it is stopped", now, now, alive))
+
+    def _note_ports(self) -> None:
+        for role in ROLES:
+            for name, table in self.tables(role).items():
+                addresses = [value for key, value in table.items() if key.endswith("address")]
+                self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
+
+    def _offer_tls(self, host: str) -> None:
+        """On the host's own port number, at another loopback address."""
+        self.hosts[host] = address = "127.0.0.2", self.ports[host][0]
+        self.remote_key = self.folder / "keys.psk"
+        self.remote_key.touch(0o600)
+        self.remote_key.write_text(f"desks:{secrets.token_hex(32)}\n")
+        self.config.write_text(self.config.read_text().replace(
+            f"[host.{host}]\n", f'[host.{host}]\nremote_address = "{address[0]}:{address[1]}"\n'
+                                f'remote_key_file = "{self.remote_key}"\n'))
 
     def _signal(self, names: list[str], how: signal.Signals) -> None:
         deliver(how, [self._pids[name] for name in names if name in self._pids])

@@ -5,7 +5,9 @@ nodes or one member of etcd at a time, and only in a cluster that has called its
 """
 
 import contextlib
+import math
 import random
+import shutil
 import signal
 import threading
 import time
@@ -13,12 +15,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from . import damage
-from .demands import demand_clean_check, demand_health
-from .desk import Site
+from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
 from .record import Fault
+from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
 
@@ -29,21 +31,25 @@ class Faults:
         self._site, self._pond, self._network, self._copies = site, pond, network, copies
         self._rng = random.Random(seed)
         self._free: list[str] = []  # The processes that this round has not yet touched.
-        self._deadline = 0.0
+        self._deadline = self._absent_since = 0.0
 
     def play(self, seconds: float) -> None:
         """Heals each round before the next. They are dealt from a deck, so short runs vary too."""
         self._deadline = time.monotonic() + seconds
         deck: list[Callable[[], None]] = []
-        while time.monotonic() < self._deadline:
-            if not deck:
-                deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
-                        *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
-                        self._full_pool]
-                self._rng.shuffle(deck)
-            self._free = list(self._pond.ports)
-            deck.pop()()
-            time.sleep(self._rng.uniform(0.5, 3))
+        try:
+            demand_health(self._pond)
+            while time.monotonic() < self._deadline:
+                if not deck:
+                    deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
+                            *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
+                            self._full_pool, self._replace_node]
+                    self._rng.shuffle(deck)
+                self._free = self._pond.names()
+                deck.pop()()
+                time.sleep(self._rng.uniform(0.5, 3))
+        finally:
+            self._note_absence()
 
     def _passing(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -70,6 +76,37 @@ class Faults:
             self._site.insist("node", "drain", node)
             self._passing()
             self._site.insist("node", "drain", node, "--cancel")
+
+    def _replace_node(self) -> None:
+        """A blank node joins under faults. Then any one is removed: drained, or dead for good."""
+        pond = self._pond
+        demand_health(pond)
+        self._note_absence()
+        self._absent_since = math.inf
+        with self._noted("add node", [new := pond.retired or pond.add_node()]):
+            pond.retired = None
+            pond.start([new])
+            self._passing()
+        demand_health(pond)
+        self._free = pond.names()
+        [old] = self._take("node", 1)
+        if drained := self._rng.random() < 0.5:
+            self._site.insist("node", "drain", old)
+            self._passing()
+        else:
+            pond.kill([old])
+        with self._noted("remove drained" if drained else "remove dead", [old]):
+            demand(pond, f"{old} can be removed", lambda: self._site.unmake("node", "remove", old))
+        if drained:
+            pond.kill([old])
+        damage.wipe(pond.folder / old)
+        shutil.rmtree(self._old_copy(old), ignore_errors=True)
+        pond.retired, self._absent_since = old, time.monotonic()
+        self._passing()
+        demand_health(pond)
+
+    def _note_absence(self) -> None:
+        self._pond.recorder.add(Fault("absent", ["node"], self._absent_since, time.monotonic()))
 
     def _node_damage(self) -> None:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
@@ -104,15 +141,15 @@ class Faults:
         demand_health(self._pond)
 
     def _full_pool(self) -> None:
-        hog = Hog(self._site, self._rng.choice(self._pond.names("host")), "256M")
+        hog = Hog(self._site, self._rng.choice(self._pond.names("host")), 256)
         with self._noted("hog", []):
             filler = threading.Thread(target=hog.fill, args=[self._deadline], daemon=True)
             filler.start()
             while filler.is_alive():
-                self._free = [name for name in self._pond.ports if name != hog.host]
+                self._free = [name for name in self._pond.names() if name != hog.host]
                 self._passing()
                 filler.join(self._rng.uniform(1, 8))
-            self._free = list(self._pond.ports)
+            self._free = self._pond.names()
             self._passing()
         hog.leave(self._rng)
         demand_health(self._pond)
@@ -132,7 +169,7 @@ class Faults:
         kinds = ["kill", "kill", "stop", "freeze", "freeze"]
         kind = self._rng.choice(kinds + (["cut", "cut in", "cut out"] if self._network else []))
         if kind.startswith("cut"):
-            others = [name for name in self._pond.ports if name not in names]
+            others = [name for name in self._pond.names() if name not in names]
             return self._cut(kind, names,
                              self._rng.sample(others, len(others) // self._rng.choice([1, 2])))
         return self._frozen(names) if kind == "freeze" else self._down(kind, names)

@@ -14,9 +14,10 @@ class Promise(enum.Enum):
     BARRED = "3a its host refuses the disk"
     SNAPSHOT = "4  a snapshot is one instant of its call"
     CLONES = "4a clones and rollbacks start from it, apart"
+    BACKUPS = "4b a backup restores its snapshot exactly"
     OVERLOAD = "5  overload refuses, and loses nothing"
     NO_ERRORS = "6  a fault never becomes a guest's error"
-    NAMES = "7  a command's answer is true"
+    COMMANDS = "7  a command's answer is true"
     PROGRESS = "8  all recovers unaided"
 
 

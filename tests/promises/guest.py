@@ -9,7 +9,8 @@ from .link import Link
 from .pond import Pond
 from .record import DONE
 
-DISK_SECTORS = 8192
+DISK_SECTORS = 8192  # Of a new disk.
+MOST_SECTORS = 10240
 STRIDE = 2048
 
 Plan = tuple[str, int, int]
@@ -17,8 +18,8 @@ Plan = tuple[str, int, int]
 
 def draw_edges(rng: random.Random) -> list[int]:
     """Where a run's requests may begin and end. Few edges make many overlaps, and a fast check."""
-    edges = {0, DISK_SECTORS, *rng.sample(range(0, DISK_SECTORS, 8), 150)}
-    for place in rng.sample(range(DISK_SECTORS - 16), 50):
+    edges = {0, DISK_SECTORS, MOST_SECTORS, *rng.sample(range(0, MOST_SECTORS, 8), 170)}
+    for place in rng.sample(range(MOST_SECTORS - 16), 60):
         edges |= {place, place + 1, place + rng.randrange(2, 16)}
     return sorted(edges)
 
@@ -50,35 +51,52 @@ class Guest(threading.Thread):
 
     def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float) -> None:
         super().__init__(daemon=True)
-        self.host = host
+        self.disk, self.host = disk, host
         self.born = self.last_answer = time.monotonic()
         self.last_write = 0.0
         self.connected = False
         self.writing = True
-        self._pond, self._disk, self._edges = pond, disk, edges
+        self._pond, self._edges = pond, edges
         self._rng = random.Random(seed)
         self._depth = self._rng.choice([1, 4, 16])
         self._pause = self._rng.choice([0.002, 0.005, 0.02])
         self._recent = [0]
         self._killed = threading.Event()
+        self._held = False
+        self._opening = threading.Lock()
 
     def kill(self) -> None:
         self._killed.set()
         self.join()
 
+    def hold(self, held: bool) -> None:
+        """While it is held it keeps using its connection, and opens no other."""
+        self._held = held
+        with self._opening:
+            pass
+
     def run(self) -> None:
         backlog: list[Plan] = []
         while not self._killed.is_set():
-            link = Link(self._pond, self._disk, self.host)
-            if link.open(self._killed.is_set):
+            if link := self._open():
                 self.connected = True
                 if self._rng.random() < 0.7:
-                    backlog += strides("read", DISK_SECTORS)
+                    backlog += strides("read", link.sectors())
                 self._work(link, backlog)
                 self.connected = False
-            link.close()
-            backlog[:0] = [(sent.kind, sent.first, sent.last) for sent in link.pending.values()]
+                link.close()
+                backlog[:0] = [(sent.kind, sent.first, sent.last) for sent in link.pending.values()]
             self._killed.wait(self._rng.uniform(0, 0.4))
+
+    def _open(self) -> Link | None:
+        with self._opening:
+            if self._held:
+                return None
+            link = Link(self._pond, self.disk, self.host)
+            if link.open(lambda: self._held or self._killed.is_set()):
+                return link
+            link.close()
+            return None
 
     def _work(self, link: Link, backlog: list[Plan]) -> None:
         due = 0.0
@@ -89,7 +107,9 @@ class Guest(threading.Thread):
             if now >= due and room > 0:
                 burst = self._rng.randint(1, room)
                 for _ in range(burst):
-                    link.send(*(backlog.pop(0) if backlog else self._draw()))
+                    kind, first, last = backlog.pop(0) if backlog else self._draw()
+                    if first < link.sectors():
+                        link.send(kind, first, min(last, link.sectors()))
                 due = now + self._pause * burst
             for request in link.collect(max(1, int((due - now) * 1000)) if room > 0 else 50):
                 if request.outcome != "EPERM":

@@ -1,10 +1,11 @@
 """A record, sorted into connections, commands and the lives of disks."""
 
 import math
+import re
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from .record import DONE, UNANSWERED, Command, Connection, Event, Fault, Request, only
+from .record import CALM, DONE, UNANSWERED, Command, Connection, Demand, Event, Fault, Request, only
 
 
 @dataclass
@@ -19,64 +20,94 @@ class Cut:
 
 @dataclass
 class Life:
-    """A disk from its creation or rewinding to the next. It starts as `parent`, or as zeros."""
+    """A disk from its creation, rewinding or restoring to the next.
+
+    It starts as `parent`, or as zeros. `cause` is the command that ended the life before.
+    """
 
     disk: str
     start: float
     parent: str | None
+    cause: Command | None = None
+    restored: bool = False
     connections: list[Connection] = field(default_factory=list)
     requests: list[Request] = field(default_factory=list)
     cuts: list[Cut] = field(default_factory=list)
 
 
 class History:
-    """Relies on names never being reused, and on a disk being left alone during its rollback."""
+    """Relies on names never being reused, and on no connection opening during a rollback.
+
+    Everything but `spoken` calls a disk by its first name.
+    """
 
     def __init__(self, events: list[Event]) -> None:
-        self.connections = {link.id: link for link in only(Connection, events)}
+        self.connections = {link.id: replace(link, export=first_name(link.export))
+                            for link in only(Connection, events)}
         self.requests = [request for request in only(Request, events)
                          if request.connection in self.connections]
-        self.commands = sorted(only(Command, events), key=lambda command: command.start)
+        self.spoken = sorted(only(Command, events), key=lambda command: command.start)
+        self.commands = [replace(command, words=list(map(first_name, command.words)))
+                         for command in self.spoken]
+        self.calm = min((demand.end for demand in only(Demand, events) if demand.what == CALM),
+                        default=math.inf)
         self.faults = only(Fault, events)
         self.cuts: dict[str, Cut] = {}
-        self._lives: dict[str, list[Life]] = defaultdict(list)
+        self.lives: dict[str, list[Life]] = defaultdict(list)
+        self.files: dict[str, str] = {}  # The snapshot that each exported file holds.
         for command in self.commands:
             self._note(command)
         for link in self.connections.values():
             if "@" not in link.export:
-                self._life(link.export, link.start).connections.append(link)
+                self.life(link.export, link.start).connections.append(link)
         for request in self.requests:
             link = self.connections[request.connection]
             if "@" not in link.export:
-                self._life(link.export, link.start).requests.append(request)
+                self.life(link.export, link.start).requests.append(request)
             elif request.outcome == DONE:
                 self.cuts[link.export].reads.append(request)
-        self.lives = [life for lives in self._lives.values() for life in lives]
 
     def runs_of(self, *words: str) -> list[Command]:
         return [command for command in self.commands if tuple(command.words[: len(words)]) == words]
 
+    def imported_snapshot(self, command: Command) -> str | None:
+        _, verb, disk, file, *_ = command.words
+        return f"{disk}@{self.files[file].partition('@')[2]}" if verb == "import-diff" else None
+
     def _note(self, command: Command) -> None:
         match command.words:
-            case ["disk", "create", disk, *_] if disk not in self._lives:
-                self._lives[disk].append(Life(disk, -math.inf, None))
-            case ["clone", parent, disk] if disk not in self._lives:
-                self._lives[disk].append(Life(disk, -math.inf, parent))
+            case ["disk", "create", disk, *_] if disk not in self.lives:
+                self.lives[disk].append(Life(disk, -math.inf, None))
+            case ["clone", parent, disk] if disk not in self.lives:
+                self.lives[disk].append(Life(disk, -math.inf, parent))
             case ["disk", "rollback", snapshot] if command.outcome == DONE:
                 disk = snapshot.partition("@")[0]
-                self._lives[disk].append(Life(disk, command.start, snapshot))
-            case ["disk", "reset", disk, "--to", snapshot] if command.outcome == DONE:
-                self._lives[disk].append(Life(disk, command.start, snapshot))
+                self.lives[disk].append(Life(disk, command.start, snapshot, command))
+            case ["disk", "reset", disk, "--to", snapshot, *_] if command.outcome == DONE:
+                self.lives[disk].append(Life(disk, command.start, snapshot, command))
+            case ["disk", "export" | "export-diff", snapshot, file, *_]:
+                self.files[file] = snapshot
+            case ["disk", "import" | "import-diff", disk, file, *_] if command.outcome == DONE:
+                life = Life(disk, command.start, self.files[file], command, restored=True)
+                self.lives[disk].append(life)
+                if name := self.imported_snapshot(command):
+                    self.cuts[name] = Cut(name, command.end, command.end)
+                    life.cuts.append(self.cuts[name])
             case ["snapshot", "create", *names]:
                 for name in names:
                     if name not in self.cuts:
                         self.cuts[name] = Cut(name, command.start, command.end)
-                        life = self._life(name.partition("@")[0], command.start)
+                        life = self.life(name.partition("@")[0], command.start)
                         life.cuts.append(self.cuts[name])
                     self.cuts[name].end = latest_effect(command)
 
-    def _life(self, disk: str, time: float) -> Life:
-        return [life for life in self._lives[disk] if life.start <= time][-1]
+    def life(self, disk: str, time: float) -> Life:
+        return [life for life in self.lives[disk] if life.start <= time][-1]
+
+
+def first_name(name: str) -> str:
+    """A disk is renamed by giving it another ending: `.r0`, `.r1` and so on."""
+    return re.sub(r"\.r\d+", "", name)
 
 
 def latest_effect(command: Command) -> float:

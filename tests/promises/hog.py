@@ -6,10 +6,9 @@ import random
 import time
 
 from .demands import demand, patience
-from .desk import Site
 from .guest import sweep
-from .pond import MISSING
 from .record import DONE
+from .site import Site
 
 FILL_LIMIT = 60.0
 
@@ -17,12 +16,12 @@ _numbers = itertools.count()
 
 
 class Hog:
-    def __init__(self, site: Site, host: str, size: str) -> None:
+    def __init__(self, site: Site, host: str, mebibytes: int) -> None:
         self.host = host
         self._site, self._pond = site, site.pond
         self._disk = f"{site.prefix}hog-{next(_numbers)}"
         demand(self._pond, "a disk can be made",
-               lambda: site.make("disk", "create", self._disk, "--size", size))
+               lambda: site.make("disk", "create", self._disk, "--size", str(mebibytes << 20)))
 
     def fill(self, deadline: float) -> None:
         """Writes until it is refused."""
@@ -34,11 +33,8 @@ class Hog:
         for kind in rng.choice([["read"], ["read", "trim"]]):
             demand(self._pond, f"a {kind} of a hog's whole disk ends",
                    functools.partial(self._sweep, kind, patience(self._pond)))
-        demand(self._pond, "a hog's disk can be removed", self._remove)
-
-    def _remove(self) -> bool:
-        command = self._site.insist("disk", "rm", self._disk)
-        return command.outcome == DONE or MISSING in command.output
+        demand(self._pond, "a hog's disk can be removed",
+               lambda: self._site.unmake("disk", "rm", self._disk))
 
     def _sweep(self, kind: str, deadline: float, *outcomes: str) -> bool:
         self._pond.command("disk", "attach", self._disk, "--host", self.host)

@@ -48,10 +48,11 @@ class Link:
             self._record.error = str(error)
         if self.alive:
             self._record.opened = time.monotonic()
+            self._record.sectors = self._handle.get_size() // SECTOR
         return self.alive
 
     def sectors(self) -> int:
-        return int(self._handle.get_size()) // SECTOR
+        return self._record.sectors
 
     def send(self, kind: str, first: int, last: int) -> None:
         request = Request(self._record.id, kind, first, last)

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 
-from .dev import DevPond
+from .dev import FIRST_GROUP, DevPond
 
 CLONE_NEWNET = 0x40000000
 
@@ -33,8 +33,8 @@ class Network:
     def __init__(self, pond: DevPond) -> None:
         assert pond.marked
         self._pond = pond
-        marks = [f"ct state new meta skgid {group} ct mark set {group}"
-                 for group in map(pond.group, pond.ports)]
+        groups = range(FIRST_GROUP, FIRST_GROUP + len(pond.ports) + 1)  # A node may be added.
+        marks = [f"ct state new meta skgid {group} ct mark set {group}" for group in groups]
         self._apply(["add table ip cuts",
                      "add chain ip cuts sent { type filter hook output priority 0; }",
                      "add chain ip cuts arriving { type filter hook input priority 0; }",

@@ -6,7 +6,9 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, Connection, Request
+from .record import DONE, ENDING, REFUSED, Command, Connection, Request
+
+LEASE = 1.0  # A host is not taken for silent within this of its last write.
 
 
 class Leave(NamedTuple):
@@ -26,30 +28,44 @@ class Claim(NamedTuple):
 
 
 class Ownership:
-    """Opening a disk claims it. At a migration's destination, only an acknowledged write does."""
+    """Of one disk, through all its lives.
 
-    def __init__(self, history: History, life: Life) -> None:
-        self._history, self._life = history, life
-        self._opened = [(link, link.opened) for link in life.connections if link.opened is not None]
+    Opening a disk claims it. At a migration's destination, only an acknowledged write does.
+    """
+
+    def __init__(self, history: History, lives: list[Life]) -> None:
+        self._history, self._disk = history, lives[0].disk
+        self._links = [link for life in lives for link in life.connections]
+        self._opened = [(link, link.opened) for link in self._links if link.opened is not None]
+        self._requests = [sent for life in lives for sent in life.requests]
+        self._rewinds = {link.id: later.cause for life, later in itertools.pairwise(lives)
+                         for link in life.connections if later.cause}
         self._migrations = self._find_migrations()
-        changes = sorted((sent for sent in life.requests if sent.kind != "read"),
-                         key=lambda sent: sent.end, reverse=True)
-        first_done = {sent.connection: sent for sent in changes if sent.outcome == DONE}
-        self._claims, visitors = [], set()
+        self._leaves = self._migrations + [
+            Leave(command.words[4], command.start, latest_effect(command))
+            for command in history.runs_of("disk", "attach", self._disk, "--host")
+            if command.outcome != REFUSED]
+        changes = sorted((sent for sent in self._requests if sent.kind != "read"),
+                         key=lambda sent: sent.end)
+        self._done = [sent for sent in changes if sent.outcome == DONE]
+        first_done = {sent.connection: sent for sent in reversed(self._done)}
+        self._claims, self._ousted = [], {link.id: math.inf for link, _ in self._opened}
+        visitors = set()
         for link, opened in self._opened:
-            if not any(leave.host == link.host and leave.start < opened and link.start < leave.end
-                       for leave in self._migrations):
+            if not _overlapping(self._migrations, link, opened):
                 self._claims.append(Claim(link, link.start, opened))
                 continue
             visitors.add(link.id)
             if sent := first_done.get(link.id):
                 self._claims.append(Claim(link, sent.start, sent.end))
         self._switches = [sent for sent in changes if sent.connection in visitors]
-        self._ousted = {link.id: math.inf for link, _ in self._opened}
         for old in self._claims:
-            self._ousted[old.link.id] = min(
-                (new.end for new in self._claims
-                 if new.start > old.end and new.link.host != old.link.host), default=math.inf)
+            self._ousted[old.link.id] = self._claimed_elsewhere(old.link, old.end)
+        for link, opened in self._opened:
+            if link.id in visitors:
+                self._ousted[link.id] = min(self._ousted[link.id], self._unwelcome(link, opened))
+            if rewind := self._rewinds.get(link.id):
+                self._ousted[link.id] = min(self._ousted[link.id], rewind.end)
 
     def fenced_at(self) -> dict[int, float]:
         """For each connection, the time after which its unanswered writes can take no effect.
@@ -63,36 +79,48 @@ class Ownership:
         return fenced
 
     def check(self, findings: Findings) -> None:
-        disk = self._life.disk
-        for sent in self._life.requests:
-            ousted = self._ousted[sent.connection]
-            if sent.kind != "read" and sent.outcome == DONE and sent.start > ousted:
-                findings.broken(Promise.ONE_WRITER, disk, "was owned elsewhere at", ousted,
-                                "and yet acknowledged", sent)
+        for sent in self._requests:
+            ousted, rewind = self._ousted[sent.connection], self._rewinds.get(sent.connection)
             if sent.outcome == "EPERM":
-                findings.check(Promise.NO_ERRORS, self._may_have_migrated(sent), disk, sent)
-        leaves = self._migrations + [
-            Leave(command.words[4], command.start, latest_effect(command))
-            for command in self._history.runs_of("disk", "attach", disk, "--host")
-            if command.outcome != REFUSED]
+                findings.check(Promise.NO_ERRORS, self._may_have_migrated(sent), self._disk, sent)
+            elif sent.outcome == DONE and sent.kind != "read" and sent.start > ousted:
+                findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
+                                ousted, "and yet acknowledged", sent)
+            elif sent.outcome == DONE and rewind and sent.start > rewind.end:
+                findings.broken(Promise.FRESH, "a connection outlived", rewind, "to give", sent)
         for claim in filter(self._was_taken, self._claims):
             host, ousted = claim.link.host, self._ousted[claim.link.id]
-            lifted = min((leave.start for leave in leaves
+            lifted = min((leave.start for leave in self._leaves
                           if leave.host == host and leave.end > claim.start), default=math.inf)
-            for new in self._life.connections:
+            for new in self._links:
                 if new.host == host and ousted < new.start and (new.opened or new.end) < lifted:
                     findings.check(Promise.BARRED, new.opened is None, claim.link,
                                    "lost its disk at", ousted, "and with no attach came", new)
 
+    def _claimed_elsewhere(self, link: Connection, after: float) -> float:
+        return min((new.end for new in self._claims
+                    if new.start > after and new.link.host != link.host), default=math.inf)
+
+    def _unwelcome(self, visitor: Connection, opened: float) -> float:
+        """When another host was seen to own the disk, after the visitor's last leave."""
+        after = max(opened, *(leave.end
+                              for leave in _overlapping(self._leaves, visitor, visitor.end)))
+        links = self._history.connections
+        written = next((sent.end for sent in self._done
+                        if sent.start > after and links[sent.connection].host != visitor.host),
+                       math.inf)
+        return min(written, self._claimed_elsewhere(visitor, after))
+
     def _may_have_migrated(self, sent: Request) -> bool:
-        """Whether a migration's destination had tried to write, before this was answered."""
+        """Whether a migration's destination had tried to write, in this connection's life."""
         links = self._history.connections
         return any(switch.start < sent.end
+                   and self._rewinds.get(switch.connection) is self._rewinds.get(sent.connection)
                    and links[switch.connection].host != links[sent.connection].host
                    for switch in self._switches)
 
     def _find_migrations(self) -> list[Leave]:
-        words = ("disk", "migrate", self._life.disk)
+        words = ("disk", "migrate", self._disk)
         cancels = [command for command in self._history.runs_of(*words, "--cancel")
                    if command.outcome == DONE]
         return [Leave(command.words[4], command.start,
@@ -106,10 +134,26 @@ class Ownership:
         if any(fault.kind in ENDING and old.host in fault.targets
                and claim.start < fault.end < ousted for fault in self._history.faults):
             return False  # Its host had started again, without the link.
+        rewind = self._rewinds.get(old.id)
+        if rewind and rewind.end == ousted and not self._must_bar(rewind, old):
+            return False
         if ousted < old.end:
             return True
         detached = any(command.start < ousted and claim.start < latest_effect(command)
-                       for command in self._history.runs_of("disk", "detach", self._life.disk))
+                       for command in self._history.runs_of("disk", "detach", self._disk))
         reopened = any(link.host == old.host and link.start < ousted and old.end < link.end
                        for link, _ in self._opened)
         return old.dropped and not (detached or reopened)
+
+    def _must_bar(self, rewind: Command, link: Connection) -> bool:
+        """Whether the link's host was away throughout, or had no time to lose the disk before."""
+        away = any(fault.kind in (*ENDING, "freeze") and link.host in fault.targets
+                   and fault.start < rewind.start and rewind.end < fault.end
+                   for fault in self._history.faults)
+        return away or (link.end > rewind.start and any(
+            sent.connection == link.id and sent.start > rewind.end - LEASE for sent in self._done))
+
+
+def _overlapping(leaves: list[Leave], link: Connection, until: float) -> list[Leave]:
+    return [leave for leave in leaves
+            if leave.host == link.host and leave.start < until and link.start < leave.end]

@@ -12,7 +12,6 @@ from .record import DONE, REFUSED, UNANSWERED, Command, Demand, Recorder
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
 COMMAND_LIMIT = 120.0
 NO_ANSWER = "no manager can serve"
-MISSING = "there is no"
 
 Address = Path | tuple[str, int]  # A unix socket, or a port that needs TLS.
 

@@ -14,8 +14,12 @@ DONE = "done"
 REFUSED = "refused"
 UNANSWERED = "unanswered"
 
+TAKEN, MISSING = "exists", "there is no"  # What the refusal of a name says.
+
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
+
+CALM = "every guest writes"  # The demand after which nothing but commands moves a disk.
 
 Run = tuple[int, int, int]  # First sector, end sector, and the stamp that they all bear.
 
@@ -32,6 +36,7 @@ class Connection:
     end: float = 0.0
     error: str = ""
     dropped: bool = False  # Whether it was the host that ended it.
+    sectors: int = 0  # The size that it was told.
 
 
 @dataclass

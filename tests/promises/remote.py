@@ -22,7 +22,7 @@ def main() -> None:
     parser.add_argument("--record", type=Path, required=True, help="a new file")
     parser.add_argument("--seconds", type=float, required=True, help="until all faults are healed")
     parser.add_argument("--seed", type=int, default=1, help="a new one for each load of a cluster")
-    parser.add_argument("--hog", metavar="SIZE", help="now and then, fill a disk of this size")
+    parser.add_argument("--hog", type=int, metavar="MIB", help="now and then, fill such a disk")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record))

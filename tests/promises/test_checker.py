@@ -1,62 +1,12 @@
 """The checker finds a planted violation of each promise, and passes the nearest allowed history."""
 
-import itertools
-import json
-
 import pytest
 
 from .findings import Promise
-from .record import (DONE, REFUSED, UNANSWERED, Command, Connection, Demand, Event, Fault, Request,
-                     Shape)
+from .record import DONE, REFUSED, UNANSWERED, Demand, Event, Fault, Shape
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
-from .verdict import judge
-
-
-class Story:
-    """A record in which each step takes one second, and begins when the last has ended."""
-
-    def __init__(self) -> None:
-        self.events: list[Event] = [Shape(copies=2, nodes=3)]
-        self._clock = itertools.count()
-        self.command("disk create a --size 4K")
-        self.vm = self.open("a", "host0")
-
-    def now(self) -> int:
-        return next(self._clock)
-
-    def command(self, line: str, outcome: str = DONE, output: str = "") -> Command:
-        command = Command(line.split(), self.now(), self.now(), outcome, output)
-        self.events.append(command)
-        return command
-
-    def open(self, export: str, host: str) -> Connection:
-        link = Connection(self.now(), export, host, self.now(), self.now(), end=1e9)
-        self.events.append(link)
-        return link
-
-    def write(self, link: Connection, stamp: int, outcome: str = DONE, at: int = 0) -> Request:
-        kind = "trim" if stamp == ZERO else "write"
-        self.events.append(
-            sent := Request(link.id, kind, at, at + 1, stamp, self.now(), self.now(), outcome))
-        return sent
-
-    def read(self, link: Connection, *stamps: int) -> Request:
-        runs = [(at, at + 1, stamp) for at, stamp in enumerate(stamps)]
-        self.events.append(
-            sent := Request(link.id, "read", 0, len(runs), 0, self.now(), self.now(), DONE, runs))
-        return sent
-
-    def snapshot(self, name: str, *stamps: int) -> Command:
-        command = self.command(f"snapshot create {name}")
-        self.read(self.open(name, "host2"), *stamps)
-        return command
-
-    def expect(self, promise: Promise, planted: bool) -> None:
-        found = {broken for broken, _ in judge([self.events]).violations}
-        assert found == ({promise} if planted else set())
-
-
-both = pytest.mark.parametrize("planted", [False, True])
+from .story import Story, both
+from .verdict import SKEW, judge
 
 
 @both
@@ -197,7 +147,7 @@ def test_source_is_refused_before_the_destination_writes(planted: bool) -> None:
 @both
 def test_snapshots_of_two_disks_are_of_two_instants(planted: bool) -> None:
     story = Story()
-    story.command("disk create b --size 4K")
+    story.command("disk create b --size 4096")
     other = story.open("b", "host1")
     command = story.command("snapshot create a@s b@s")
     story.write(story.vm, 1)
@@ -294,19 +244,111 @@ def test_read_fails(planted: bool) -> None:
 
 
 @both
-@pytest.mark.parametrize("line, outcome, listed", [
-    ("disk rm a", DONE, ["a"]), ("disk rm a", REFUSED, []),
-    ("disk create b", DONE, ["a"]), ("disk create b", REFUSED, ["a", "b"])])
-def test_listing_belies_a_command(planted: bool, line: str, outcome: str,
-                                  listed: list[str]) -> None:
-    story = Story()
-    story.command(line, outcome if planted else UNANSWERED)
-    story.command("disk ls --json", output=json.dumps([{"name": name} for name in listed]))
-    story.expect(Promise.NAMES, planted)
-
-
-@both
 def test_health_does_not_return(planted: bool) -> None:
     story = Story()
     story.events.append(Demand("health is ok", 0, 120, met=not planted))
     story.expect(Promise.PROGRESS, planted)
+
+
+@both
+def test_write_acknowledged_while_other_machines_had_no_power(planted: bool) -> None:
+    story = Story()
+    story.events[0] = Shape(copies=2, nodes=3, epoch=1000)
+    sent = story.write(story.vm, 1)
+    start = 1000 + sent.start - SKEW * (1.1 if planted else 0.9)
+    machines: list[Event] = [Fault("power loss", [f"node {name}"], start, 2000) for name in "ab"]
+    found = [promise for promise, _ in judge([story.events], machines).violations]
+    assert found == [Promise.COPIES] * planted
+
+
+@both
+@pytest.mark.parametrize("outcome", [DONE, UNANSWERED])
+def test_destination_takes_the_disk_after_the_cancel(planted: bool, outcome: str) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    story.command("disk migrate a --cancel", DONE if planted else UNANSWERED)
+    story.write(story.vm, 1)
+    story.write(destination, 2, outcome)
+    story.read(story.open("a", "host2"), 2)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
+@pytest.mark.parametrize("promise", [Promise.ONE_WRITER, Promise.FRESH])
+def test_connection_outlives_a_rollback(planted: bool, promise: Promise) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    command = story.command("disk rollback a@s")
+    sent = story.read(story.vm, ZERO) if promise is Promise.FRESH else story.write(story.vm, 1)
+    if not planted:
+        command.end = sent.end
+    story.expect(promise, planted)
+
+
+@both
+def test_write_of_a_guest_that_was_cut_off_appears_after_the_reset(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    command = story.command("disk reset a --to a@s --force")
+    story.write(story.vm, 1, UNANSWERED)
+    command.end = story.now()
+    story.read(story.open("a", "host1"), 1 if planted else ZERO)
+    story.expect(Promise.CLONES, planted)
+
+
+@both
+def test_guest_that_a_reset_cut_off_reconnects(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    sent = story.write(story.vm, 1)
+    command = story.command("disk reset a --to a@s --force")
+    sent.start = sent.end = command.start = command.end - 0.1
+    story.command("disk attach a --host host0", REFUSED if planted else DONE)
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)
+
+
+@both
+def test_guest_of_a_frozen_host_reconnects_after_a_rollback(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    start = story.now()
+    command = story.command("disk rollback a@s")
+    story.events.append(Fault("freeze", ["host0"], start, command.end + (0.5 if planted else -0.5)))
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)
+
+
+@both
+def test_shrunk_part_returns_when_the_disk_grows_again(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", ZERO)
+    story.write(story.vm, 1, at=1)
+    story.command("disk rollback a@s")
+    story.read(story.open("a", "host0"), ZERO, 1 if planted else ZERO)
+    story.expect(Promise.CLONES, planted)
+
+
+@both
+def test_write_is_lost_in_a_renaming(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.command("disk rename a a.r0")
+    story.read(story.open("a.r0", "host0"), ZERO if planted else 1)
+    story.expect(Promise.DURABLE, planted)
+
+
+@both
+@pytest.mark.parametrize("export", ["b", "b@t"])
+def test_restore_misses_a_trim(planted: bool, export: str) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.snapshot("a@s", 1)
+    story.write(story.vm, ZERO)
+    story.snapshot("a@t", ZERO)
+    for line in ("export-diff a@s f", "export-diff a@t g --from s", "import-diff b f",
+                 "import-diff b g"):
+        story.command(f"disk {line}")
+    story.read(story.open(export, "host0"), 1 if planted else ZERO)
+    story.expect(Promise.BACKUPS, planted)

@@ -3,10 +3,11 @@
 import dataclasses
 from collections.abc import Iterable
 
-from .answers import check_copies, check_errors, check_names
+from .answers import check_copies, check_errors
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
+from .ledger import Ledger
 from .ownership import Ownership
 from .record import Demand, Event, Fault, Shape, only
 
@@ -21,13 +22,15 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         shape = only(Shape, events)[0]
         history = History([*events, *_certain(only(Fault, machines or []), shape.epoch)])
         contents = Contents(history, findings)
-        for life in history.lives:
-            ownership = Ownership(history, life)
+        for lives in history.lives.values():
+            ownership = Ownership(history, lives)
             ownership.check(findings)
-            contents.check(life, ownership.fenced_at())
+            fences = ownership.fenced_at()
+            for life in lives:
+                contents.check(life, fences)
         check_errors(history, findings)
         check_copies(history, shape, findings)
-        check_names(history, shape, findings)
+        Ledger(history, shape.prefix).check(findings)
         _tally(events, findings)
         spans.append(history.commands[-1].end - history.commands[0].start)
     _tally(machines or [], findings)
@@ -45,4 +48,4 @@ def _tally(events: list[Event], findings: Findings) -> None:
     for demand in only(Demand, events):
         findings.check(Promise.PROGRESS, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
-    findings.faults.update(fault.kind for fault in only(Fault, events))
+    findings.faults.update(fault.kind for fault in only(Fault, events) if fault.kind != "absent")

@@ -1,0 +1,177 @@
+"""Holds what commands said, and what listings showed, against each other: promise 7.
+
+Each fact, such as whether a name exists or a disk's size, is a register that commands write.
+"""
+
+import json
+import math
+import re
+from collections import defaultdict
+from typing import Any
+
+from .findings import Findings, Promise
+from .history import History, first_name, latest_effect
+from .record import DONE, MISSING, REFUSED, TAKEN, UNANSWERED, Command, Connection
+from .register import Register, Span
+from .stamp import SECTOR
+
+NO_DISK = re.compile(rf"{MISSING} disk named (\S+);")
+TEMPORARY = ("importing-", "exporting-")
+
+Fact = tuple[str, str]  # What of which name.
+
+
+class Ledger:
+    def __init__(self, history: History, prefix: str) -> None:
+        self._history, self._prefix = history, prefix
+        self._writes: dict[Fact, list[Span]] = defaultdict(list)
+        self._reads: dict[Fact, list[Span]] = defaultdict(list)
+        self._codes: dict[object, int] = {}
+        self._opened = [link for link in history.connections.values() if link.opened is not None]
+        self._sizes = {link.export: link.sectors * SECTOR
+                       for link in self._opened if "@" in link.export}
+        self._retried: set[tuple[str, ...]] = set()
+        for command in history.spoken:
+            self._note_command(command)
+            if command.outcome == UNANSWERED:
+                self._retried.add(tuple(command.words))
+        self._names = [name for what, name in self._writes if what == "existence"]
+        for command in history.spoken:
+            self._note_answer(command)
+        for link in self._opened:
+            self._note_size(link)
+
+    def check(self, findings: Findings) -> None:
+        absent, unknown = self._code(False), self._code(...)
+        values = list(self._codes)
+        for fact, reads in self._reads.items():
+            writes = self._writes[fact]
+            done = [span for span in writes if span.end < math.inf]
+            known = min((span.end for span in done), default=math.inf)
+            if fact[0] == "existence":
+                known = -math.inf
+                writes = [*writes, Span(known, known, absent, "the start")]
+            if any(span.stamp == unknown for span in writes):
+                continue  # A size that no reader saw, in a run that was cut short.
+            reads = [read for read in reads if read.start > known]
+            register = Register(writes, done + reads)
+            for read in reads:
+                write = register.source(read)
+                hider = write and register.hider(write, read)
+                findings.check(Promise.COMMANDS, bool(write and not hider), " of ".join(fact),
+                               "was", values[read.stamp], "for", read.source,
+                               "after", hider and hider.source)
+        self._check_growth(findings)
+
+    def _check_growth(self, findings: Findings) -> None:
+        for command in self._history.runs_of("disk", "resize"):
+            if command.outcome == DONE:
+                life = self._history.life(command.words[2], command.start)
+                size = max((link.sectors * SECTOR for link in life.connections
+                            if link.opened and link.opened < command.start), default=0)
+                findings.check(Promise.COMMANDS, int(command.words[4]) >= size,
+                               command, "shrank a disk of", size)
+
+    def _note_command(self, command: Command) -> None:
+        def put(what: str, name: str, value: object) -> None:
+            self._add(self._writes, command, what, name, value, latest_effect(command))
+
+        def make(name: str, size: object) -> None:
+            put("size", name, size)
+            self._flip(command, name, True)
+
+        if command.outcome == REFUSED:
+            return
+        match command.words:
+            case ["disk", "create", name, "--size", size]:
+                make(name, int(size))
+            case ["clone", parent, name]:
+                make(name, self._size_of(parent))
+            case ["disk", "import" | "import-diff", name, file, *_]:
+                put("size", name, self._size_of(self._history.files[file]))
+                put("existence", name, True)
+                if snapshot := self._history.imported_snapshot(command):
+                    put("existence", snapshot, True)
+            case ["snapshot", "create", *names]:
+                for name in names:
+                    self._flip(command, name, True)
+            case ["disk" | "snapshot", "rm", name]:
+                self._flip(command, name, False)
+            case ["disk", "rename", old, new]:
+                self._flip(command, old, False)
+                self._flip(command, new, True)
+            case ["disk", "resize", name, "--size", size]:
+                put("size", name, int(size))
+            case ["disk", "rollback", snapshot]:
+                put("size", snapshot.partition("@")[0], self._size_of(snapshot))
+            case ["disk", "reset", name, "--to", snapshot, *_]:
+                put("size", name, self._size_of(snapshot))
+            case ["disk", "limit", name, "--weight", weight, "--iops", iops]:
+                put("limits", name, (int(weight), int(iops)))
+            case ["disk", "attach", name, "--host", host] if command.start > self._history.calm:
+                put("owner", name, host)
+            case ["disk", "detach", name] if command.start > self._history.calm:
+                put("owner", name, None)
+
+    def _flip(self, command: Command, name: str, exists: bool) -> None:
+        """A first try that succeeds also says that the name was not yet so."""
+        self._add(self._writes, command, "existence", name, exists, latest_effect(command))
+        if command.outcome == DONE and tuple(command.words) not in self._retried:
+            self._saw(command, "existence", name, not exists)
+
+    def _note_answer(self, command: Command) -> None:
+        match command.outcome, command.words:
+            case "done", ["disk", "ls", "--json"]:
+                disks = [disk for disk in json.loads(command.output)
+                         if disk["name"].startswith(self._prefix)]
+                self._note_listing(command, "", [disk["name"] for disk in disks])
+                for disk in disks:
+                    self._note_disk(command, disk)
+            case "done", ["disk", "info", name, "--json"]:
+                self._saw(command, "existence", name, True)
+                self._note_disk(command, json.loads(command.output))
+            case "done", ["snapshot", "ls", disk, "--json"]:
+                self._note_listing(command, first_name(disk), [
+                    f"{first_name(disk)}@{entry['name']}" for entry in json.loads(command.output)])
+            case "done", ["disk", "rm", disk]:
+                self._note_listing(command, first_name(disk), [])
+            case "refused", ["disk", "create", name, *_] | ["clone", _, name] \
+                    if TAKEN in command.output:
+                self._saw(command, "existence", name, True)
+            case "refused", _ if found := NO_DISK.search(command.output):
+                self._saw(command, "existence", found[1], False)
+
+    def _note_listing(self, command: Command, disk: str, listed: list[str]) -> None:
+        """Of a disk's snapshots, or else of the disks."""
+        known = [name for name in self._names if name.rpartition("@")[0] == disk]
+        for name in {*known, *listed}:
+            self._saw(command, "existence", name, name in listed)
+
+    def _note_disk(self, command: Command, disk: dict[str, Any]) -> None:
+        name, limits = disk["name"], disk["limits"]
+        self._saw(command, "size", name, disk["size"])
+        self._saw(command, "limits", name, (limits["weight"], limits["iops"] or 0))
+        self._saw(command, "owner", name, disk["owner"])
+
+    def _note_size(self, link: Connection) -> None:
+        assert link.opened is not None
+        cut = self._history.cuts.get(link.export)
+        start, end = (cut.start, cut.end) if cut else (link.start, link.opened)
+        self._reads["size", link.export.partition("@")[0]].append(
+            Span(start, end, self._code(link.sectors * SECTOR), link))
+
+    def _saw(self, command: Command, what: str, name: str, value: object) -> None:
+        if not name.rpartition("@")[2].startswith(TEMPORARY):
+            self._add(self._reads, command, what, name, value, command.end)
+
+    def _add(self, spans: dict[Fact, list[Span]], command: Command, what: str, name: str,
+             value: object, end: float) -> None:
+        """Only a disk's existence goes by the name that it has at the time."""
+        name = name if what == "existence" and "@" not in name else first_name(name)
+        spans[what, name].append(Span(command.start, end, self._code(value), command))
+
+    def _size_of(self, snapshot: str) -> object:
+        return self._sizes.get(first_name(snapshot), ...)
+
+    def _code(self, value: object) -> int:
+        return self._codes.setdefault(value, len(self._codes))

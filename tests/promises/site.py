@@ -1,0 +1,52 @@
+"""What a run's operators share."""
+
+import random
+import threading
+import time
+from dataclasses import dataclass, field
+
+from .guest import sweep
+from .pond import Pond
+from .record import DONE, MISSING, REFUSED, TAKEN, UNANSWERED, Command
+
+
+def any_of(names: list[str], rng: random.Random) -> list[str]:
+    """One of a list that other threads change, if it has any."""
+    names = names.copy()
+    return rng.sample(names, min(1, len(names)))
+
+
+@dataclass
+class Site:
+    """Disks and snapshots are listed while their contents can be known."""
+
+    pond: Pond
+    edges: list[int]
+    prefix: str = ""
+    disks: list[str] = field(default_factory=list)
+    snapshots: list[str] = field(default_factory=list)
+    calm: threading.Event = field(default_factory=threading.Event)  # Start nothing new.
+    over: threading.Event = field(default_factory=threading.Event)  # Give up what was started.
+
+    def insist(self, *words: str) -> Command:
+        """Repeats a command until it is answered."""
+        while (command := self.pond.command(*words)).outcome == UNANSWERED:
+            if self.over.wait(0.2):
+                break
+        return command
+
+    def make(self, *words: str) -> bool:
+        """Whether the new name exists, through this command or an unanswered try of it."""
+        command = self.insist(*words)
+        return command.outcome == DONE or (
+            command.outcome == REFUSED and TAKEN in command.output)
+
+    def unmake(self, *words: str) -> bool:
+        """Whether the old name is gone, through this command or an unanswered try of it."""
+        command = self.insist(*words)
+        return command.outcome == DONE or (command.outcome == REFUSED and MISSING in command.output)
+
+    def read_whole(self, export: str, host: str, patience: float) -> bool:
+        deadline = time.monotonic() + patience
+        return DONE == sweep(self.pond, export, host, "read",
+                             lambda: self.over.is_set() or time.monotonic() > deadline)

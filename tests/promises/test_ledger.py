@@ -1,0 +1,75 @@
+"""The checker finds commands whose answers were not true."""
+
+import json
+
+import pytest
+
+from .findings import Promise
+from .record import CALM, DONE, REFUSED, UNANSWERED, Demand
+from .story import Story, both
+
+
+def disk(name: str = "a", **facts: object) -> dict[str, object]:
+    return {"name": name, "size": 4096, "owner": None, "limits": {"weight": 1, "iops": None},
+            **facts}
+
+
+@both
+@pytest.mark.parametrize("line, outcome, listed", [
+    ("disk rm a", DONE, [disk()]),
+    ("disk rm a", REFUSED, []),
+    ("disk create b --size 4096", DONE, [disk()]),
+    ("disk create b --size 4096", REFUSED, [disk(), disk("b")]),
+    ("disk rename a a.r0", DONE, [disk()]),
+    ("disk rename a a.r0", REFUSED, [disk("a.r0")]),
+    ("disk resize a --size 8192", DONE, [disk()]),
+    ("disk resize a --size 8192", REFUSED, [disk(size=8192)]),
+    ("disk limit a --weight 2 --iops 0", DONE, [disk()]),
+    ("disk limit a --weight 1 --iops 9", REFUSED, [disk(limits={"weight": 1, "iops": 9})]),
+    ("disk attach a --host host1", DONE, [disk()]),
+    ("disk attach a --host host1", REFUSED, [disk(owner="host1")])])
+def test_listing_belies_a_command(planted: bool, line: str, outcome: str,
+                                  listed: list[object]) -> None:
+    story = Story()
+    story.events.append(Demand(CALM, 0, story.now(), met=True))
+    story.command("disk limit a --weight 1 --iops 0")
+    story.command("disk detach a")
+    story.command(line, outcome if planted else UNANSWERED)
+    story.command("disk ls --json", output=json.dumps(listed))
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+def test_removed_snapshot_is_listed(planted: bool) -> None:
+    story = Story()
+    story.command("snapshot create a@s")
+    removal = story.command("snapshot rm a@s")
+    listing = story.command("snapshot ls a --json", output='[{"name": "s"}]')
+    if not planted:
+        removal.end = listing.end
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+@pytest.mark.parametrize("line", ["disk rm a", "disk create a --size 4096", "clone a@s a",
+                                  "disk resize a --size 512"])
+def test_what_must_be_refused_succeeds(planted: bool, line: str) -> None:
+    story = Story()
+    story.snapshot("a@s", 0)
+    story.command(line, DONE if planted else REFUSED)
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+def test_refusal_gives_a_false_reason(planted: bool) -> None:
+    story = Story()
+    story.command("disk rm a", REFUSED, f"there is no disk named {'a' if planted else 'b'}; see")
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+def test_new_connection_sees_the_old_size(planted: bool) -> None:
+    story = Story()
+    story.command("disk resize a --size 8192")
+    story.open("a", "host0", sectors=8 if planted else 16)
+    story.expect(Promise.COMMANDS, planted)
