@@ -5,7 +5,7 @@
 namespace millpond::backup {
 namespace {
 
-// NBD counts in 32 bits.
+// NBD counts in 32 bits. A zeroing may be this long only if it asks to be fast.
 constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
 
 template <class T>
@@ -24,10 +24,15 @@ int collect(void* runs, const char* /*context*/, uint64_t /*offset*/, uint32_t* 
   return 0;
 }
 
+// With requests in flight libnbd must not run again, since their buffers may be gone.
+void leave(nbd_handle* handle) {
+  if (nbd_aio_in_flight(handle) == 0) nbd_aio_disconnect(handle, 0);
+  nbd_close(handle);
+}
+
 }  // namespace
 
-Client::Client(const std::string& uri, const std::string& context)
-    : handle_(nbd_create(), nbd_close) {
+Client::Client(const std::string& uri, const std::string& context) : handle_(nbd_create(), leave) {
   CHECK(handle_ != nullptr);
   checked(nbd_add_meta_context(handle_.get(), context.c_str()));
   checked(nbd_connect_uri(handle_.get(), uri.c_str()));
@@ -55,9 +60,10 @@ void Client::write(std::span<const Change> changes) {
   for (const auto& [offset, length, data] : changes) {
     for (uint64_t done = 0; done < length; done += kMostRangeBytes) {
       const uint64_t part = std::min(length - done, kMostRangeBytes);
-      cookies.push_back(
-          checked(data.empty() ? nbd_aio_zero(handle_.get(), part, offset + done, {}, 0)
-                               : nbd_aio_pwrite(handle_.get(), data.data(), part, offset, {}, 0)));
+      cookies.push_back(checked(
+          data.empty()
+              ? nbd_aio_zero(handle_.get(), part, offset + done, {}, LIBNBD_CMD_FLAG_FAST_ZERO)
+              : nbd_aio_pwrite(handle_.get(), data.data(), part, offset, {}, 0)));
     }
   }
   await(cookies);

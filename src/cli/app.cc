@@ -8,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "process/spawn.h"
 
 namespace millpond::cli {
 namespace {
@@ -65,6 +66,7 @@ void log_to_stderr() {
 }  // namespace
 
 int run(std::vector<std::string> arguments) {
+  process::reset_inheritance();
   log_to_stderr();
   Context context;
   CLI::App app("Millpond: a shared, log-structured pool of virtual disks, served over NBD.",

@@ -10,7 +10,6 @@
 #include "cli/staging.h"
 #include "cli/vm_arguments.h"
 #include "config/quantities.h"
-#include "os/files.h"
 
 namespace millpond::cli {
 namespace {
@@ -79,7 +78,6 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     write_whole(file, [&](const fs::path& unfinished) {
       std::ofstream out(unfinished, std::ios::binary);
       bytes = save(out);
-      os::sync_file(unfinished);
     });
   }
   fmt::print(stderr, "Exported {}{}: {} of data in {:.1f} s.\n", arguments.name,

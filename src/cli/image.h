@@ -31,7 +31,7 @@ Image inspect_image(const std::filesystem::path& file, const std::string& format
 
 enum class Target : uint8_t { kNewFile, kZeroedDisk, kUsedDevice };
 
-// Copies `from` to `to`, durably. `on_progress` is given the share that is done, and may throw.
+// Copies `from` to `to`. `on_progress` is given the share that is done, and may throw.
 void convert_image(const Image& from, const Image& to, Target target,
                    const std::function<void(double)>& on_progress);
 

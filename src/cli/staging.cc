@@ -1,12 +1,15 @@
 #include "cli/staging.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <random>
 #include <thread>
 
 #include "cli/output.h"
+#include "os/descriptor.h"
 #include "os/files.h"
 
 namespace millpond::cli {
@@ -114,6 +117,11 @@ void require_writable(const fs::path& file, bool overwrite) {
   if (!overwrite && (fs::is_block_file(file) || fs::file_size(file) != 0)) {
     throw Error(Code::kExists, "{} exists: give --force to write over it", file.string());
   }
+  if (fs::is_block_file(file)) {
+    // O_EXCL refuses a device that is mounted or claimed.
+    const os::Descriptor trial(
+        os::must(open(file.c_str(), O_WRONLY | O_EXCL | O_CLOEXEC), "write over", file.native()));
+  }
 }
 
 pb::SnapshotList snapshots_of(Context& context, const std::string& disk) {
@@ -133,6 +141,15 @@ pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
   return *found;
 }
 
+// A failed write-back is reported once to each descriptor that was open at the time. qemu-img syncs
+// as it ends and ignores the result, so a descriptor opened after that would hear nothing.
+void write_durably(const fs::path& file, const std::function<void()>& write) {
+  const os::Descriptor fd(
+      os::must(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), "write", file.native()));
+  write();
+  os::must(fsync(fd.get()), "sync", file.native());
+}
+
 void write_whole(const fs::path& file, const std::function<void(const fs::path&)>& write) {
   // A VMDK records its own name, so the unfinished file has the final one, in another folder.
   const fs::path folder = file.parent_path() / temporary_name(".millpond-export");
@@ -142,8 +159,10 @@ void write_whole(const fs::path& file, const std::function<void(const fs::path&)
     fs::remove_all(folder, ignored);
   };
   const fs::path unfinished = folder / file.filename();
-  write(unfinished);
-  if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
+  write_durably(unfinished, [&] {
+    write(unfinished);
+    if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
+  });
   fs::rename(unfinished, file);
   os::sync_parent(file);
 }

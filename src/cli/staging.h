@@ -27,7 +27,9 @@ pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
 
 void require_free_name(Context& context, const std::string& name);
 void require_writable(const std::filesystem::path& file, bool overwrite);
-// Replaces `file` with what `write` has made durable at the path that it is given.
+// Makes durable what `write` puts in `file`, which it must not replace.
+void write_durably(const std::filesystem::path& file, const std::function<void()>& write);
+// Replaces `file`, durably, with what `write` puts at the path that it is given.
 void write_whole(const std::filesystem::path& file,
                  const std::function<void(const std::filesystem::path&)>& write);
 

@@ -25,8 +25,10 @@ void copy(std::string_view activity, const Image& from, const Image& to, Target 
 void write_image(std::string_view activity, const Image& from, const fs::path& file,
                  const std::string& format) {
   if (fs::is_block_file(file)) {
-    return copy(activity, from, {.location = file, .format = format},
-                format == "raw" ? Target::kUsedDevice : Target::kNewFile);
+    return write_durably(file, [&] {
+      copy(activity, from, {.location = file, .format = format},
+           format == "raw" ? Target::kUsedDevice : Target::kNewFile);
+    });
   }
   write_whole(file, [&](const fs::path& unfinished) {
     copy(activity, from, {.location = unfinished, .format = format}, Target::kNewFile);

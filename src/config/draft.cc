@@ -93,6 +93,7 @@ void Draft::save() const {
   os::write_private_file(next, text());
   // It holds no secret.
   fs::permissions(next, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  os::sync_file(next);
   fs::rename(next, file_);
   os::sync_parent(file_);
 }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "dev/ports.h"
+#include "os/files.h"
 #include "process/identity.h"
 #include "process/spawn.h"
 
@@ -97,7 +98,7 @@ void launch(const config::Config& config, Process& process) {
   }
   for (const fs::path& dir :
        {process.dir, process.log.parent_path(), process.pid_file.parent_path()}) {
-    if (fs::create_directory(dir)) fs::permissions(dir, fs::perms::owner_all);
+    if (os::create_directories(dir)) fs::permissions(dir, fs::perms::owner_all);
   }
   std::ofstream(process.log, std::ios::app) << kStartMark << '\n';
   process.pid = process::start_detached({fs::read_symlink("/proc/self/exe"), process.role, "--name",

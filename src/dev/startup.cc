@@ -3,6 +3,7 @@
 #include "admin/client.h"
 #include "dev/processes.h"
 #include "io/task_group.h"
+#include "os/files.h"
 #include "os/os.h"
 #include "process/lock.h"
 
@@ -137,7 +138,7 @@ pb::ClusterStatus start_all(const config::Config& config, os::Descriptor lock,
 }  // namespace
 
 pb::ClusterStatus up(const fs::path& dir, const Layout& layout, const OnWait& on_wait) {
-  fs::create_directories(dir);
+  os::create_directories(dir);
   os::Descriptor lock = process::lock_directory(dir);
   const config::Config config = lay_out(dir, layout);
   const bool is_new = !fs::exists(processes(config).front().pid_file);

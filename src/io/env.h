@@ -31,6 +31,8 @@ class Stream {
   virtual size_t backlog() const = 0;
   // Waits until the backlog is at most `limit`, or the stream has ended.
   virtual Task<> drain(size_t limit) = 0;
+  // Sends the backlog, and then whatever marks an orderly end. Nothing may be written after it.
+  virtual Task<> finish() { return drain(0); }
 
   // Ends the stream at once, in both directions, and wakes whoever waits on it.
   virtual void close() = 0;

@@ -211,7 +211,7 @@ Task<> Connection::answer_and_close() {
   co_await mutations_.join();
   co_await inspections_.join();
   co_await close_after(
-      with_timeout(commons_.scheduler, commons_.limits.patience, stream_->drain(0)));
+      with_timeout(commons_.scheduler, commons_.limits.patience, stream_->finish()));
 }
 
 Task<> Connection::close_after(Task<> event) {

@@ -74,9 +74,16 @@ class Handshake {
 
   Task<uint32_t> demand_tls() {
     co_await greet();
+    if ((client_flags_ & kFixedNewstyle) == 0) {
+      throw Error(Code::kDenied, "TLS needs the fixed newstyle handshake");
+    }
     for (;;) {
       co_await from_client(stream_.drain(kMaxUnsentBytes));
       const std::optional<Bytes> payload = co_await from_client(read_option());
+      if (option_ == kOptAbort) {
+        reply(kRepAck);
+        co_await from_client(stream_.drain(0));
+      }
       if (option_ == kOptExportName || option_ == kOptAbort) {
         throw Error(Code::kDenied, "the client did not start TLS");
       }
@@ -231,15 +238,24 @@ class Handshake {
     }
   }
 
+  // Null for a query that selects nothing, which is no error and leaves the others standing.
+  Task<std::unique_ptr<Bitmap>> find_bitmap(const std::string& name, const std::string& query) {
+    if (!query.starts_with(kBitmapContext)) co_return nullptr;
+    auto found = co_await attempt(exports_.open_bitmap(name, query.substr(kBitmapContext.size())));
+    if (found) co_return std::move(*found);
+    const Code code = found.error().code();
+    if (code == Code::kNotFound || code == Code::kInvalid) co_return nullptr;
+    throw rejection_for(found.error());
+  }
+
   // A connection gets one bitmap at most.
   Task<> select_contexts(const std::string& name, const std::set<std::string>& queries) {
     Selection selection{.name = name,
                         .allocation = queries.contains(std::string(kAllocationContext))};
-    const auto bitmap = std::ranges::find_if(
-        queries, [](const std::string& query) { return query.starts_with(kBitmapContext); });
-    if (bitmap != queries.end()) {
-      selection.bitmap =
-          co_await or_reject(exports_.open_bitmap(name, bitmap->substr(kBitmapContext.size())));
+    auto bitmap = queries.begin();
+    for (; bitmap != queries.end(); ++bitmap) {
+      selection.bitmap = co_await find_bitmap(name, *bitmap);
+      if (selection.bitmap) break;
     }
     if (selection.allocation) {
       reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);

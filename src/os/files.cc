@@ -41,6 +41,18 @@ void create_sparse_file(const std::filesystem::path& path, uint64_t size) {
   create(path, {}, size);
 }
 
+bool create_directories(const std::filesystem::path& path) {
+  const std::filesystem::path whole = std::filesystem::absolute(path);
+  if (std::filesystem::is_directory(whole)) return false;
+  os::create_directories(whole.parent_path());
+  if (::mkdir(whole.c_str(), 0777) != 0) {
+    const int number = errno;
+    if (!std::filesystem::is_directory(whole)) throw failure(number, "create", path.native());
+  }
+  sync_parent(whole);
+  return true;
+}
+
 std::string read_private_file(const std::filesystem::path& path) {
   const std::string& name = path.native();
   const Descriptor fd(must(::open(name.c_str(), O_RDONLY | O_CLOEXEC), "open", name));

@@ -14,6 +14,9 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 // Likewise, for a sparse file of zeros.
 void create_sparse_file(const std::filesystem::path& path, uint64_t size);
 
+// Creates `path` and any missing parents, durably. False if it was there. Throws kIo.
+bool create_directories(const std::filesystem::path& path);
+
 // Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
 std::string read_private_file(const std::filesystem::path& path);
 

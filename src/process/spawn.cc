@@ -65,12 +65,21 @@ pid_t start(const Command& command, int out, int err, bool detached) {
 
 int reap(pid_t pid) {
   int status = 0;
-  while (waitpid(pid, &status, 0) < 0 && errno == EINTR) {
-  }
+  while (waitpid(pid, &status, 0) < 0) CHECK(errno == EINTR);
   return status;
 }
 
 }  // namespace
+
+void reset_inheritance() {
+  // While this is ignored, waitpid() learns no child's status.
+  std::signal(SIGCHLD, SIG_DFL);
+  // The next file opened would take a closed one's number, and receive the messages. A result that
+  // goes nowhere is still a failure, so standard output stays unwritable.
+  for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", fd == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
 
 pid_t start_detached(const Command& command, const std::filesystem::path& log) {
   const os::Descriptor file(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));

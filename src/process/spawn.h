@@ -15,6 +15,9 @@ namespace millpond::process {
 // /dev/null, and inherits no descriptors. One that cannot be started throws kNotFound or kIo.
 using Command = std::vector<std::string>;
 
+// Undoes what a parent may have left to this process, and it cannot work with. Call it first.
+void reset_inheritance();
+
 // Starts `command` in a session of its own, with its output appended to `log`.
 pid_t start_detached(const Command& command, const std::filesystem::path& log);
 

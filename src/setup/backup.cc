@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <array>
@@ -21,8 +22,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// etcdctl refuses a flag that one of its variables sets too, and ETCDCTL_API selects other
+// commands.
+void forget_etcdctl_variables() {
+  std::vector<std::string> names;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string_view entry = *each;
+    if (entry.starts_with("ETCDCTL_")) names.emplace_back(entry.substr(0, entry.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+}
+
 // etcdctl logs its steps before it says what went wrong.
 void etcdctl(process::Command arguments) {
+  forget_etcdctl_variables();
   arguments.insert(arguments.begin(), "etcdctl");
   try {
     process::output_of(arguments);
@@ -48,28 +61,40 @@ Task<> require_stopped(Env& env, etcd::MemberAddress self) {
   }
 }
 
+// A transfer is given long, so first see that the member answers `question`.
+Result<> save_from(const std::string& endpoint, const etcd::Credentials& credentials,
+                   const std::string& question, const fs::path& file) {
+  const auto ask = [&](process::Command arguments) {
+    arguments.insert(arguments.end(),
+                     {"--endpoints=https://" + endpoint, "--cacert=" + credentials.authority,
+                      "--cert=" + credentials.certificate, "--key=" + credentials.key});
+    etcdctl(std::move(arguments));
+  };
+  try {
+    ask({"endpoint", question, "--command-timeout=2s"});
+    ask({"snapshot", "save", fs::absolute(file), "--command-timeout=10m"});
+  } catch (const Error& error) {
+    if (error.code() == Code::kNotFound) throw;
+    return std::unexpected(error);
+  }
+  os::sync_parent(file);
+  return {};
+}
+
 }  // namespace
 
 void back_up(const etcd::Options& etcd, const fs::path& file) {
   if (fs::exists(file)) throw Error(Code::kExists, "{} exists: choose another name", file.string());
+  // A member gives its status and a backup from its own state, however far behind that is. Its
+  // health is a linearizable read.
+  for (const std::string& endpoint : etcd.endpoints) {
+    if (save_from(endpoint, etcd.credentials, "health", file)) return;
+  }
   std::vector<std::string> failures;
   for (const std::string& endpoint : etcd.endpoints) {
-    try {
-      // A transfer is given long, so first see that the member answers at all.
-      const auto ask = [&](process::Command arguments) {
-        arguments.insert(
-            arguments.end(),
-            {"--endpoints=https://" + endpoint, "--cacert=" + etcd.credentials.authority,
-             "--cert=" + etcd.credentials.certificate, "--key=" + etcd.credentials.key});
-        etcdctl(std::move(arguments));
-      };
-      ask({"endpoint", "status", "--command-timeout=2s"});
-      ask({"snapshot", "save", fs::absolute(file), "--command-timeout=10m"});
-      return os::sync_parent(fs::absolute(file));
-    } catch (const Error& error) {
-      if (error.code() == Code::kNotFound) throw;
-      failures.push_back(fmt::format("\n  {}: {}", endpoint, error.what()));
-    }
+    const Result<> saved = save_from(endpoint, etcd.credentials, "status", file);
+    if (saved) return spdlog::warn("{} has no quorum, so its backup may be out of date", endpoint);
+    failures.push_back(fmt::format("\n  {}: {}", endpoint, saved.error().what()));
   }
   throw Error(Code::kUnavailable,
               "no member of etcd gave a backup. Run this on a manager's machine.{}",
@@ -80,7 +105,7 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
   const auto& self = *std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
   os::run([&](Env& env) { return require_stopped(env, self); });
   const fs::path directory = member.directory;
-  if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+  if (os::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
   const fs::path unfinished = directory / ("restoring-" + config::random_word());
   const absl::Cleanup tidy = [&] {
     std::error_code ignored;

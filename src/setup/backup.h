@@ -7,7 +7,8 @@
 
 namespace millpond::setup {
 
-// Asks each member in turn until one answers. Throws kExists rather than replace `file`.
+// Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
+// `file`.
 void back_up(const etcd::Options& etcd, const std::filesystem::path& file);
 
 // Makes `file` the data of a stopped member. Members restored from one file form a new cluster,

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "os/descriptor.h"
+#include "os/files.h"
 
 namespace millpond::setup {
 
@@ -19,6 +20,8 @@ void give_tree_to_owner_of(const fs::path& model, const fs::path& tree) {
   }
   os::must(lchown(tree.c_str(), status.st_uid, status.st_gid), "change the owner of",
            tree.string());
+  const fs::file_status kind = fs::symlink_status(tree);
+  if (fs::is_directory(kind) || fs::is_regular_file(kind)) os::sync_file(tree);
 }
 
 }  // namespace millpond::setup

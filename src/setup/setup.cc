@@ -91,7 +91,7 @@ void write_secret(const fs::path& path, const std::string& contents) {
     if (config::read_text(path) == contents) return;
     throw Error(Code::kExists, "{} belongs to another cluster: move it away first", path.string());
   }
-  if (fs::create_directories(path.parent_path()))
+  if (os::create_directories(path.parent_path()))
     fs::permissions(path.parent_path(), fs::perms::owner_all);
   os::write_private_file(path, contents);
 }
@@ -132,7 +132,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
 
   // The file comes last, so that an attempt which fails can be made again.
   config::Config config = draft.parse();
-  fs::create_directories(config.file.parent_path());
+  os::create_directories(config.file.parent_path());
   config::create_root_secrets(config);
   config::issue_missing_certificates(config);
   draft.save();
@@ -167,7 +167,7 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
   if (fs::exists(file) && config::read_text(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
-  fs::create_directories(config.file.parent_path());
+  os::create_directories(config.file.parent_path());
   for (const auto& [key, path] : secrets_of(config, name))
     write_secret(path, invitation.at("secrets").at(key));
   draft.save();

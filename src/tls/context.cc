@@ -38,8 +38,11 @@ struct Context::Callbacks {
 };
 
 // There is no other way in: a server has no certificate, and a client trusts none.
-Context::Context(Key key, std::string identity)
-    : key_(key), identity_(std::move(identity)), context_(SSL_CTX_new(TLS_method())) {
+Context::Context(Key key, std::string identity, uint64_t bytes_per_key)
+    : key_(key),
+      identity_(std::move(identity)),
+      bytes_per_key_(bytes_per_key),
+      context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
   CHECK(context != nullptr);
   CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
@@ -58,13 +61,13 @@ Task<std::unique_ptr<Session>> Context::connect(std::unique_ptr<Stream> stream) 
   Session::Ssl ssl(SSL_new(context_.get()));
   SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl.get());
-  return Session::establish(std::move(ssl), std::move(stream));
+  return Session::establish(std::move(ssl), std::move(stream), bytes_per_key_);
 }
 
 Task<std::unique_ptr<Session>> Context::accept(std::unique_ptr<Stream> stream) const {
   Session::Ssl ssl(SSL_new(context_.get()));
   SSL_set_accept_state(ssl.get());
-  return Session::establish(std::move(ssl), std::move(stream));
+  return Session::establish(std::move(ssl), std::move(stream), bytes_per_key_);
 }
 
 }  // namespace millpond::tls

@@ -13,8 +13,11 @@ namespace millpond::tls {
 
 class Context {
  public:
+  // AES-GCM is good for about 360 GiB (RFC 8446, 5.5), and OpenSSL never changes keys unasked.
+  static constexpr uint64_t kBytesPerKey = 64 * kGiB;
+
   // `identity` is the name that a client gives for the key: QEMU's "username".
-  Context(Key key, std::string identity);
+  Context(Key key, std::string identity, uint64_t bytes_per_key = kBytesPerKey);
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -28,6 +31,7 @@ class Context {
 
   Key key_;
   std::string identity_;
+  uint64_t bytes_per_key_;
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 

@@ -38,7 +38,9 @@ struct Session::Wiring {
   }
 
   static int write(BIO* bio, const char* from, size_t size, size_t* count) {
-    session_of(bio).wire_->write(Bytes::copy(std::string_view(from, size)));
+    Session& session = session_of(bio);
+    session.wire_->write(Bytes::copy(std::string_view(from, size)));
+    session.bytes_under_key_ += size;
     *count = size;
     return 1;
   }
@@ -59,8 +61,12 @@ struct Session::Wiring {
   }
 };
 
-Session::Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire)
-    : wire_(std::move(wire)), ssl_(std::move(ssl)), sealer_(scheduler) {
+Session::Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire,
+                 uint64_t bytes_per_key)
+    : wire_(std::move(wire)),
+      ssl_(std::move(ssl)),
+      bytes_per_key_(bytes_per_key),
+      sealer_(scheduler) {
   BIO* bio = BIO_new(Wiring::method());
   CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -69,9 +75,11 @@ Session::Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire)
   sealer_.spawn(keep_sealing());
 }
 
-Task<std::unique_ptr<Session>> Session::establish(Ssl ssl, std::unique_ptr<Stream> wire) {
+Task<std::unique_ptr<Session>> Session::establish(Ssl ssl, std::unique_ptr<Stream> wire,
+                                                  uint64_t bytes_per_key) {
   Scheduler* scheduler = co_await ThisScheduler();
-  std::unique_ptr<Session> session(new Session(*scheduler, std::move(ssl), std::move(wire)));
+  std::unique_ptr<Session> session(
+      new Session(*scheduler, std::move(ssl), std::move(wire), bytes_per_key));
   co_await session->shake_hands();
   co_return session;
 }
@@ -131,6 +139,13 @@ Task<> Session::drain(size_t limit) {
   }
 }
 
+Task<> Session::finish() {
+  co_await drain(0);
+  // OpenSSL forbids this after a fatal error, and each of those closes the session.
+  if (!closed_) SSL_shutdown(ssl_.get());
+  co_await drain(0);
+}
+
 void Session::close() {
   closed_ = true;
   wire_->close();
@@ -177,6 +192,10 @@ void Session::seal_some() {
 void Session::seal(ByteSpan bytes) {
   size_t count = 0;
   if (bytes.empty() || closed_) return;
+  if (bytes_under_key_ >= bytes_per_key_ &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    bytes_under_key_ = 0;
+  }
   if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &count) != 1) close();
 }
 

@@ -18,13 +18,15 @@ class Session final : public Stream {
  public:
   using Ssl = Owned<SSL, SSL_free>;
 
-  // Runs the handshake that `ssl` is set up for.
-  static Task<std::unique_ptr<Session>> establish(Ssl ssl, std::unique_ptr<Stream> wire);
+  // Runs the handshake that `ssl` is set up for. The sending key changes after `bytes_per_key`.
+  static Task<std::unique_ptr<Session>> establish(Ssl ssl, std::unique_ptr<Stream> wire,
+                                                  uint64_t bytes_per_key);
 
   Task<Bytes> read_some(size_t least, size_t most) override;
   void write(Bytes bytes) override;
   size_t backlog() const override;
   Task<> drain(size_t limit) override;
+  Task<> finish() override;
   Task<> hung_up() override { return wire_->hung_up(); }
   void close() override;
   bool is_local() const override { return wire_->is_local(); }
@@ -36,7 +38,7 @@ class Session final : public Stream {
  private:
   struct Wiring;
 
-  Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire);
+  Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire, uint64_t bytes_per_key);
   Task<> shake_hands();
   Task<> keep_sealing();
   void seal_some();
@@ -44,6 +46,8 @@ class Session final : public Stream {
 
   std::unique_ptr<Stream> wire_;
   Ssl ssl_;
+  const uint64_t bytes_per_key_;
+  uint64_t bytes_under_key_ = 0;
   Bytes sealed_;        // from the wire, for OpenSSL to take
   size_t lacking_ = 0;  // what it last asked for in vain
   os::Inbox opened_;

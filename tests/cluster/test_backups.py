@@ -105,11 +105,33 @@ def test_clients_find_and_use_bitmaps(shared_cluster: Cluster) -> None:
         "qemu:dirty-bitmap:a": [2 * BLOCK, 0, BLOCK, 1],
     }
 
+    hopeful, unknown = nbd.NBD(), ["qemu:dirty-bitmap:", "qemu:dirty-bitmap:0", "base:", "x-y:z"]
+    for context in [*unknown, *answers]:
+        hopeful.add_meta_context(context)
+    hopeful.connect_uri(cluster.uri("seen@b"))
+    assert [c for c in [*unknown, *answers] if hopeful.can_meta_context(c)] == [*answers]
+
     options = f"driver=nbd,server.type=unix,server.path={cluster.socket()},export=seen@b"
     mapping = ["qemu-img", "map", "--output=json", "--image-opts"]
     mapped = json.loads(run(*mapping, f"{options},x-dirty-bitmap=qemu:dirty-bitmap:a").stdout)
     assert [(e["start"], e["length"]) for e in mapped if not e["data"]] == [(2 * BLOCK, BLOCK)]
     run(*mapping, f"{options},x-dirty-bitmap=qemu:dirty-bitmap:none", status=1)
+
+
+def test_a_backups_client_keeps_to_the_protocol(shared_cluster: Cluster, tmp_path: Path) -> None:
+    """It says goodbye, and asks for no slow zeroing that is larger than a payload."""
+    cluster, env = shared_cluster, dict(shared_cluster.env, LIBNBD_DEBUG="1")
+    cluster.create("polite", "64M")
+    cluster.cli("snapshot", "create", "polite@a")
+    with_zeros = cluster.open("polite")
+    with_zeros.zero(64 * MIB, 0)
+    cluster.cli("snapshot", "create", "polite@b")
+    for name, options in (("a", []), ("b", ["--from=a"])):
+        cluster.cli("disk", "export-diff", f"polite@{name}", tmp_path / name, *options)
+        calls = run(MILLPOND, "disk", "import-diff", "politer", tmp_path / name, env=env).stderr
+        assert "nbd_aio_disconnect" in calls
+    zeroings = [line for line in calls.splitlines() if "nbd_aio_zero: enter" in line]
+    assert zeroings and all(f"flags={nbd.CMD_FLAG_FAST_ZERO:#x}" in line for line in zeroings)
 
 
 def test_ten_mebibytes_of_a_tebibyte_restore_on_another_cluster(

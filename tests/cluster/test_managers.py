@@ -114,6 +114,16 @@ def test_attached_disks_carry_on_without_etcd_or_managers(cluster: Cluster) -> N
     exercise(cluster, "b")
 
 
+def test_a_backup_says_when_no_quorum_vouches_for_it(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    assert cluster.cli("metadata", "backup", tmp_path / "sure").stderr == ""
+    cluster.kill("etcd0", "etcd2")
+    assert "out of date" in cluster.cli("metadata", "backup", tmp_path / "unsure").stderr
+    assert (tmp_path / "unsure").exists()
+
+
 def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_path: Path) -> None:
     old, new = os.urandom(MIB), os.urandom(MIB)
     cluster.create("a")

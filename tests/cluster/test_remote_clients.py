@@ -59,6 +59,14 @@ def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_p
     assert_same((tmp_path / "copy").read_bytes(), b"\7" * MIB + data + bytes(7 * MIB))
 
 
+def test_tls_is_shut_down_after_a_goodbye(port: Port) -> None:
+    client, said = port.open(port.uri("d")), list[str]()
+    client.set_debug_callback(lambda _context, message: said.append(message))
+    client.set_debug(True)
+    client.shutdown()
+    assert said and not [line for line in said if "non-properly terminated" in line]
+
+
 def test_a_disk_takes_one_remote_connection_at_a_time(port: Port) -> None:
     first = port.open(port.uri("d"))
     assert not first.can_multi_conn()

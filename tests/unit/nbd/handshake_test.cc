@@ -76,6 +76,40 @@ TEST_F(HandshakeTest, AbortIsAcknowledged) {
   EXPECT_TRUE(client.is_closed());
 }
 
+// Its TLS is a pretence, and leaves the stream as it is.
+class ForcedTlsTest : public ServerTest {
+ protected:
+  ForcedTlsTest() {
+    server.reset();
+    Env& env = world.process("server").env();
+    server.emplace(env, env.listen("server:1"), exports, Limits{});
+    server->serve_remote(env.listen("server:10809"), unchanged);
+  }
+
+  static Task<std::unique_ptr<Stream>> unchanged(std::unique_ptr<Stream> stream) {
+    co_return std::move(stream);
+  }
+};
+
+TEST_F(ForcedTlsTest, OnlyStartTlsAndAbortAreAnswered) {
+  RawClient leaving(world);
+  EXPECT_EQ(leaving.verdict(kOptList), kRepErrTlsRequired);
+  EXPECT_EQ(leaving.verdict(kOptAbort), kRepAck);
+  EXPECT_TRUE(leaving.is_closed());
+
+  RawClient staying(world);
+  EXPECT_EQ(staying.verdict(kOptStartTls, "data"), kRepErrInvalid);
+  EXPECT_EQ(staying.verdict(kOptStartTls), kRepAck);
+  EXPECT_EQ(staying.verdict(kOptStartTls), kRepErrInvalid);
+  EXPECT_EQ(staying.verdict(kOptGo, RawClient::naming("disk")), kRepAck);
+}
+
+TEST_F(ForcedTlsTest, NeedsFixedNewstyle) {
+  RawClient client(world, kNoZeroes);
+  client.send_option(kOptStartTls, "");
+  EXPECT_TRUE(client.is_closed());
+}
+
 TEST_F(HandshakeTest, BadOptionsLeaveTheHandshakeInStep) {
   RawClient client(world);
   EXPECT_EQ(client.verdict(77, "payload"), kRepErrUnsup);

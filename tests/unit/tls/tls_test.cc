@@ -137,6 +137,27 @@ LOOP_TEST(Sessions, EndWhenTheWireIsTamperedWith) {
   EXPECT_EQ(co_await error_of(server->read(3)), Code::kUnavailable);
 }
 
+// What it takes on the wire to send 16 MiB.
+Task<size_t> wire_bytes(Env& env, uint64_t bytes_per_key) {
+  const Context context(Key::generate(), "test", bytes_per_key);
+  Relay relay(env);
+  StreamPair wires = co_await relay.connect();
+  std::vector<Task<std::unique_ptr<Session>>> handshakes;
+  handshakes.push_back(context.connect(std::move(wires.client)));
+  handshakes.push_back(context.accept(std::move(wires.server)));
+  const auto ends = co_await gather(env, std::move(handshakes));
+  const Bytes bytes = noise(16 * kMiB, 1);
+  ends[0]->write(bytes);
+  EXPECT_TRUE(co_await ends[1]->read(bytes.size()) == bytes);
+  co_return relay.seen.size();
+}
+
+LOOP_TEST(Sessions, ChangeKeysAsTheyGo) {
+  constexpr size_t kKeyUpdateBytes = 27;
+  const size_t under_one_key = co_await wire_bytes(env, Context::kBytesPerKey);
+  EXPECT_EQ(co_await wire_bytes(env, 4 * kMiB), under_one_key + 3 * kKeyUpdateBytes);
+}
+
 TEST(Keys, SurviveTheirFile) {
   const os::ScratchDirectory directory;
   const Key key = Key::generate();
