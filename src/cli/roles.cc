@@ -9,6 +9,9 @@
 #include "monitor/sites.h"
 
 #include "cli/role_startup.h"
+#include "host/host.h"
+#include "manager/manager.h"
+#include "node/node.h"
 #include "os/files.h"
 #include "os/os.h"
 

@@ -1,1 +1,1 @@
-millpond_library(cluster meta)
+millpond_library(cluster meta rpc)

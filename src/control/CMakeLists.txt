@@ -1,1 +1,1 @@
-millpond_library(control rpc meta)
+millpond_library(control rpc)

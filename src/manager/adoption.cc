@@ -52,10 +52,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     transaction.erase(meta::disks() / source.id());
   } else {
     if (co_await reader.get(meta::disk_names() / path.disk)) throw meta::disk_exists(path.disk);
-    pb::DiskRef ref;
-    ref.set_disk(disk.id());
-    transaction.expect(meta::disk_names() / path.disk, 0);
-    transaction.put(meta::disk_names() / path.disk, ref);
+    meta::take_name(transaction, path.disk, disk.id());
     disk.set_name(path.disk);
   }
   transaction.erase(meta::disk_names() / source.name());

@@ -57,10 +57,7 @@ Task<bool> commit_disks(meta::Client client, const Mould& mould,
     const pb::Layer layer =
         meta::new_layer(client.env, disk.id(), mould.parent ? &*mould.parent : nullptr);
     disk.set_layer(layer.id());
-    pb::DiskRef ref;
-    ref.set_disk(disk.id());
-    transaction.expect(meta::disk_names() / name, 0);
-    transaction.put(meta::disk_names() / name, ref);
+    meta::take_name(transaction, name, disk.id());
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
   }

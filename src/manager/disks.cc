@@ -37,11 +37,8 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   const Edit edit = [&](pb::Disk& present, meta::Transaction& transaction) {
     if (present.name() == request.new_name()) return false;
     if (present.name() != request.name()) refuse_overtaken(present);
-    pb::DiskRef ref;
-    ref.set_disk(present.id());
     transaction.erase(meta::disk_names() / request.name());
-    transaction.expect(meta::disk_names() / request.new_name(), 0);
-    transaction.put(meta::disk_names() / request.new_name(), ref);
+    meta::take_name(transaction, request.new_name(), present.id());
     present.set_name(request.new_name());
     return true;
   };

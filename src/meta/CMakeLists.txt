@@ -1,1 +1,1 @@
-millpond_library(meta rpc absl::strings)
+millpond_library(meta io absl::strings)

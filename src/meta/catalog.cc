@@ -95,6 +95,13 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
   return layer;
 }
 
+void take_name(Transaction& transaction, std::string_view name, DiskId disk) {
+  pb::DiskRef ref;
+  ref.set_disk(disk);
+  transaction.expect(disk_names() / name, 0);
+  transaction.put(disk_names() / name, ref);
+}
+
 void next_term(pb::Layer& layer) {
   layer.set_term(layer.term() + 1);
   layer.set_floor(0);

@@ -41,6 +41,9 @@ uint64_t new_id(Env& env);
 // of every layer that it has so far loads a chain in a logarithmic number of rounds.
 pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 
+// Has `transaction` give `name`, which it expects to be free, to `disk`.
+void take_name(Transaction& transaction, std::string_view name, DiskId disk);
+
 // Ends the term of the layer's writer: its uncommitted segments become garbage.
 void next_term(pb::Layer& layer);
 
