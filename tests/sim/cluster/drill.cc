@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "meta/keys.h"
-#include "meta/value.h"
+
 #include "sim/checker/contents.h"
 #include "sim/cluster/guest.h"
 
@@ -75,16 +75,10 @@ Task<> node_drill(Stage& stage) {
 }
 
 std::string owner_of(Stage& stage, const std::string& name) {
-  pb::ReadRequest request;
-  request.add_ranges()->set_begin(meta::disks().text);
-  request.mutable_ranges(0)->set_end(meta::disks().text + "\xff");
-  const pb::ReadReply reply = stage.cluster.store().read_now(request);
-  pb::Disk disk;
-  for (const pb::Entry& entry : reply.results(0).entries()) {
-    meta::decode_value(entry, disk);
-    if (disk.name() == name) break;
-  }
-  return disk.owner();
+  const std::vector<pb::Disk> disks = stage.cluster.store().records(meta::disks());
+  const auto disk = std::ranges::find(disks, name, &pb::Disk::name);
+  CHECK(disk != disks.end());
+  return disk->owner();
 }
 
 // The client follows the disk only once it has moved, so that it does not cause the move.

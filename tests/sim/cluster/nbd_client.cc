@@ -1,19 +1,11 @@
 #include "sim/cluster/nbd_client.h"
 
+#include "sim/world/nbd_wire.h"
+
 namespace millpond::sim {
 
-namespace {
-
-template <Fixed T>
-std::string wire(T value) {
-  return std::string(Bytes::copy(bytes_of(value)).text());
-}
-
-std::string counted(std::string_view text) {
-  return wire(nbd::Big32(text.size())) + std::string(text);
-}
-
-}  // namespace
+using nbd::counted;
+using nbd::wire;
 
 Task<NbdClient> NbdClient::open(Env& env, std::string socket, std::string name, bool structured) {
   NbdClient client(co_await env.connect(std::move(socket)), structured);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "meta/store.h"
+#include "meta/client.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {
@@ -24,6 +24,19 @@ class MemoryStore final : public meta::Store {
   // The same, at once and without faults. Both throw kInvalid for what etcd would refuse.
   pb::ReadReply read_now(const pb::ReadRequest& request) const;
   pb::CommitReply commit_now(const pb::CommitRequest& request);
+
+  // Every record under `prefix`, likewise.
+  template <class Record>
+  std::vector<Record> records(const meta::Prefix<Record>& prefix) const {
+    pb::ReadRequest request;
+    *request.add_ranges() = meta::prefix_range(prefix.text);
+    const pb::ReadReply reply = read_now(request);
+    std::vector<Record> found;
+    for (const pb::Entry& entry : reply.results(0).entries()) {
+      meta::decode_value(entry, found.emplace_back());
+    }
+    return found;
+  }
 
   Revision revision() const { return revision_; }
   // Forgets the history before `revision`.

@@ -1,8 +1,7 @@
 #include "unit/host/site.h"
 
-#include "meta/client.h"
 #include "meta/keys.h"
-#include "meta/value.h"
+
 #include "sim/cluster/audit.h"
 
 namespace millpond::host {
@@ -95,27 +94,15 @@ Site::Site() : world(GetParam()), plan(quiet_plan()) {
   spare = member_of(epoch.members().at(2).node());
 }
 
-template <class Record>
-std::vector<Record> Site::list(const std::string& prefix) {
-  pb::ReadRequest request;
-  *request.add_ranges() = meta::prefix_range(prefix);
-  const pb::ReadReply reply = cluster.store().read_now(request);
-  std::vector<Record> records;
-  for (const pb::Entry& entry : reply.results(0).entries()) {
-    meta::decode_value(entry, records.emplace_back());
-  }
-  return records;
-}
-
 sim::Member* Site::member_of(NodeId node) {
-  const std::vector<pb::Node> records = list<pb::Node>(meta::nodes().text);
+  const std::vector<pb::Node> records = cluster.store().records(meta::nodes());
   const std::string& name = std::ranges::find(records, node, &pb::Node::id)->name();
   const std::vector<sim::Member*> members = cluster.members(sim::Role::kNode);
   return *std::ranges::find(members, name, &sim::Member::name);
 }
 
 pb::Disk Site::record(const std::string& disk) {
-  for (const pb::Disk& found : list<pb::Disk>(meta::disks().text)) {
+  for (const pb::Disk& found : cluster.store().records(meta::disks())) {
     if (found.name() == disk) return found;
   }
   return {};

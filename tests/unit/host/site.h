@@ -101,8 +101,6 @@ class Site : public testing::TestWithParam<int> {
   sim::Member* spare = nullptr;
 
  private:
-  template <class Record>
-  std::vector<Record> list(const std::string& prefix);
   sim::Member* member_of(NodeId node);
 };
 

@@ -74,14 +74,7 @@ class Site : public testing::Test {
 
   template <class Record>
   std::vector<Record> records(const meta::Prefix<Record>& prefix) const {
-    pb::ReadRequest request;
-    *request.add_ranges() = meta::prefix_range(prefix.text);
-    const pb::ReadReply reply = store.read_now(request);
-    std::vector<Record> found;
-    for (const pb::Entry& entry : reply.results(0).entries()) {
-      meta::decode_value(entry, found.emplace_back());
-    }
-    return found;
+    return store.records(prefix);
   }
   pb::Disk disk(const std::string& name) const;
   size_t owned(const std::string& host) const { return records(meta::owned_by(host)).size(); }

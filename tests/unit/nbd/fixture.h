@@ -5,17 +5,11 @@
 #include <gmock/gmock.h>
 
 #include "nbd/server.h"
+#include "sim/world/nbd_wire.h"
 #include "sim/world/world.h"
 #include "unit/nbd/memory_exports.h"
 
 namespace millpond::nbd {
-
-template <Fixed T>
-std::string wire(const T& value) {
-  return std::string(Bytes::copy(bytes_of(value)).text());
-}
-
-inline std::string counted(const std::string& text) { return wire(Big32(text.size())) + text; }
 
 class RawClient {
  public:
