@@ -1,91 +1,61 @@
 #!/usr/bin/python3
 """Times operators' commands, takeover and a cold start on a local cluster with many disks.
 
-    bench/metadata.py DIR --disks 12000 --hosts 400 --attach 12000
-    bench/metadata.py DIR --disks 120000 --hosts 40 --attach 1200 --commit-rates 2000 8000
+    bench/metadata.py --disks 12000 --hosts 400 --attach 12000
+    bench/metadata.py --disks 120000 --hosts 40 --attach 1200 --commit-rates 2000 8000
 
 Prints one line a measurement, with the CPU time that the managers and etcd spent on it.
-DIR must not exist, and is removed at the end.
+The cluster lives under $TMPDIR.
 """
 
 import argparse
-import json
 import os
-import shutil
 import signal
 import subprocess
 import time
-from collections import Counter
 from contextlib import contextmanager
-from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Iterator
 
-BUILD = Path(__file__).resolve().parents[1] / "build"
+from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, usage_of, wait_until
+
 IMAGES = 30
 NAMES_PER_COMMAND = 20000
+PATIENCE = 600
 
 
 class Site:
-    def __init__(self, directory: Path) -> None:
-        self.dir = directory
-        self.config = directory / "millpond.toml"
-        self.processes: list[Any] = []
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.cli = cluster, cluster.cli
+        self.pids: dict[str, list[int]] = {"manager": [], "etcd": []}
 
-    def cli(self, *words: object, check: bool = True) -> str:
-        command = [str(word) for word in (BUILD / "millpond", *words)]
-        environment = dict(os.environ, MILLPOND_CONFIG=str(self.config))
-        result = subprocess.run(command, env=environment, capture_output=True, text=True)
-        if check and result.returncode != 0:
-            raise SystemExit(f"{' '.join(command[:4])} failed: {result.stderr[:1000]}")
-        return result.stdout
+    def up(self, **flags: object) -> None:
+        self.cluster.up(**flags)
+        for role in self.pids:
+            self.pids[role] = [each["pid"] for each in self.cluster.processes(role).values()]
 
-    def json(self, *words: object) -> Any:
-        return json.loads(self.cli(*words, "--json", check=False))
+    def kill_all(self) -> None:
+        self.cluster.kill_all()
+        self.pids = {role: [] for role in self.pids}
 
-    def up(self, *flags: object) -> None:
-        self.cli("dev", "up", self.dir, *flags)
-        self.processes = self.json("dev", "ps", self.dir)
-
-    def running(self) -> list[int]:
-        return [process["pid"] for process in self.json("dev", "ps", self.dir) if process["pid"]]
-
-    def usage(self) -> tuple[Counter[str], Counter[str]]:
-        """CPU ticks and resident pages, by role."""
-        ticks: Counter[str] = Counter()
-        pages: Counter[str] = Counter()
-        for process in self.processes:
-            if process["role"] in ("manager", "etcd"):
-                fields = Path(f"/proc/{process['pid']}/stat").read_text().rpartition(")")[2].split()
-                ticks[process["role"]] += int(fields[11]) + int(fields[12])
-                pages[process["role"]] += int(fields[21])
-        return ticks, pages
+    def usage(self, role: str) -> tuple[float, int]:
+        usages = [usage_of(pid) for pid in self.pids[role]]
+        return sum(seconds for seconds, _ in usages), sum(size for _, size in usages)
 
     @contextmanager
     def timed(self, what: str) -> Iterator[None]:
-        before, began = self.usage()[0], time.monotonic()
+        before, began = {role: self.usage(role)[0] for role in self.pids}, time.monotonic()
         yield
-        took = time.monotonic() - began
-        ticks, pages = self.usage()
-        costs = (
-            f"{role} {(ticks[role] - before[role]) / os.sysconf('SC_CLK_TCK'):6.2f} s "
-            f"{pages[role] * os.sysconf('SC_PAGE_SIZE') >> 20:5} MiB"
-            for role in ("manager", "etcd")
-        )
-        print(f"{what:40} {took:7.2f} s   ", "   ".join(costs), flush=True)
+        line = f"{what:40} {time.monotonic() - began:7.2f} s "
+        for role in self.pids:
+            seconds, size = self.usage(role)
+            line += f"   {role} {seconds - before[role]:6.2f} s {size // MIB:5} MiB"
+        print(line, flush=True)
 
     def time(self, what: str, *words: object) -> None:
         # A listing at an unchanged revision would not ask etcd at all.
-        self.cli("disk", "create", f"change{time.monotonic_ns()}", "--size", "1M")
+        self.cluster.create(f"change{time.monotonic_ns()}", "1M")
         with self.timed(what):
-            self.cli(*words, check=words[0] != "status")
-
-
-def wait_until(done: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 600
-    while not done():
-        if time.monotonic() > deadline:
-            raise SystemExit("gave up waiting")
-        time.sleep(0.05)
+            self.cli(*words)
 
 
 def populate(site: Site, disks: int) -> list[str]:
@@ -114,32 +84,29 @@ def measure_commands(site: Site, names: list[str]) -> None:
 
 def measure_failures(site: Site, attached: int) -> None:
     def served() -> int:
-        return sum(host["disks"] for host in site.json("status")["hosts"] if host["up"])
+        return sum(host["disks"] for host in site.cluster.status()["hosts"] if host["up"])
 
     def takeovers() -> int:
-        return sum(log.read_text().count("taking over disk") for log in site.dir.glob("logs/host*"))
+        logs = site.cluster.dir.glob("logs/host*")
+        return sum(log.read_text().count("taking over disk") for log in logs)
 
-    hosts = site.json("status")["hosts"]
+    hosts = site.cluster.status()["hosts"]
     stranded: int = next(host["disks"] for host in hosts if host["name"] == "host0")
-    victim = next(process["pid"] for process in site.processes if process["name"] == "host0")
+    victim = site.cluster.processes()["host0"]["pid"]
     expected = takeovers() + stranded
     with site.timed(f"takeover of {stranded} disks"):
         os.kill(victim, signal.SIGKILL)
-        wait_until(lambda: takeovers() >= expected)
-    for pid in site.running():
-        os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not site.running())
-    site.processes = []
+        wait_until(lambda: takeovers() >= expected, "the takeovers", PATIENCE)
+    site.kill_all()
     with site.timed(f"cold start, until {attached} disks serve"):
         site.up()
-        wait_until(lambda: served() >= attached)
+        wait_until(lambda: served() >= attached, "the cold start", PATIENCE)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("dir", type=Path)
     parser.add_argument("--disks", type=int, default=12000)
     parser.add_argument("--attach", type=int, default=1200)
     parser.add_argument("--hosts", type=int, default=40)
@@ -147,11 +114,10 @@ def main() -> None:
     parser.add_argument("--etcd", type=int, default=1)
     parser.add_argument("--commit-rates", type=int, nargs="*", default=[])
     options = parser.parse_args()
-    options.dir.mkdir(parents=True)
-    site = Site(options.dir.resolve())
-    try:
-        site.up("--hosts", options.hosts, "--managers", options.managers, "--etcd", options.etcd,
-                "--log-size", "128M", "--pool-size", "4G")
+    with scratch_cluster() as cluster:
+        site = Site(cluster)
+        site.up(hosts=options.hosts, managers=options.managers, etcd=options.etcd,
+                log_size="128M", pool_size="4G")
         names = populate(site, options.disks)[:options.attach]
         with site.timed(f"attach {len(names)}"):
             for first in range(0, len(names), NAMES_PER_COMMAND):
@@ -162,11 +128,8 @@ def main() -> None:
         for rate in options.commit_rates:
             program = next(BUILD.glob("bench/**/metadata_commits/metadata_commits"))
             with site.timed(f"{rate} commits a second"):
-                subprocess.run([program, site.config, str(rate), "10"], check=True)
+                subprocess.run([program, cluster.config, str(rate), "10"], check=True)
         measure_failures(site, len(names))
-    finally:
-        site.cli("dev", "down", site.dir, check=False)
-        shutil.rmtree(site.dir)
 
 
 if __name__ == "__main__":

@@ -5,12 +5,10 @@
 """
 
 import argparse
-import os
 import time
-from pathlib import Path
 from typing import Any
 
-from scratch_cluster import Cluster, scratch_cluster
+from scratch_cluster import Cluster, scratch_cluster, usage_of
 from watching import fetch, setting, start_browser
 
 IMAGES = 30
@@ -22,16 +20,11 @@ ACTIONS = {
 }
 
 
-def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def print_cpu(cluster: Cluster, title: str, seconds: float) -> None:
     pids = {name: p["pid"] for name, p in cluster.processes().items() if name in SHOWN}
-    before = {name: cpu_seconds(pid) for name, pid in pids.items()}
+    before = {name: usage_of(pid)[0] for name, pid in pids.items()}
     time.sleep(seconds)
-    shares = (f"{n} {(cpu_seconds(p) - before[n]) / seconds:.2%}" for n, p in pids.items())
+    shares = (f"{n} {(usage_of(p)[0] - before[n]) / seconds:.2%}" for n, p in pids.items())
     print(f"{title}: {', '.join(shares)}", flush=True)
 
 

@@ -3,10 +3,10 @@
 //
 // Open loop: latency counts from when a commit was due. Each one compares and rewrites two scratch
 // records, of the sizes of a disk's and a layer's, which are erased at the end.
-#include <algorithm>
 #include <cstdlib>
 #include <deque>
 
+#include "base/histogram.h"
 #include "cluster/uplink.h"
 #include "config/config.h"
 #include "io/task_group.h"
@@ -26,8 +26,8 @@ struct Run {
   Duration period;  // of one writer
   Time start;
   Time end;
-  std::vector<Duration> normal;
-  std::vector<Duration> urgent;
+  Histogram normal;
+  Histogram urgent;
 };
 
 pb::Layer filler(size_t bytes) {
@@ -51,7 +51,7 @@ Task<> write_in_turn(Run& run, meta::Client client, size_t writer) {
     transaction.put(scratch / "disk", filler(kDiskBytes));
     transaction.put(scratch / "layer", filler(kLayerBytes));
     revision = (co_await transaction.commit()).value();
-    if (due >= run.start) (urgent ? run.urgent : run.normal).push_back(run.env.now() - due);
+    if (due >= run.start) (urgent ? run.urgent : run.normal).record(run.env.now() - due);
   }
   co_await run.env.sleep_until(run.end + 1s);
   meta::Transaction transaction(client);
@@ -59,13 +59,6 @@ Task<> write_in_turn(Run& run, meta::Client client, size_t writer) {
   transaction.erase(scratch / "disk");
   transaction.erase(scratch / "layer");
   co_await attempt(transaction.commit());
-}
-
-double percentile_ms(std::vector<Duration>& samples, double share) {
-  if (samples.empty()) return 0;
-  std::ranges::sort(samples);
-  const auto index = static_cast<size_t>(share * static_cast<double>(samples.size() - 1));
-  return std::chrono::duration<double, std::milli>(samples[index]).count();
 }
 
 Task<> measure(Env& env, const config::Config& config, int rate, int seconds) {
@@ -87,8 +80,8 @@ Task<> measure(Env& env, const config::Config& config, int rate, int seconds) {
   co_await run_all(env, std::move(writers));
   fmt::print(R"({{"per_second": {}, "p50_ms": {:.1f}, "p99_ms": {:.1f}, "urgent_p99_ms": {:.1f}}})"
              "\n",
-             (run.normal.size() + run.urgent.size()) / seconds, percentile_ms(run.normal, 0.5),
-             percentile_ms(run.normal, 0.99), percentile_ms(run.urgent, 0.99));
+             (run.normal.count() + run.urgent.count()) / seconds, in_ms(run.normal.quantile(0.5)),
+             in_ms(run.normal.quantile(0.99)), in_ms(run.urgent.quantile(0.99)));
 }
 
 }  // namespace
