@@ -135,7 +135,7 @@ def write_to_clones(settings: Settings, store: Store, stem: str, **shape: object
     before = cpu_seconds(pids)
     options = {"rw": "randwrite", "iodepth": DEPTH, **shape, **settings.timed()}
     result, device = with_device_speed(settings, partial(fio, clones, store.env, **options))
-    store.finish_writes(stem, DISKS)
+    store.finish_writes(store.clone_names(stem, DISKS))
     return {
         "writes/s": result.per_second,
         "server CPU a write, us": (cpu_seconds(pids) - before) * 1e6 / result.requests,
@@ -201,31 +201,33 @@ def uncached_reads(settings: Settings, store: Store) -> Metrics:
         return read_each_block_once(settings, disks, store.env)
 
 
-def write_and_read(
-    settings: Settings, targets: Sequence[FioTarget], env: dict[str, str], **how: object
-) -> Metrics:
-    options = {"bs": "1M", "iodepth": DEPTH, "size": settings.data_bytes}
-    write = partial(fio, targets, env, rw="write", **options, **how)
-    written, device = with_device_speed(settings, write)
-    read = fio(targets, env, rw="read", **options)
-    return {
-        "write, MiB/s": written.mib_per_second,
-        DEVICE_WRITES: device,
-        "read, MiB/s": read.mib_per_second,
-    }
+def stream(settings: Settings, target: FioTarget, env: dict[str, str], **how: object) -> Result:
+    return fio([target], env, bs="1M", iodepth=DEPTH, size=settings.data_bytes, **how)
 
 
 def sequential(settings: Settings, store: Store) -> Metrics:
-    size = settings.data_bytes
     with store.running():
-        disk = store.create("disk", size)
-        return write_and_read(settings, [disk], store.env)
+        disk = store.create("disk", settings.data_bytes)
+        write = partial(stream, settings, disk, store.env, rw="write")
+        written, device = with_device_speed(settings, write)
+        began = time.monotonic()
+        store.finish_writes(["disk"])
+        seconds = written.requests / written.per_second + time.monotonic() - began
+        store.empty_caches(["disk"])
+        read = stream(settings, disk, store.env, rw="read")
+    return {
+        "write, MiB/s": written.mib_per_second,
+        "write until destaged, MiB/s": settings.data_bytes / MIB / seconds,
+        DEVICE_WRITES: device,
+        "read, MiB/s": read.mib_per_second,
+    }
 
 
 def import_and_export(settings: Settings, store: Store) -> Metrics:
     def speed(copy: Callable[[str, Path], None], file: Path) -> float:
         began = time.monotonic()
         copy("disk", file)
+        run("sync", file)  # or an export might be timed only as far as the page cache
         return settings.data_bytes / MIB / (time.monotonic() - began)
 
     with store.running(), tempfile.TemporaryDirectory(dir=settings.scratch) as folder:
@@ -292,8 +294,11 @@ def raw_reads(settings: Settings) -> Metrics:
 
 def raw_sequential(settings: Settings) -> Metrics:
     """Each write is durable, as a store's must be. Unsynced ones would measure a cache."""
-    with raw_files(settings, 1) as files:
-        return write_and_read(settings, files, {}, sync="dsync")
+    with raw_files(settings, 1) as (file,):
+        return {
+            "write, MiB/s": stream(settings, file, {}, rw="write", sync="dsync").mib_per_second,
+            "read, MiB/s": stream(settings, file, {}, rw="read").mib_per_second,
+        }
 
 
 def raw_bandwidth(settings: Settings) -> Metrics:

@@ -42,8 +42,12 @@ class Store(ABC):
     def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
         """Clones of a new snapshot of the disk."""
 
-    def finish_writes(self, stem: str, count: int) -> None:
-        """Does whatever work the writes to those clones have left for later."""
+    @staticmethod
+    def clone_names(stem: str, count: int) -> list[str]:
+        return [f"{stem}-{i + 1:04}" for i in range(count)]
+
+    def finish_writes(self, names: Sequence[str]) -> None:
+        """Does whatever work the writes to those disks have left for later."""
 
     @abstractmethod
     def import_file(self, name: str, file: Path) -> None:
@@ -132,12 +136,8 @@ class Millpond(Store):
         self.cli("clone", f"{name}@{stem}", stem, "--count", count)
         return [self.attach(clone) for clone in self.clone_names(stem, count)]
 
-    @staticmethod
-    def clone_names(stem: str, count: int) -> list[str]:
-        return [f"{stem}-{i + 1:04}" for i in range(count)]
-
-    def finish_writes(self, stem: str, count: int) -> None:
-        self.cli("disk", "detach", *self.clone_names(stem, count))
+    def finish_writes(self, names: Sequence[str]) -> None:
+        self.cli("disk", "detach", *names)
 
     def import_file(self, name: str, file: Path) -> None:
         self.cli("disk", "import", name, file)
@@ -146,7 +146,7 @@ class Millpond(Store):
         self.cli("disk", "export", name, file)
 
     def empty_caches(self, names: Sequence[str]) -> None:
-        self.cli("disk", "detach", *names)
+        self.finish_writes(names)
         self.cli("dev", "down", self.dir)
         self.cli("dev", "up", self.dir)
 
@@ -196,9 +196,10 @@ class Ceph(Store):
 
     def clone(self, name: str, stem: str, count: int) -> list[FioTarget]:
         self.rbd("snap", "create", f"{name}@{stem}")
-        for i in range(count):
-            self.rbd("clone", f"{name}@{stem}", f"{stem}-{i}")
-        return [self.target(f"{stem}-{i}") for i in range(count)]
+        clones = self.clone_names(stem, count)
+        for clone in clones:
+            self.rbd("clone", f"{name}@{stem}", clone)
+        return [self.target(clone) for clone in clones]
 
     def import_file(self, name: str, file: Path) -> None:
         self.rbd("import", "--no-progress", file, name)
