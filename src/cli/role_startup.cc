@@ -8,13 +8,7 @@ namespace millpond::cli {
 
 namespace fs = std::filesystem;
 
-void make_parent(const fs::path& path) {
-  const fs::path parent = path.parent_path();
-  if (fs::exists(parent)) return;
-  make_parent(parent);
-  fs::create_directory(parent);
-  os::sync_parent(parent);
-}
+void make_parent(const fs::path& path) { os::create_directories(path.parent_path()); }
 
 Task<> either(Env& env, Task<> one, Task<> other) {
   const Promise<> ended;

@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "etcd/certificates.h"
+#include "os/files.h"
 
 namespace millpond::config {
 namespace {
@@ -20,7 +21,7 @@ void create_root_secrets(const Config& config) {
   if (!fs::exists(config.key_file)) tls::Key::generate().save(config.key_file);
   const fs::path authority = config.etcd.credentials.authority;
   if (fs::exists(authority)) return;
-  fs::create_directories(authority.parent_path());
+  os::create_directories(authority.parent_path());
   fs::permissions(authority.parent_path(), fs::perms::owner_all);
   etcd::create_authority(authority.parent_path());
 }

@@ -126,8 +126,9 @@ def test_a_backups_client_keeps_to_the_protocol(shared_cluster: Cluster, tmp_pat
     with_zeros = cluster.open("polite")
     with_zeros.zero(64 * MIB, 0)
     cluster.cli("snapshot", "create", "polite@b")
-    for name, options in (("a", []), ("b", ["--from=a"])):
-        cluster.cli("disk", "export-diff", f"polite@{name}", tmp_path / name, *options)
+    cluster.cli("disk", "export-diff", "polite@a", tmp_path / "a")
+    cluster.cli("disk", "export-diff", "polite@b", tmp_path / "b", "--from=a")
+    for name in "ab":
         calls = run(MILLPOND, "disk", "import-diff", "politer", tmp_path / name, env=env).stderr
         assert "nbd_aio_disconnect" in calls
     zeroings = [line for line in calls.splitlines() if "nbd_aio_zero: enter" in line]

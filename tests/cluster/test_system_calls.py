@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import MIB, MILLPOND, Cluster, run
+from cluster import MIB, MILLPOND, Cluster, assert_same, run
 from test_setup import Site
 
 
@@ -50,6 +50,21 @@ def test_an_export_is_open_before_it_is_written(pond: Cluster, tmp_path: Path) -
     assert re.search(opened_spawned_synced, (tmp_path / "log").read_text(), re.DOTALL)
 
 
+def test_an_export_spares_a_device_that_is_in_use(pond: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "backing").write_bytes(b"x" * 4 * MIB)
+    if os.geteuid() != 0 or run("losetup", "--find", status=None).returncode != 0:
+        pytest.skip("no loop device can be made here")
+    device = run("losetup", "--find", "--show", tmp_path / "backing").stdout.strip()
+    try:
+        with open(os.open(device, os.O_RDONLY | os.O_EXCL), "rb") as claimed:  # as a mount does
+            assert "busy" in pond.refused("disk", "export", "d@s", device, "--force")
+            assert claimed.read(4) == b"xxxx"
+        pond.cli("disk", "export", "d@s", device, "--force")
+        assert_same((tmp_path / "backing").read_bytes(), pond.read("d@s", 0, 4 * MIB))
+    finally:
+        run("losetup", "--detach", device)
+
+
 def test_a_failed_copy_is_noticed_with_sigchld_ignored(pond: Cluster, tmp_path: Path) -> None:
     (tmp_path / "qemu-img").write_text("#!/bin/sh\necho no room >&2; exit 1\n")
     (tmp_path / "qemu-img").chmod(0o755)
@@ -82,6 +97,13 @@ def test_set_up_syncs_every_name_that_it_makes(tmp_path: Path) -> None:
         elif call := re.match(r"fsync\(\d+<(.+)>", line):
             unsynced.discard(Path(call[1]))
     assert changes > 10 and not unsynced
+
+
+def test_a_metadata_backup_is_synced_before_it_is_named(pond: Cluster, tmp_path: Path) -> None:
+    words = [MILLPOND, "metadata", "backup", tmp_path / "db"]
+    traced(pond, tmp_path / "log", ["-f", "-y", "-e", "trace=fsync,/rename"], *words)
+    in_order = rf"fsync\(\d+<\S+/db.part>.*rename.*fsync\(\d+<{re.escape(str(tmp_path))}>"
+    assert re.search(in_order, (tmp_path / "log").read_text(), re.DOTALL)
 
 
 def test_a_metadata_backup_ignores_etcdctls_variables(pond: Cluster, tmp_path: Path) -> None:
