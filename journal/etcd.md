@@ -29,3 +29,26 @@ The first test of this hung. It promoted a learner, killed all three members a m
 the other two never elected a leader. Their logs showed one of them applying the earlier removal only after
 its restart: a member syncs its commit index only along with a later entry, so it had come back with an old
 list of voters. A start now ends by writing an empty entry through every member.
+
+## Old disks with no quorum
+
+That left a hole. Members 0 and 1 hold a commit, all stop, 0 is put back to an old copy, and 0 and 2 elect a
+leader without it. `Members.AnOldDiskOutvotesNoCommit` stages this with the copy taken while 2 is down. Then 0
+and 2 hold exactly what they would if the commit had never been made, so no comparison between the two, and
+nothing that 2 remembers, can show it. Only the third member knows.
+
+| Option | Verdict |
+|---|---|
+| Members note a counter for each other, and compare at a start | Misses every copy taken since the two last spoke |
+| Tell a copied directory by its inodes and change times | Misses snapshots of a volume or a machine |
+| Wait for the third for a while, then go on | Loses the commit whenever it is late |
+| Remove a member that is away, so that the other two each hold everything | Does nothing for a power cut, and the removed one can no longer make a quorum |
+| Wait for all, and start the best logs first | Built. The others were rejected on paper |
+
+Waiting for all is not enough by itself, since the old disk and the laggard could still elect first. So the
+members compare the last entries of their logs, read from etcd's files, and only a majority starts. A member
+that is already running needs no comparing: it counts as one of that majority, and the best of the waiting ones
+completes it.
+
+The price is availability. Two sound members no longer restart without the third, unless an operator says so.
+We took it because the loss was silent, and the wait is loud and ends with one command.

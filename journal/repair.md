@@ -77,3 +77,26 @@ node down throughout, on a machine that was running other work:
 The aim is that repair at most doubles the p99. The quietest run meets it, at 1.75 times, and the
 third does not. Before and after differ by as much with no repair at all, so this neither shows the
 aim met nor missed. It needs a quiet machine.
+
+## A blank pool beside a good log
+
+The node's id was in its pool, so a blank pool drew a new one and the log was refused as another node's. The
+only way on was to wipe the log, and with it one copy of recent writes. Three designs were weighed:
+
+| Option | Verdict |
+|---|---|
+| A new id, with the old one as an alias for the log | Every lookup of an epoch's member would need the alias |
+| Serve the log alone until no epoch names it, then start as a new node | Never ends where every node is needed for a new epoch |
+| The pool takes the log's id, and counts as a very old copy | Built. Repair handles old copies already |
+
+The last has a trap. If the pools of a whole group fail to mount, two blank ones would compare equal, the group
+could be moved, and the real copies would be deleted when they came back. So the pool is not formatted until
+another member of each group answers. It cannot tell a partner that was itself blank a moment ago and is still
+being filled, which is a second loss before health is `ok`.
+
+## Removing a node
+
+`node remove` judged partners by heartbeats, which outlive a node by 1.5 s. Waiting for the next heartbeat, as
+`status` does, would prove little, since it may have been held up on its way. The manager now calls each
+partner's log and pool, and requires the boot on record. For the log it also requires the boot that the epoch
+names, since a partner that has restarted may be on an old copy.

@@ -56,8 +56,8 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
   _exit(0);
 }
 
-Task<> prepare_etcd(Env& env, etcd::MemberOptions member, process::Command& command) {
-  std::ranges::copy(co_await etcd::prepare_member(env, std::move(member)),
+Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, process::Command& command) {
+  std::ranges::copy(co_await etcd::prepare_member(network, std::move(member)),
                     std::back_inserter(command));
 }
 
@@ -70,7 +70,7 @@ void run_etcd(Context& context, const std::string& name) {
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);
   process::Command command{"etcd"};
-  os::run([&](Env& env) { return prepare_etcd(env, member, command); });
+  context.run([&](rpc::Network& network) { return prepare_etcd(network, member, command); });
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.
   setenv("GOGC", "400", 0);
   setenv("GOMAXPROCS", "4", 0);

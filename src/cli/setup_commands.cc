@@ -10,6 +10,7 @@
 #include "cli/output.h"
 
 #include "base/address.h"
+#include "etcd/roll_call.h"
 #include "setup/backup.h"
 #include "setup/setup.h"
 
@@ -177,8 +178,29 @@ void add_join(CLI::App& app, Context& context) {
   });
 }
 
+Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
+  for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
+  for (const std::string& name : names) {
+    if (co_await etcd::start_without(network, config.etcd_members.front().members, name) == 0) {
+      throw Error(Code::kNotFound, "no member of etcd is waiting: start the others first");
+    }
+  }
+}
+
+void add_start_without(CLI::App& family, Context& context) {
+  auto& names = context.make<std::vector<std::string>>();
+  CLI::App& command = add_command(
+      family, "start-without",
+      "Have waiting members of etcd trust their disks. If one is an old copy, commits are lost",
+      {"metadata start-without c"});
+  add_operands(command, "NAME", names, "The members that cannot be started");
+  command.callback([&] {
+    context.run([&](rpc::Network& network) { return excuse(network, context.config(), names); });
+  });
+}
+
 void add_backups(CLI::App& app, Context& context) {
-  CLI::App& family = add_family(app, "metadata", "Back up and restore what etcd holds");
+  CLI::App& family = add_family(app, "metadata", "Back up, restore and restart what etcd holds");
   auto& file = context.make<std::string>();
   CLI::App& backup =
       add_command(family, "backup", "Write the metadata, as of one instant, to a file",
@@ -201,6 +223,7 @@ void add_backups(CLI::App& app, Context& context) {
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
     fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
   });
+  add_start_without(family, context);
 }
 
 }  // namespace

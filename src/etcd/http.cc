@@ -77,7 +77,8 @@ Http::~Http() {
   curl_slist_free_all(headers_);
 }
 
-Task<Http::Response> Http::post(const std::string& url, const std::string& body, Duration timeout) {
+Task<Http::Response> Http::request(const std::string& url, const std::string* body,
+                                   Duration timeout) {
   Response response;
   Transfer transfer(multi_);
   transfer.set(CURLOPT_PRIVATE, &transfer);
@@ -85,8 +86,10 @@ Task<Http::Response> Http::post(const std::string& url, const std::string& body,
   transfer.set(CURLOPT_PROXY, "");
   transfer.set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   transfer.set(CURLOPT_HTTPHEADER, headers_);
-  transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-  transfer.set(CURLOPT_POSTFIELDS, body.data());
+  if (body != nullptr) {
+    transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
+    transfer.set(CURLOPT_POSTFIELDS, body->data());
+  }
   transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
   transfer.set(CURLOPT_WRITEDATA, &response.body);
   transfer.set(CURLOPT_PREREQFUNCTION, send_only_once);

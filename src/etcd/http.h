@@ -30,7 +30,12 @@ class Http {
   ~Http();
 
   // Sends the request at most once.
-  Task<Response> post(const std::string& url, const std::string& body, Duration timeout);
+  Task<Response> post(const std::string& url, const std::string& body, Duration timeout) {
+    return request(url, &body, timeout);
+  }
+  Task<Response> get(const std::string& url, Duration timeout) {
+    return request(url, nullptr, timeout);
+  }
 
  private:
   struct Transfer;
@@ -42,6 +47,7 @@ class Http {
 
   static int on_socket(CURL* easy, int fd, int what, void* self, void* unused);
   static int on_timer(CURLM* multi, long milliseconds, void* self);
+  Task<Response> request(const std::string& url, const std::string* body, Duration timeout);
   Task<> wait_for(int fd, int events);
   Task<> pump();
   void finish_transfers();

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "etcd/membership.h"
+#include "etcd/roll_call.h"
 #include "os/endpoint.h"
 #include "os/files.h"
 
@@ -19,8 +20,6 @@ namespace fs = std::filesystem;
 using Members = std::vector<Membership::Member>;
 
 constexpr Duration kRetryPause = 100ms;
-// How long members that are running get to elect a leader, before this one lends them its vote.
-constexpr Duration kElectionPatience = 15s;
 // How long another member gets to start, once it has been admitted as a learner.
 constexpr Duration kLearnerPatience = 5s;
 
@@ -48,14 +47,16 @@ class Starter {
     }
   }
 
-  Task<std::vector<std::string>> prepare() {
+  Task<std::vector<std::string>> prepare(rpc::Network& network) {
     // Fails if the member is running, in which case it would count toward the quorum.
     env_.listen(self_.peer);
-    for (bool told = false;; told = true) {
-      const Result<std::vector<std::string>> arguments = co_await attempt(try_to_prepare());
+    for (std::string reason;;) {
+      const Result<std::vector<std::string>> arguments = co_await attempt(try_to_prepare(network));
       if (arguments || arguments.error().code() != Code::kUnavailable) co_return unwrap(arguments);
-      if (!told) spdlog::warn("{} is waiting: {}", self_.name, arguments.error().what());
-      co_await env_.sleep(5 * kRetryPause);
+      if (std::exchange(reason, arguments.error().what()) != arguments.error().what()) {
+        spdlog::warn("{} is waiting: {}", self_.name, reason);
+      }
+      co_await env_.sleep(2 * kRetryPause);
     }
   }
 
@@ -106,16 +107,6 @@ class Starter {
     co_return (co_await attempt(with_timeout(env_, 1s, env_.connect(address)))).has_value();
   }
 
-  // Whether a majority of all members is running without this one.
-  Task<bool> others_are_enough() {
-    size_t running = 0;
-    for (const MemberAddress& member : options_.members) {
-      if (member.name == self_.name) continue;
-      if (co_await is_listening(member.client)) ++running;
-    }
-    co_return running > options_.members.size() / 2;
-  }
-
   // etcd admits one learner at a time. One that has died loses nothing with its place, since it
   // rejoins empty in any case.
   Task<> claim_learners_place(const View& view) {
@@ -131,20 +122,27 @@ class Starter {
     co_await view.source->remove(learner->id);
   }
 
-  Task<std::vector<std::string>> try_to_prepare() {
+  Task<> require_turn(rpc::Network& network, bool has_data) {
+    if (others_.empty()) {
+      if (has_data) co_return;
+      throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
+                  self_.name);
+    }
+    if (!roll_call_) {
+      roll_call_.emplace(network, options_, self_,
+                         has_data ? std::optional(last_position(data() / "wal")) : std::nullopt);
+    }
+    co_await roll_call_->require_turn();
+  }
+
+  Task<std::vector<std::string>> try_to_prepare(rpc::Network& network) {
     const bool has_data = fs::exists(data() / "wal");
     const std::optional<View> view = co_await ask_others();
     if (!view) {
-      if (has_data && env_.now() < began_ + kElectionPatience && co_await others_are_enough()) {
-        throw Error(Code::kUnavailable, "the other members have not chosen a leader yet");
-      }
-      if (has_data || options_.founding) co_return arguments("new", options_.members);
-      if (others_.empty()) {
-        throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
-                    self_.name);
-      }
-      throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
+      if (has_data || !options_.founding) co_await require_turn(network, has_data);
+      co_return arguments("new", options_.members);
     }
+    roll_call_.reset();
     const Membership::Member* listed = find_self(view->members);
     if (listed != nullptr && !listed->has_started && !listed->is_learner && !has_data &&
         options_.founding) {
@@ -219,15 +217,15 @@ class Starter {
 
   Env& env_;
   MemberOptions options_;
-  const Time began_ = env_.now();
   MemberAddress self_;
   std::deque<Membership> others_;
+  std::optional<RollCall> roll_call_;
 };
 
 }  // namespace
 
-Task<std::vector<std::string>> prepare_member(Env& env, MemberOptions options) {
-  co_return co_await Starter(env, std::move(options)).prepare();
+Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options) {
+  co_return co_await Starter(network.env(), std::move(options)).prepare(network);
 }
 
 Task<> await_member(Env& env, MemberOptions options) {

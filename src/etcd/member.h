@@ -3,14 +3,14 @@
 // Raft assumes that a member never forgets a vote or an entry, and nothing on a member's disk shows
 // that the disk is an old copy. So whenever the other members have a quorum without it, a member
 // starts afresh as a learner, and gets its vote back only once it has caught up. When they have
-// none, as after a power cut, it starts from what its disk holds.
+// none, as after a power cut, the members compare their disks first: see roll_call.h.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "etcd/options.h"
-#include "io/env.h"
+#include "rpc/network.h"
 
 namespace millpond::etcd {
 
@@ -32,8 +32,8 @@ struct MemberOptions {
 };
 
 // Call before each start of a member. Returns the arguments to run etcd with, without argv[0].
-// Waits if the member has lost its data and the others have no quorum. Throws kBusy if it runs.
-Task<std::vector<std::string>> prepare_member(Env& env, MemberOptions options);
+// Waits until the others have a quorum, or need this member's disk. Throws kBusy if it runs.
+Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options);
 
 // Call once the member has been started. Returns when it votes and the cluster has a quorum,
 // promoting it if it is a learner. Waits as long as that takes.

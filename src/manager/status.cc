@@ -133,7 +133,9 @@ Task<pb::ClusterStatus> Status::report() {
   if (outage) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
-        *outage, "start a majority of etcd's members");
+        *outage,
+        "start every member of etcd; for one that is lost, run `millpond metadata start-without "
+        "NAME`");
   }
   status.set_copies(view.copies());
   status.set_etcd_up(!outage);

@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 from typing import Callable
 
-from cluster import MIB, Cluster, assert_same
+from cluster import MIB, Cluster, assert_same, wait_until
 from guest import Guest, advance, finish, start_guests
 
 
@@ -46,6 +46,24 @@ def test_a_rolling_restart_costs_guests_no_error(make_cluster: Callable[..., Clu
         advance(guests)
     finish(guests)
     cluster.cli("check")
+
+
+def test_etcd_starts_without_a_member_only_when_told_to(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.create("kept")
+    assert "waiting" in cluster.refused("metadata", "start-without", "etcd2")
+    cluster.kill(*cluster.processes("etcd"))
+    cluster.start("etcd0", "etcd1")
+    log = cluster.dir / "logs" / "etcd1.log"
+    wait_until(lambda: "start-without etcd2`" in log.read_text(), "etcd1 asking for etcd2")
+    assert "start-without" in str(cluster.status()["problems"])
+    cluster.refused("metadata", "start-without", "etcd9")
+    cluster.cli("metadata", "start-without", "etcd2")
+    cluster.wait_for_health("ok")
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
+    cluster.start("etcd2")
 
 
 def test_three_members_are_restored_from_one_backup(

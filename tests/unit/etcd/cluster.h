@@ -11,6 +11,8 @@
 #include "etcd/certificates.h"
 #include "etcd/member.h"
 #include "etcd/store.h"
+#include "io/task_group.h"
+#include "tls/handshake.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::etcd {
@@ -51,7 +53,7 @@ class TestCluster {
   }
 
   Task<> launch(size_t i) {
-    std::vector<std::string> arguments = co_await prepare_member(env_, member(i));
+    std::vector<std::string> arguments = co_await prepare_member(network_, member(i));
     arguments.insert(arguments.begin(), "etcd");
     std::vector<char*> pointers;
     pointers.reserve(arguments.size() + 1);
@@ -68,6 +70,16 @@ class TestCluster {
     _exit(127);
   }
 
+  // As after a power cut: each waits to hear from the others.
+  Task<> restart(std::vector<size_t> some) {
+    std::vector<Task<>> starts;
+    starts.reserve(some.size());
+    for (const size_t i : some) starts.push_back(launch_and_await(i));
+    co_await with_timeout(env_, 60s, run_all(env_, std::move(starts)));
+  }
+
+  rpc::Network& network() { return network_; }
+
   Task<> await(size_t i) { return with_timeout(env_, 60s, await_member(env_, member(i))); }
 
   Task<> start_all() {
@@ -75,6 +87,7 @@ class TestCluster {
     for (size_t i = 0; i < pids_.size(); ++i) co_await await(i);
   }
 
+  bool is_running(size_t i) const { return pids_[i] != 0; }
   void signal(size_t i, int number) const { ::kill(pids_[i], number); }
 
   void kill(size_t i) {
@@ -84,7 +97,14 @@ class TestCluster {
   }
 
  private:
+  Task<> launch_and_await(size_t i) {
+    co_await launch(i);
+    co_await await(i);
+  }
+
   Env& env_;
+  tls::Handshake handshake_{tls::Key::generate()};
+  rpc::Network network_{env_, handshake_};
   os::ScratchDirectory directory_;
   std::vector<MemberAddress> members_;
   std::vector<pid_t> pids_;

@@ -1,4 +1,7 @@
+#include <fstream>
+
 #include "etcd/membership.h"
+#include "etcd/roll_call.h"
 #include "io/task_group.h"
 #include "unit/etcd/cluster.h"
 
@@ -42,11 +45,9 @@ Task<> lose_members(Env& env) {
   // After a power cut, an empty member waits for the others, which start from their disks.
   for (size_t i = 0; i < 3; ++i) cluster.kill(i);
   std::filesystem::remove_all(cluster.member(1).directory);
-  co_await cluster.launch(0);
-  EXPECT_EQ(co_await error_of(with_timeout(env, 1s, cluster.launch(1))), Code::kUnavailable);
-  co_await cluster.launch(2);
-  co_await with_timeout(env, 60s, cluster.launch(1));
-  co_await cluster.await(1);
+  EXPECT_EQ(co_await error_of(with_timeout(env, 2s, cluster.restart({0, 1}))), Code::kUnavailable);
+  EXPECT_FALSE(cluster.is_running(1));
+  co_await cluster.restart({0, 1, 2});
 
   Options through_it = cluster.options();
   through_it.endpoints = {through_it.endpoints[1]};
@@ -55,6 +56,71 @@ Task<> lose_members(Env& env) {
   EXPECT_FALSE((co_await read_patiently(env, *store, "a")).went_back());
 }
 TEST(Members, CatchUpBeforeTheyVote) { os::run(lose_members); }
+
+// Only members 0 and 1 have the commit, and 0 then forgets it.
+Task<> restore_an_old_disk(Env& env) {
+  namespace fs = std::filesystem;
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  cluster.kill(2);
+  co_await read_patiently(env, *store, "a");
+  const std::string disk = cluster.member(0).directory;
+  cluster.signal(0, SIGSTOP);
+  fs::copy(disk, disk + ".old", fs::copy_options::recursive);
+  cluster.signal(0, SIGCONT);
+  co_await read_patiently(env, *store, "a");
+  EXPECT_TRUE((co_await store->commit(change("a", 0, "kept"))).applied());
+  for (size_t i = 0; i < 2; ++i) cluster.kill(i);
+  fs::remove_all(disk);
+  fs::rename(disk + ".old", disk);
+
+  EXPECT_EQ(co_await error_of(with_timeout(env, 4s, cluster.restart({0, 2}))), Code::kUnavailable);
+  EXPECT_FALSE(cluster.is_running(0) || cluster.is_running(2));
+  co_await cluster.restart({0, 2, 1});
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, AnOldDiskOutvotesNoCommit) { os::run(restore_an_old_disk); }
+
+Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
+  co_await env.sleep(2s);
+  const MemberOptions options = cluster.member(absent);
+  EXPECT_EQ(co_await start_without(cluster.network(), options.members, options.name), 2);
+}
+
+Task<> lose_a_machine_in_a_power_cut(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await store->commit(change("a", 0, "kept"));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  TaskGroup excusing(env);
+  excusing.spawn(excuse_soon(env, cluster, 1));
+  co_await cluster.restart({0, 2});
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, StartWithoutOneThatTheOperatorExcuses) { os::run(lose_a_machine_in_a_power_cut); }
+
+Task<> read_a_real_log(Env& env) {
+  namespace fs = std::filesystem;
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  const fs::path wal = fs::path(cluster.member(0).directory) / "member" / "wal";
+  co_await store->commit(change("a", 0, "first"));
+  const Position first = last_position(wal);
+  EXPECT_GT(first.term, 0);
+  co_await store->commit(change("b", 0, "second"));
+  cluster.kill(0);
+  EXPECT_EQ(last_position(wal), (Position{first.term, first.index + 1}));
+
+  std::fstream file(wal / "0000000000000000-0000000000000000.wal");
+  std::string front(64 * kKiB, '\0');
+  file.read(front.data(), std::ssize(front));
+  file.seekp(static_cast<std::streamoff>(front.find("second"))) << "torn" << std::flush;
+  EXPECT_EQ(last_position(wal), first);
+}
+TEST(Wal, EndsAtItsLastWholeEntry) { os::run(read_a_real_log); }
 
 // etcd admits one learner at a time.
 Task<> rejoin_past_a_dead_learner(Env& env) {
