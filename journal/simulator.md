@@ -108,6 +108,11 @@ The run reached all but 12 of 115 probes. It missed `admission.paced`, `etcd.bat
 `meta.page_read_again`, `nbd.hoarder_closed`, `nbd.refused`, `nbd.too_many_clients`,
 `poolstore.scrub_found_damage` and `rpc.call_waited_for_backlog`.
 
+They need what a seed does not have: real etcd, a week of time, hundreds of megabytes in a queue, thousands of
+records, a restored store or a client that misbehaves. Unit tests now assert that they reach each. Nine were
+being reached already, seven of those without saying so. `log.queue_full`, `log.waited_for_preparation` and
+`rpc.call_waited_for_backlog` got new tests, which found no fault.
+
 ## Cost
 
 Those seeds took 25 minutes with 24 jobs on a busy machine. An earlier profile was flat: the allocator took about 23%, copying 9% and

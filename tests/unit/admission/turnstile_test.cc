@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/world/world.h"
+#include "unit/probe_count.h"
 
 namespace millpond::admission {
 namespace {
@@ -130,6 +131,7 @@ TEST_F(TurnstileTest, AReadCountsButDoesNotQueueBehindWrites) {
 }
 
 TEST_F(TurnstileTest, ADiskWhoseDestageIsBehindIsHeldToItsSpeed) {
+  const ProbeCount reached("admission.paced");
   start_writers(4);
   for (Seq destaged = 1000; destaged <= 3000; destaged += 1000) {
     turnstile.note_destaged(destaged, 0.45);
@@ -138,6 +140,7 @@ TEST_F(TurnstileTest, ADiskWhoseDestageIsBehindIsHeldToItsSpeed) {
   EXPECT_NEAR(written, 1000 * kBlockBytes, 20 * kBlockBytes);
   turnstile.note_destaged(4000, 0.1);
   EXPECT_GT(written_in(1s), 50 * kMiB);
+  EXPECT_GT(reached(), 0);
 }
 
 TEST_F(TurnstileTest, ClosingLetsWaitersGo) {

@@ -1,4 +1,5 @@
 #include "rig.h"
+#include "unit/probe_count.h"
 
 namespace millpond::logstore {
 namespace {
@@ -55,6 +56,42 @@ TEST_F(ServiceTest, SmallAppendsPassABulkWriter) {
   world.run_until([&] { return !verdicts.empty(); });
   ASSERT_EQ(append({.disk = 2}), Verdict::kDurable);
   EXPECT_LT(verdicts.size(), 30);
+}
+
+TEST_F(ServiceTest, RefusesWhatPilesUpBehindAStalledDeviceAndThenGoesOn) {
+  const ProbeCount refused("log.queue_full");
+  constexpr Seq kRecords = 1100;
+  const sim::Latency usual = std::exchange(drive().write_latency, {1min, 1min});
+  for (Seq seq = 1; seq <= kRecords && refused() == 0; ++seq) {
+    send(make_record({.seq = seq}, log::kMaxRecordBytes));
+    world.run_for(2ms);
+  }
+  world.run_for(1s);
+  ASSERT_GT(refused(), 0);
+  EXPECT_THAT(verdicts, testing::Each(testing::Pair(testing::_, Verdict::kFull)));
+  drive().write_latency = usual;
+  world.run_for(2min);
+  EXPECT_EQ(verdicts.size(), verdicts.rbegin()->first.seq);
+  release(1, kRecords);
+  EXPECT_EQ(append({.disk = 2}), Verdict::kDurable);
+}
+
+TEST(NewLog, AppendsThatOutrunItsPreparationWaitForItOrForItsFailure) {
+  for (const bool fills : {false, true}) {
+    const ProbeCount waited("log.waited_for_preparation");
+    Rig rig(64 * kMiB);
+    rig.drive().write_latency = {100ms, 100ms};
+    rig.start();
+    constexpr Seq kRecords = 20;
+    for (Seq seq = 1; seq <= kRecords; ++seq) {
+      rig.send(make_record({.seq = seq}, log::kMaxRecordBytes));
+    }
+    rig.world.run_until([&] { return waited() > 0; }, 1min);
+    rig.drive().full = fills;
+    rig.world.run_for(1min);
+    ASSERT_EQ(rig.verdicts.size(), kRecords);
+    EXPECT_EQ(rig.verdicts.rbegin()->second, fills ? Verdict::kFull : Verdict::kDurable);
+  }
 }
 
 TEST_F(ServiceTest, ADuplicateIsAcknowledgedAndCountsOnce) {

@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "meta/catalog.h"
 #include "unit/manager/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::manager {
 namespace {
@@ -261,6 +262,7 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
 }
 
 TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
+  const ProbeCount reached("manager.metadata_went_back");
   start(1, 3, 1);
   desktops(3);
   world.run_for(10s);
@@ -270,6 +272,7 @@ TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
   hosts["h0"].uplink->directory().update(from_the_future);
   world.run_for(3s);
   EXPECT_TRUE(deletion_stopped());
+  EXPECT_GT(reached(), 0);
 }
 
 }  // namespace

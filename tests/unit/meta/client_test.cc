@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "meta/mirror.h"
 #include "sim/world/memory_store.h"
+#include "unit/probe_count.h"
 
 namespace millpond::meta {
 namespace {
@@ -98,6 +99,7 @@ TEST_F(MetaTest, ListingsAndBatchesOfAnySizeAreAtOneRevision) {
 }
 
 TEST_F(MetaTest, AMirrorListsWhatTheStoreHoldsAtAnyRevision) {
+  const ProbeCount reached("meta.page_read_again");
   Mirror mirror(process.env());
   const Client mirrored{process.env(), store, std::nullopt, &mirror};
   std::vector<Key<pb::Disk>> keys;
@@ -125,6 +127,7 @@ TEST_F(MetaTest, AMirrorListsWhatTheStoreHoldsAtAnyRevision) {
       ASSERT_TRUE(listing(mirrored, at) == listing(client, at)) << "round " << round;
     }
   }
+  EXPECT_GT(reached(), 0);
 }
 
 TEST_F(MetaTest, AMirrorFetchesOnlyWhatHasChanged) {

@@ -1,4 +1,5 @@
 #include "unit/nbd/fixture.h"
+#include "unit/probe_count.h"
 
 namespace millpond::nbd {
 namespace {
@@ -170,6 +171,7 @@ TEST_F(ConnectionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
 }
 
 TEST_F(ConnectionTest, AClientThatStallsOnSharedMemoryIsDroppedOnceOthersNeedIt) {
+  const ProbeCount reached("nbd.hoarder_closed");
   start(kTight);
   for (const uint16_t command : {kCmdWrite, kCmdRead}) {
     const int before = disk.disconnections;
@@ -183,15 +185,18 @@ TEST_F(ConnectionTest, AClientThatStallsOnSharedMemoryIsDroppedOnceOthersNeedIt)
     EXPECT_EQ(bystander.call(command, 0, kMiB).error, 0);
     EXPECT_EQ(disk.disconnections, before + 1);
   }
+  EXPECT_GT(reached(), 0);
 }
 
 TEST_F(ConnectionTest, ClientsBeyondTheLimitAreTurnedAway) {
+  const ProbeCount reached("nbd.too_many_clients");
   start({.connections = 1});
   RawClient first = open();
   EXPECT_THROW(RawClient{world}, Error);
   first.hang_up();
   world.run_for(1s);
   EXPECT_EQ(open().call(kCmdRead, 0, 512).error, 0);
+  EXPECT_GT(reached(), 0);
 }
 
 }  // namespace

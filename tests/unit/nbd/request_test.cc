@@ -1,4 +1,5 @@
 #include "unit/nbd/fixture.h"
+#include "unit/probe_count.h"
 
 namespace millpond::nbd {
 namespace {
@@ -94,11 +95,13 @@ TEST_F(RequestTest, BadRequestsGetTheSpecifiedErrors) {
 }
 
 TEST_F(RequestTest, AReadOnlyExportRefusesChanges) {
+  const ProbeCount reached("nbd.refused");
   RawClient client = open("frozen");
   for (const uint16_t command : {kCmdWrite, kCmdTrim, kCmdWriteZeroes}) {
     EXPECT_EQ(client.call(command, 0, 512).error, kEPerm);
   }
   EXPECT_EQ(client.call(kCmdFlush, 0, 0).error, 0);
+  EXPECT_GT(reached(), 0);
 }
 
 TEST_F(RequestTest, LastingFaultsAreAnswered) {

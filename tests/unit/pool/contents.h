@@ -1,8 +1,8 @@
 // Blocks whose bytes follow from a seed and a slot, so that any read can be checked.
 #pragma once
 
-#include "base/probe.h"
 #include "pool/seal.h"
+#include "unit/probe_count.h"
 
 namespace millpond::pool {
 
@@ -23,16 +23,5 @@ inline std::vector<Block> blocks_of(uint64_t seed, uint32_t count) {
   for (uint32_t slot = 0; slot < count; ++slot) blocks.push_back({slot, content_of(seed, slot)});
   return blocks;
 }
-
-// How often a probe has been passed since this was made.
-class ProbeCount {
- public:
-  explicit ProbeCount(std::string_view name) : name_(name), start_(probe_counts()[name]) {}
-  uint64_t operator()() const { return probe_counts()[name_] - start_; }
-
- private:
-  std::string_view name_;
-  uint64_t start_;
-};
 
 }  // namespace millpond::pool

@@ -8,8 +8,6 @@
 namespace millpond::poolstore {
 namespace {
 
-using pool::ProbeCount;
-
 Name name_of(uint32_t number, GroupId group = 1) { return {group, {1, 1, number}}; }
 
 NewSegment segment(Name name, uint32_t count) {

@@ -1,10 +1,10 @@
 #include "repair/settle.h"
 #include "unit/pool/rig.h"
+#include "unit/probe_count.h"
 
 namespace millpond::repair {
 namespace {
 
-using pool::ProbeCount;
 using pool::Rig;
 using testing::Contains;
 using testing::HasSubstr;
@@ -294,6 +294,7 @@ TEST_F(RepairTest, ANewManagerResumesACopy) {
 }
 
 TEST_F(RepairTest, TheScrubMendsWhatNobodyReads) {
+  const ProbeCount reached("poolstore.scrub_found_damage");
   start_cluster(2);
   const Written written = write(100);
   nodes[0].options.scrub_period = 20s;
@@ -303,6 +304,7 @@ TEST_F(RepairTest, TheScrubMendsWhatNobodyReads) {
   world.run_for(30s);
   EXPECT_EQ(mended(), 1);
   expect_all_copies();
+  EXPECT_GT(reached(), 0);
 }
 
 TEST_F(RepairTest, CheckReadsAndMendsEveryCopy) {

@@ -6,6 +6,7 @@
 #include "rpc/network.h"
 #include "sim/world/open_handshake.h"
 #include "sim/world/world.h"
+#include "unit/probe_count.h"
 
 namespace millpond::rpc {
 namespace {
@@ -191,6 +192,23 @@ TEST_F(RpcTest, StopsServingAPeerThatTakesNoReplies) {
     world.run_for(1ms);
   }
   EXPECT_LT(started, 40);
+}
+
+TEST_F(RpcTest, ACallWaitsForABacklogWithinItsTimeout) {
+  const ProbeCount waited("rpc.call_waited_for_backlog");
+  const auto connection = run(network.connect(kAddress)).value();
+  const auto call = [&](Duration timeout) {
+    return run(connection->call(kEcho, {Bytes::copy("small")}, timeout));
+  };
+  server_process.pause();
+  for (int i = 0; i < 40; ++i) connection->notify(kNote, {Bytes::zeros(kMiB)});
+  const Duration start = world.now();
+  EXPECT_EQ(call(100ms).error().code(), Code::kUnavailable);
+  EXPECT_LT(world.now() - start, 110ms);
+  server_process.resume();
+  EXPECT_EQ(call(10s).value().text(), "small");
+  EXPECT_EQ(notes.size(), 40);
+  EXPECT_EQ(waited(), 2);
 }
 
 TEST_F(RpcTest, ClosesOnAFrameThatCannotBeTrusted) {
