@@ -53,5 +53,22 @@ command compares one record, `era`, and a client rewrites it before it repeats a
 costs nothing while managers stay up. When one fails, other commands under way are cut short and sent again.
 It is the one key that unrelated images share; a sharded store would have one for each shard.
 
-What remains: an order that has already reached a host (attach, detach, snapshot) can be carried out late.
-None of them loses data.
+## Orders
+
+An order that had reached a host could still be carried out late: an attach moved an idle disk, and a snapshot
+appeared after its command had failed, holding later writes. Three things close that.
+
+- An order carries its era. The host's claim, unbarring or snapshot compares it, like any commit of the command.
+  A detach is several steps that cannot be undone half way, so it reads the era just before the first.
+- An unanswered order ends its attempt. The manager used to try again in the same era, which left the first
+  order alive behind a success or a refusal.
+- The client ends the era of its last attempt too, not only of those that it repeats.
+
+With no manager in reach the client can end nothing, and the outcome stays open. For most commands that is
+enough. A snapshot that turns up must still be of an instant within its command, and the commit may be late as
+long as the cut is not. Having the client confirm each cut would need no clocks, but the owner would hold its
+lock across two more hops. We used time instead: the manager's hello carries its clock, no cut is made more than
+5 s after it, and the client outwaits that before it reports failure. The limit is put on the owner's clock
+through its last heartbeat, which can only make it earlier. Only this was built.
+
+Takeovers carry no era. A late one costs a reconnection, and leaves the old host displaced but not barred.

@@ -46,7 +46,11 @@ with always sending three copies.
 | An attach order that had been held up in the network ran after the host had lost the disk again, and lifted the new bar. The old VM then had 133 writes acknowledged | The independent check, once in about 80 minutes | Below |
 | A late `detach --force` cut off a later client | The independent check, in 10 of 14 tries | Forcing orders name their term |
 | `reset --force` cut a VM off, and let it reconnect to the new contents | Reading the code | It bars the host |
-| A rollback let the VM of a frozen or dead host do the same | The independent check | It bars a displaced host that is still away |
+| A rollback let the VM of a frozen or dead host do the same | The independent check | It bars every displaced host. At first it spared one that was up again, but a VM can wait 16 s between tries |
+| An open that ended just after a migration's bar succeeded, and then got EPERM | The independent check | An open waits for a bar that is being committed |
+| After a rename, a second remote client got in beside a dead one | The independent check | Places go by the disk's id |
+| A host that missed a rename, and was cut off, opened the disk for whoever had its old name | Looking for more of that kind | The owner gives the name up before the rename is committed |
+| An open gave up on a dead owner after 5 s, the very time that it takes to count as silent if its log nodes restarted too | A staged test, once its timing shifted | It waits 7 s |
 | A destage that began during a takeover asked for records in an epoch that the takeover then ended, and declared them lost. The fix for full logs had made that possible | The simulator, at seed 49,514 | A loss is declared only if the record did not change during the search |
 | A killed host's claim was applied after its next run had listed its disks, so nobody took the disk | The simulator, at seed 46,641 | A host lists them again every 30 s |
 | A migration's destination went on asking for the disk after its client had left, and cut the source off seconds later | The simulator, in 2 of the first 20,000 seeds | The request is dropped with the client |
@@ -64,4 +68,4 @@ bar if the disk's term had risen by at most one since the command began. That is
 good commands in about 1% of seeds. The record now keeps the term in which each host lost the disk, so
 an order lifts exactly the bars that are older than its command.
 
-Still open: a late attach without force can move an idle disk, and a late snapshot order can still run.
+[exactly-once-commits.md](exactly-once-commits.md#orders) has how a late order came to do nothing at all.

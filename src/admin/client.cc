@@ -16,6 +16,8 @@ constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kNoLimit = 24h * 365;
+constexpr std::string_view kOutcomeOpen =
+    "The command may have been carried out, wholly or in part";
 
 // The answers of all managers to one hello.
 struct Poll {
@@ -53,37 +55,53 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
   std::optional<Time> give_up;
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
-  for (;;) {
-    bool sent = false;
+  bool sent = false;
+  Time greeted;
+  std::string failure;
+  for (;; co_await env.sleep(kRetryPause)) {
+    sent = false;
     try {
       auto [manager, hello] = co_await find_manager(changes);
       if (abandoned) {
-        hello = rpc::decode<pb::HelloReply>(
-            co_await call_while_alive(manager, kStartEra.id, rpc::encode(pb::HelloRequest())));
+        hello = co_await start_era(manager);
         abandoned = false;
       }
       if (!begun) intent.set_revision(hello.revision());
       intent.set_era(hello.era());
+      if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
+      greeted = env.now();
       sent = changes;
       co_return co_await call_while_alive(manager, method, encode(intent));
     } catch (const Error& error) {
       const Code code = error.code();
       // The intent's revision has been compacted, so this attempt did nothing.
       if (code == Code::kStale && sent && begun) {
-        throw Error(Code::kUndecided,
-                    "a manager failed during the command, which may or may not have been carried "
-                    "out: look, then repeat it");
+        throw Error(Code::kUndecided, "a manager failed during the command. {}", kOutcomeOpen);
       }
       if (code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale) throw;
       begun = begun || (sent && code != Code::kStale);
       abandoned = abandoned || (sent && code == Code::kUnavailable);
       // An attempt that was only cut short by another client shows that the managers work.
       if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
-      if (env.now() >= *give_up) throw;
+      if (env.now() < *give_up) continue;
+      if (!begun) throw;
+      failure = error.what();
+      break;
     }
-    co_await env.sleep(kRetryPause);
   }
+  if (abandoned && sent) abandoned = !co_await attempt(end_era());
+  // The margin is for the manager's clock, and a host's.
+  if (abandoned) co_await env.sleep_until(greeted + kCutWindow * 5 / 4);
+  throw Error(Code::kUnavailable, "{}. {}{}", failure, kOutcomeOpen,
+              abandoned ? ", or may yet be" : "");
 }
+
+Task<pb::HelloReply> Client::start_era(std::string manager) {
+  co_return rpc::decode<pb::HelloReply>(
+      co_await call_while_alive(manager, kStartEra.id, rpc::encode(pb::HelloRequest())));
+}
+
+Task<> Client::end_era() { co_await start_era((co_await find_manager(true)).manager); }
 
 Task<Client::Contact> Client::find_manager(bool want_revision) {
   pb::HelloRequest hello;

@@ -10,12 +10,16 @@
 
 namespace millpond::admin {
 
+// An attempt takes a snapshot only within this long of the manager's hello.
+inline constexpr Duration kCutWindow = 5s;
+
 // Finds a live manager for each command, and repeats the command at another if that one dies or
 // freezes. A command takes effect once, however often it is sent. Calls may overlap.
 class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
-  // its attempts have been failing for `patience`; it may then have been carried out, or not.
+  // its attempts have been failing for `patience`; it may then have been carried out, or not, and
+  // its message says so. If any manager can serve, it will not be carried out later.
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
       : network_(network), managers_(std::move(managers)), patience_(patience) {}
 
@@ -36,6 +40,8 @@ class Client {
   };
 
   Task<Bytes> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  Task<pb::HelloReply> start_era(std::string manager);
+  Task<> end_era();
   Task<Contact> find_manager(bool want_revision);
   Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request);
 

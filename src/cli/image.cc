@@ -96,9 +96,10 @@ bool takes_direct_sectors(const fs::path& folder) {
 }
 
 // Filling the page cache costs several times the copy, and takes the memory of running guests. The
-// other formats make small writes, which need it.
-std::string cache_mode(const Image& to, Target target) {
+// other formats make small writes, which need it. Without it, QEMU pads a file to whole blocks.
+std::string cache_mode(const Image& from, const Image& to, Target target) {
   const bool direct = target == Target::kNewFile && to.format == "raw" &&
+                      from.size % kBlockBytes == 0 &&
                       takes_direct_sectors(fs::path(to.location).parent_path());
   return direct ? "none" : "writeback";
 }
@@ -144,7 +145,7 @@ Image inspect_image(const fs::path& file, const std::string& format, bool trust)
 void convert_image(const Image& from, const Image& to, Target target,
                    const std::function<void(double)>& on_progress) {
   process::Command command{
-      "qemu-img", "convert",   "-p", "-m",     "16", "-t", cache_mode(to, target),
+      "qemu-img", "convert",   "-p", "-m",     "16", "-t", cache_mode(from, to, target),
       "-f",       from.format, "-O", to.format};
   // Writes out of order would scatter the clusters of a new image.
   if (to.format == "raw") command.emplace_back("-W");

@@ -80,14 +80,14 @@ void export_disk(Context& context, const Transfer& transfer) {
     pb::SnapshotRequest request;
     request.set_snapshot(source.name);
     context.call(admin::kCreateSnapshot, request);
-  } else {
-    snapshot_info(context, path);
   }
   const absl::Cleanup tidy = [&] {
     if (path.snapshot.empty()) discard(context, source.name);
   };
-  write_image("Exporting " + transfer.name, {.location = nbd_uri(source), .format = "raw"}, file,
-              format);
+  const Image image{.location = nbd_uri(source),
+                    .format = "raw",
+                    .size = snapshot_info(context, meta::parse_path(source.name)).size()};
+  write_image("Exporting " + transfer.name, image, file, format);
   fmt::print(stderr, "Exported {}: 100% ({}) in {:.1f} s.\n", transfer.name, format,
              whole.elapsed_seconds());
 }

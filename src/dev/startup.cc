@@ -113,8 +113,12 @@ bool can_join(const std::vector<Process>& all, const Process& process) {
   const auto running = [&](std::string_view role) {
     return std::ranges::count_if(all, [&](const Process& p) { return p.role == role && p.pid; });
   };
-  const bool has_quorum = 2 * running("etcd") > std::ranges::count(all, "etcd", &Process::role);
-  return has_quorum && (process.role == "etcd" || running("manager") > 0);
+  const auto members = std::ranges::count(all, "etcd", &Process::role);
+  // A member of etcd needs a quorum of the others, or else all of them.
+  if (process.role == "etcd") {
+    return running("etcd") == members || 2 * (running("etcd") - 1) > members;
+  }
+  return 2 * running("etcd") > members && running("manager") > 0;
 }
 
 pb::ClusterStatus start_all(const config::Config& config, os::Descriptor lock,

@@ -152,9 +152,14 @@ Task<> Disk::refresh() {
   turnstile_.set_limits(record().limits());
 }
 
-Task<> Disk::amend(std::function<void(pb::Disk&)> change) {
-  const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { change(disk); };
-  co_await tenure_.commit(co_await tenure_.lock(), meta::Urgency::kUrgent, edit);
+Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    change(disk);
+    meta::expect_era(transaction, era);
+  };
+  if (!co_await tenure_.commit(co_await tenure_.lock(), meta::Urgency::kUrgent, edit)) {
+    throw Error(Code::kStale, "the command has been interrupted");
+  }
 }
 
 Task<> Disk::detach() {

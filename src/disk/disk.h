@@ -33,14 +33,15 @@ class Disk {
   Task<> write(uint64_t offset, Bytes data);
   Task<> zero(uint64_t offset, uint64_t length);
 
-  Task<> snapshot(std::string name, uint64_t intent);
+  // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over.
+  Task<> snapshot(std::string name, uint64_t intent, meta::Era era, Time cut_by);
   Task<> share_cut(SharedCut cut);
   // Throws kStale unless the order is for the layer that is filling.
   Task<pb::Cleaned> clean(pb::Cleaning order);
   // Picks up an operator's changes to the record, or learns of a takeover.
   Task<> refresh();
-  // Commits a change to the record alone.
-  Task<> amend(std::function<void(pb::Disk&)> change);
+  // Commits a change to the record alone. Throws kStale if `era` is over.
+  Task<> amend(std::function<void(pb::Disk&)> change, meta::Era era = std::nullopt);
   // Destages everything and gives up ownership. From now on writes that have no number yet are
   // refused, and the caller must start no read: another host may be writing before this returns.
   Task<> detach();

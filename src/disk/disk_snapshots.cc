@@ -24,10 +24,15 @@ Task<Tenure::Lock> Disk::lock_for_cut() {
   co_return lock;
 }
 
-Task<> Disk::snapshot(std::string name, uint64_t intent) {
+Task<> Disk::snapshot(std::string name, uint64_t intent, meta::Era era, Time cut_by) {
   const Tenure::Lock lock = co_await lock_for_cut();
   pb::Layer next;
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    if (context_.env.now() >= cut_by) {
+      probe("disk.cut_too_late");
+      throw Error(Code::kStale, "the order for the snapshot has expired");
+    }
+    meta::expect_era(transaction, era);
     const VersionedLayer& top = stack_.writable();
     pb::Cut& cut = *disk.add_cuts();
     cut.set_layer(top.record.id());
@@ -37,7 +42,11 @@ Task<> Disk::snapshot(std::string name, uint64_t intent) {
   };
   const std::optional<Revision> revision =
       co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit);
-  if (!revision) throw Error(Code::kExists, "snapshot {}@{} already exists", record().name(), name);
+  if (!revision) {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    co_await meta::check_era(reader, era);
+    throw Error(Code::kExists, "snapshot {}@{} already exists", record().name(), name);
+  }
   stack_.push({std::move(next), *revision});
   destager_.on_cut();
 }

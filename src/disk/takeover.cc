@@ -6,7 +6,7 @@
 #include "appender/fetch.h"
 #include "appender/survey.h"
 #include "base/probe.h"
-#include "disk/barring.h"
+#include "meta/barring.h"
 #include "meta/catalog.h"
 
 namespace millpond::disk {
@@ -99,7 +99,7 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
 }  // namespace
 
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator) {
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era) {
   Claim claim{.disk = std::move(seen)};
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
@@ -107,13 +107,13 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   co_await context.links.wait_for_log_set();
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
-  if (!disk.owner().empty()) displace(disk, disk.owner());
+  if (!disk.owner().empty()) meta::displace(disk, disk.owner());
   if (!disk.owner().empty() && disk.owner() != context.host) {
     transaction.erase(meta::owned_by(disk.owner()) / disk.id());
   }
   if (by_operator) {
-    unbar(disk, context.host);
-    bar_displaced(disk, context.host);
+    meta::reinstate(disk, context.host);
+    meta::bar_displaced(disk, context.host);
   }
   disk.set_term(disk.term() + 1);
   disk.set_owner(context.host);
@@ -122,6 +122,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
     *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());
   transaction.expect(meta::disks() / disk.id(), claim.disk.revision);
   transaction.put(meta::disks() / disk.id(), disk);
+  meta::expect_era(transaction, era);
 
   pb::DiskRef owned;
   owned.set_disk(disk.id());

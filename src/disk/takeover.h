@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "disk/stack.h"
+#include "meta/era.h"
 
 namespace millpond::disk {
 
@@ -15,10 +16,10 @@ struct Claim {
 };
 
 // Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit
-// nothing. Gives nothing if the records have changed. With `by_operator`, this host is no longer
-// barred, and the old owner is barred at once.
+// nothing. Gives nothing if the records have changed, or `era` is over. With `by_operator`, this
+// host is no longer barred, and the old owner is barred at once.
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator);
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era);
 
 // A disk's history since its last destage.
 struct Recovered {

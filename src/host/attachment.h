@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "disk/disk.h"
 #include "host/migration.h"
@@ -18,10 +19,12 @@ struct Attachment {
   bool yielded = false;
   uint64_t arrived_by = 0;  // the migration that a client here has used up
   Semaphore joining;        // keeps `arrived_by` in step with the record for the next new client
+  std::set<std::string> former_names;  // which its record here may still bear
 
   int clients = 0;
-  int broken_clients = 0;  // of those, the ones that have gone and left requests running
-  Condition clients_changed;
+  int broken_clients = 0;     // of those, the ones that have gone and left requests running
+  int giving_way = 0;         // commits under way that would bar this host
+  Condition clients_changed;  // any of the three
 
   // Whether the clients that came under `migration` may use the disk.
   bool admits(uint64_t migration) const {

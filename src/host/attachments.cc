@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "disk/barring.h"
 #include "host/handover.h"
+#include "meta/barring.h"
 
 namespace millpond::host {
 namespace {
@@ -32,7 +32,10 @@ std::shared_ptr<Attachment> Attachments::find(DiskId disk) const {
 
 std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
   for (const auto& [id, attachment] : held_) {
-    if (attachment->serving() && attachment->disk->record().name() == name) return attachment;
+    if (attachment->serving() && attachment->disk->record().name() == name &&
+        !attachment->former_names.contains(name)) {
+      return attachment;
+    }
   }
   return nullptr;
 }
@@ -82,10 +85,14 @@ Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t mig
 // cannot reconnect and take the disk back before the destination has claimed it.
 Task<> Attachments::give_way(DiskId disk, uint64_t migration) {
   const std::shared_ptr<Attachment> attachment = co_await visited(disk, migration);
-  co_await attachment->disk->amend([&](pb::Disk& record) {
+  ++attachment->giving_way;
+  const Result<> barred = co_await attempt(attachment->disk->amend([&](pb::Disk& record) {
     if (!is_pending(record, migration)) throw migration_over(record);
-    disk::bar(record, context_.host);
-  });
+    meta::bar(record, context_.host);
+  }));
+  --attachment->giving_way;
+  attachment->clients_changed.notify_all();
+  unwrap(barred);
   if (!attachment->serving()) {
     co_await attachment->removed.get();
     co_return;
@@ -104,14 +111,18 @@ Task<> Attachments::detach(pb::DetachOrder order) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
   }
   const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
+  const auto refused = [&] { return connected() && !order.force(); };
   const Time deadline = context_.env.now() + kClientGrace;
-  while (connected() && !order.force()) {
-    if (!co_await attachment->clients_changed.wait_until(deadline) && connected()) {
-      // The refusal must not come from an owner that has been replaced without knowing it.
-      co_await disk.refresh();
-      throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first",
-                  disk.record().name(), context_.host);
-    }
+  while (refused() && co_await attachment->clients_changed.wait_until(deadline)) {
+  }
+  // A detach cannot be undone half way, so this is where its command must still be under way.
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  co_await meta::check_era(reader, meta::era_of(order));
+  if (refused()) {
+    // The refusal must not come from an owner that has been replaced without knowing it.
+    co_await disk.refresh();
+    throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first",
+                disk.record().name(), context_.host);
   }
   if (!attachment->serving()) {
     co_await attachment->removed.get();
@@ -120,7 +131,7 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   const bool evicts = connected();
   attachment->revoked.set();
   if (evicts) {
-    const auto evict = order.bar() ? disk::bar : disk::displace;
+    const auto evict = order.bar() ? meta::bar : meta::displace;
     co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); });
   }
   while (attachment->clients > 0) co_await attachment->clients_changed.wait();
@@ -207,7 +218,8 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
   const pb::Disk& disk = seen->record;
 
-  if (order.has_unbar_before()) disk::check_may_unbar(disk, context_.host, order.unbar_before());
+  co_await meta::check_era(reader, meta::era_of(order));
+  if (order.has_unbar_before()) meta::check_may_unbar(disk, context_.host, order.unbar_before());
   const bool mine = disk.owner_session() == context_.session;
   const bool moved = order.take_from() != disk.owner_session() ||
                      (order.has_term() && order.term() != disk.term());
@@ -220,11 +232,11 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
       throw Error(Code::kBusy, "another process has started as {}", context_.host);
     }
   } else if (!disk.owner().empty() && order.take_from() == 0) {
-    if (co_await ask_for(network_, uplink_, disk, order.migration(), unwanted) ==
-        Handover::kReleased)
+    if (co_await ask_for(network_, uplink_, disk, order, unwanted) == Handover::kReleased)
       co_return std::nullopt;
   }
-  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before());
+  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before(),
+                                 meta::era_of(order));
 }
 
 }  // namespace millpond::host

@@ -19,7 +19,9 @@ class DiskExport : public nbd::Export {
     attachment_->clients_changed.notify_all();
   }
 
-  nbd::ExportInfo info() const override { return {.size = size_}; }
+  nbd::ExportInfo info() const override {
+    return {.size = size_, .id = attachment_->disk->record().id()};
+  }
   Task<Rope> read(uint64_t offset, uint32_t length) override { return disk().read(offset, length); }
   Task<> write(uint64_t offset, Bytes data) override {
     return disk().write(offset, std::move(data));

@@ -1,11 +1,11 @@
 #include "host/exports.h"
 
 #include "base/probe.h"
-#include "disk/barring.h"
 #include "disk/snapshot_diff.h"
 #include "host/disk_export.h"
 #include "host/snapshot_export.h"
 #include "host/visit.h"
+#include "meta/barring.h"
 
 namespace millpond::host {
 namespace {
@@ -43,7 +43,10 @@ Task<std::vector<std::string>> Exports::list() {
 
 Task<nbd::ExportInfo> Exports::describe(std::string name) {
   const meta::Path path = meta::parse_path(name);
-  if (path.snapshot.empty()) co_return {.size = (co_await find_disk(path.disk)).record.size()};
+  if (path.snapshot.empty()) {
+    const pb::Disk disk = (co_await find_disk(path.disk)).record;
+    co_return {.size = disk.size(), .id = disk.id()};
+  }
   co_return {.size = (co_await find_snapshot(path)).size(), .read_only = true};
 }
 
@@ -138,21 +141,24 @@ Task<std::unique_ptr<nbd::Export>> Exports::join(DiskId id, Revision seen, uint6
     const auto settle = [host = context_.host, migration, &here = *attachment](pb::Disk& record) {
       if (migration != 0 && !here.admits(migration)) throw migration_over(record);
       if (is_pending(record, migration)) record.mutable_migration()->clear_to();
-      disk::bar_displaced(record, host);
+      meta::bar_displaced(record, host);
     };
     co_await attachments_.see_through(attachment, disk.amend(settle));
     if (migration != 0) attachment->arrived_by = migration;
   }
-  // A write of a broken connection must not land after its replacement's.
-  while (attachment->broken_clients > 0) {
-    probe("host.waited_for_broken_client");
+  // A write of a broken connection must not land after its replacement's. And a client that comes
+  // while the disk is giving way is no source of that migration, which alone may get EPERM.
+  while (attachment->broken_clients > 0 || attachment->giving_way > 0) {
+    probe(attachment->giving_way > 0 ? "host.waited_for_migration"
+                                     : "host.waited_for_broken_client");
     co_await attachment->clients_changed.wait();
   }
+  if (attachment->yielded) throw Error(Code::kStale, "the disk has migrated");
   co_return client;
 }
 
 void Exports::check_not_barred(const pb::Disk& disk) const {
-  if (!disk::is_barred(disk, context_.host)) return;
+  if (!meta::is_barred(disk, context_.host)) return;
   probe("host.barred");
   throw Error(Code::kDenied,
               "disk {0} was taken from {1} and has been used elsewhere since. If no VM from before "

@@ -9,26 +9,27 @@ namespace {
 
 // The owner destages its whole tail before it answers.
 constexpr Duration kDetachTimeout = 30s;
-// Longer than it takes for a dead host to count as silent.
-constexpr Duration kUnreachableFor = 5s;
+// Longer than it takes for a dead host to count as silent: 5 s, if its log nodes died with it.
+constexpr Duration kUnreachableFor = 7s;
 constexpr Duration kPoll = 100ms;
 
 Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                    uint64_t migration) {
+                    const pb::AttachOrder& wanted) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   const auto owner = co_await reader.get(meta::hosts() / disk.owner());
   if (!owner) throw Error(Code::kUnavailable, "it is not registered");
   pb::DetachOrder order;
   order.set_disk(disk.id());
-  order.set_migration(migration);
+  order.set_migration(wanted.migration());
+  if (wanted.has_era()) order.set_era(wanted.era());
   co_await network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout);
 }
 
 Task<> keep_asking(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                   uint64_t migration, Promise<Handover> outcome) {
+                   const pb::AttachOrder& wanted, Promise<Handover> outcome) {
   const Time deadline = network.env().now() + kUnreachableFor;
   for (;;) {
-    const Result<> detached = co_await attempt(order_detach(network, meta, disk, migration));
+    const Result<> detached = co_await attempt(order_detach(network, meta, disk, wanted));
     const Code code = detached ? Code::kStale : detached.error().code();
     if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
       co_return outcome.set(Handover::kReleased);
@@ -61,11 +62,11 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
 }  // namespace
 
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                       uint64_t migration, Promise<> unwanted) {
+                       pb::AttachOrder wanted, Promise<> unwanted) {
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
-  if (migration != 0) askers.spawn(give_up_when(unwanted, outcome));
-  askers.spawn(keep_asking(network, uplink.meta(), disk, migration, outcome));
+  if (wanted.migration() != 0) askers.spawn(give_up_when(unwanted, outcome));
+  askers.spawn(keep_asking(network, uplink.meta(), disk, wanted, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();
 }

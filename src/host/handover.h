@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/uplink.h"
+#include "control/host.pb.h"
 #include "io/sync.h"
 
 namespace millpond::host {
@@ -12,9 +13,9 @@ enum class Handover : uint8_t {
 };
 
 // Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
-// reach. Under a `migration` that is pending, the owner gives way in spite of its client, unless
+// reach. Under a migration that is pending, the owner gives way in spite of its client, unless
 // `unwanted` is set first.
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                       uint64_t migration, Promise<> unwanted);
+                       pb::AttachOrder wanted, Promise<> unwanted);
 
 }  // namespace millpond::host

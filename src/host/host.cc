@@ -73,6 +73,7 @@ class Host {
     report.set_written_bytes(context_.totals.written_bytes);
     report.set_destaged_bytes(context_.totals.destaged_bytes);
     report.set_cleaned_bytes(context_.totals.cleaned_bytes);
+    report.set_clock_ns(network_.env().now().time_since_epoch().count());
     return heartbeat;
   }
 

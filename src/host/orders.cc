@@ -2,8 +2,8 @@
 
 #include "cleaner/rewrite.h"
 #include "control/host_methods.h"
-#include "disk/barring.h"
 #include "host/visit.h"
+#include "meta/barring.h"
 
 namespace millpond::host {
 namespace {
@@ -36,6 +36,7 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(control::kRefresh, &Orders::refresh);
+  handle(control::kForgetName, &Orders::forget_name);
   router_.on(control::kCut,
              [this](pb::CutOrder order) { return as_owner(cuts_.take_step(std::move(order))); });
   router_.on(control::kVisitRead, [this](pb::VisitOrder order) {
@@ -52,10 +53,10 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
     co_await attempt(held->disk->refresh());
   }
   const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
-  if (order.has_unbar_before() && disk::is_barred(attachment->disk->record(), context_.host)) {
-    disk::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
+  if (order.has_unbar_before() && meta::is_barred(attachment->disk->record(), context_.host)) {
+    meta::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
     co_await attachment->disk->amend(
-        [this](pb::Disk& record) { disk::unbar(record, context_.host); });
+        [this](pb::Disk& record) { meta::reinstate(record, context_.host); }, meta::era_of(order));
   }
   co_return {};
 }
@@ -67,7 +68,11 @@ Task<pb::Done> Orders::detach(pb::DetachOrder order) {
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
-  co_await attachment->disk->snapshot(order.name(), order.intent());
+  Time cut_by = kNever;
+  if (order.has_cut_by_ns()) {
+    cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
+  }
+  co_await attachment->disk->snapshot(order.name(), order.intent(), meta::era_of(order), cut_by);
   co_return {};
 }
 
@@ -82,6 +87,11 @@ Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
   if (const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk())) {
     co_await attempt(attachment->disk->refresh());
   }
+  co_return {};
+}
+
+Task<pb::Done> Orders::forget_name(pb::RenameOrder order) {
+  (co_await attachments_.owned(order.disk()))->former_names.insert(order.name());
   co_return {};
 }
 

@@ -18,6 +18,7 @@ class Orders {
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);
   Task<pb::Done> refresh(pb::RefreshOrder order);
+  Task<pb::Done> forget_name(pb::RenameOrder order);
 
   disk::Context& context_;
   Attachments& attachments_;

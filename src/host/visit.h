@@ -19,7 +19,7 @@ class Visit : public nbd::Export {
   Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
         Arrive arrive);
 
-  nbd::ExportInfo info() const override { return {.size = size_}; }
+  nbd::ExportInfo info() const override { return {.size = size_, .id = disk_}; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
   Task<> write(uint64_t offset, Bytes data) override;
   Task<> zero(uint64_t offset, uint64_t length) override;

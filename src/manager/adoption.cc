@@ -57,7 +57,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   }
   transaction.erase(meta::disk_names() / source.name());
   disk.set_size(source.size());
-  end_migration(disk);
+  if (target) shut_out_former_clients(disk);
   meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,
                      request.identity());
   finish_layer(transaction, contents);

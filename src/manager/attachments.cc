@@ -2,7 +2,8 @@
 
 #include "admin/uri.h"
 #include "manager/commands.h"
-#include "meta/eviction.h"
+#include "manager/orders.h"
+#include "meta/barring.h"
 
 namespace millpond::manager {
 namespace {
@@ -31,8 +32,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (host.empty()) host = std::exchange(attachment.planned, {});
   if (host.empty()) host = context.hosts.place({&disk, 1}).front();
   // Any host serves a snapshot when it is opened, and a migrating disk moves when it is written.
-  const bool visits = host == disk.migration().to() && !request.force() &&
-                      std::ranges::count(disk.barred(), host) == 0;
+  const bool visits =
+      host == disk.migration().to() && !request.force() && !meta::is_barred(disk, host);
   if (attachment.snapshot.empty() && !visits) {
     pb::AttachOrder order;
     order.set_disk(disk.id());
@@ -42,7 +43,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
       order.set_take_from(disk.owner_session());
       order.set_term(disk.term());
     }
-    co_await context.hosts.order(host, control::kAttach, order);
+    co_await give_order(context, host, control::kAttach, order);
   }
   const pb::Host* record = context.roster.host(host);
   if (record == nullptr) co_return false;
@@ -84,7 +85,7 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   order.set_accept_loss(true);
   const std::string host =
       is_served(context, disk) ? disk.owner() : context.hosts.place({&disk, 1}).front();
-  co_await context.hosts.order(host, control::kAttach, order);
+  co_await give_order(context, host, control::kAttach, order);
   co_return true;
 }
 
@@ -104,10 +105,7 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     migration.set_id(intent);
     migration.set_to(request.host());
   }
-  auto& barred = *disk.mutable_barred();
-  if (!was_there) {
-    barred.erase(std::remove(barred.begin(), barred.end(), request.host()), barred.end());
-  }
+  if (!was_there) meta::unbar(disk, request.host());
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::disks() / disk.id(), revision);

@@ -6,10 +6,19 @@
 #include "manager/hosts.h"
 #include "manager/overview.h"
 #include "meta/catalog.h"
+#include "meta/era.h"
 
 namespace millpond::manager {
 
 inline constexpr Duration kOperatorPatience = 3s;
+
+// One attempt at a command that changes something.
+struct Attempt {
+  meta::Era era;
+  Time cut_by = kNever;  // see manager/orders.h
+  // An order went unanswered. Nothing may be concluded until the client has ended the era.
+  bool in_doubt = false;
+};
 
 struct Context {
   rpc::Network& network;
@@ -19,6 +28,7 @@ struct Context {
   Overview& overview;
   Hosts& hosts;
   cleaner::Cleaner& cleaner;
+  Attempt attempt = {};
 
   Env& env() const { return meta.env; }
 };

@@ -35,9 +35,8 @@ Task<> converge(Context& context, std::function<Task<bool>()> step) {
     if (done && *done) co_return;
     const Code code = done ? Code::kStale : done.error().code();
     const bool lost_race = code == Code::kStale || code == Code::kUndecided;
-    if (!lost_race && (code != Code::kUnavailable || env.now() - began >= kOperatorPatience)) {
-      throw Error(done.error());
-    }
+    const bool patient = !context.attempt.in_doubt && env.now() - began < kOperatorPatience;
+    if (!lost_race && (code != Code::kUnavailable || !patient)) throw Error(done.error());
     first_loss = std::min(first_loss, env.now());
     if (env.now() - first_loss >= kRacePatience) {
       throw Error(Code::kUnavailable, "its records keep changing; try again");

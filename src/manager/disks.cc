@@ -34,9 +34,22 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   meta::Reader reader(context.meta);
   const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
   if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
+  // An owner that is cut off opens disks by the names that it remembers, and this one may be
+  // reused.
+  const pb::Disk told = (co_await reread(reader, disk)).record;
+  if (!told.owner().empty() && told.loss().empty() && told.name() != request.new_name()) {
+    if (co_await rescue(context, told)) co_return false;
+    pb::RenameOrder order;
+    order.set_disk(told.id());
+    order.set_name(request.name());
+    co_await context.hosts.order(told.owner(), control::kForgetName, order);
+  }
   const Edit edit = [&](pb::Disk& present, meta::Transaction& transaction) {
     if (present.name() == request.new_name()) return false;
     if (present.name() != request.name()) refuse_overtaken(present);
+    if (present.term() != told.term() || present.loss() != told.loss()) {
+      throw Error(Code::kStale, "the disk has changed hands");
+    }
     transaction.erase(meta::disk_names() / request.name());
     meta::take_name(transaction, request.new_name(), present.id());
     present.set_name(request.new_name());

@@ -4,23 +4,6 @@
 
 namespace millpond::manager {
 
-Task<Revision> current_era(meta::Reader& reader) {
-  const auto era = co_await reader.get(meta::era_key());
-  co_return era ? era->revision : 0;
-}
-
-Task<Revision> start_era(meta::Client meta) {
-  for (;;) {
-    meta::Reader reader(meta, meta::Urgency::kUrgent);
-    meta::Transaction transaction(meta, meta::Urgency::kUrgent);
-    transaction.expect(meta::era_key(), co_await current_era(reader));
-    transaction.put(meta::era_key(), {});
-    const auto started = co_await attempt(transaction.commit());
-    if (started && *started) co_return **started;
-    if (!started && started.error().code() != Code::kUndecided) throw Error(started.error());
-  }
-}
-
 Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
   const bool checks = request.revision() == 0 && request.ranges_size() < meta::kMaxOperations;
   if (checks) request.add_ranges()->set_begin(meta::era_key().text);

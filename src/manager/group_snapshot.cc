@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "manager/commands.h"
+#include "manager/orders.h"
 
 namespace millpond::manager {
 namespace {
@@ -71,6 +72,7 @@ class GroupSnapshot {
     for (const pb::CutOrder::Step next : {pb::CutOrder::PAUSE, pb::CutOrder::RESUME}) {
       co_await run_on_locked([this, next](Member& member) { return step(member, next); });
     }
+    check_cut_in_time(context_);
     co_return co_await commit();
   }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "meta/barring.h"
+
 namespace millpond::manager {
 namespace {
 
@@ -69,7 +71,7 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
       const auto& [host, load] = candidate;
       const bool shares = image != 0 && load->expected < level && load->images.contains(image);
       return std::tuple(host->session() == disk.owner_session(),
-                        std::ranges::count(disk.barred(), host->name()), !shares, load->expected);
+                        meta::is_barred(disk, host->name()), !shares, load->expected);
     };
     const auto [host, load] = std::ranges::min(candidates, {}, cost);
     ++load->expected;
@@ -79,6 +81,12 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
     chosen.push_back(host->name());
   }
   return chosen;
+}
+
+void Hosts::check_can_serve(const std::string& name) const {
+  const pb::Host* host = roster_.host(name);
+  if (host == nullptr) throw Error(Code::kUnavailable, "host {} has not registered", name);
+  check_can_serve(*host);
 }
 
 void Hosts::check_can_serve(const pb::Host& host) const {
@@ -100,10 +108,8 @@ void Hosts::check_can_serve(const pb::Host& host) const {
 }
 
 Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
-  const pb::Host* known = roster_.host(name);
-  if (known == nullptr) throw Error(Code::kUnavailable, "host {} has not registered", name);
-  const pb::Host host = *known;
-  check_can_serve(host);
+  check_can_serve(name);
+  const pb::Host host = *roster_.host(name);
 
   std::optional<Result<Bytes>> answer;
   Condition answered;

@@ -31,6 +31,8 @@ class Hosts {
   // barred is the last resort. Throws kUnavailable if there is none.
   std::vector<std::string> place(std::span<const pb::Disk> disks);
 
+  // Throws kUnavailable, with the reason, if an order to that host could not succeed.
+  void check_can_serve(const std::string& name) const;
   // An order may take long. It ends with kUnavailable, and the reason, once it cannot succeed.
   template <class Order, class Reply>
   Task<Reply> ask(std::string host, rpc::Method<Order, Reply> method, Order order) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/client.h"
 #include "admin/methods.h"
 #include "cluster/methods.h"
 #include "manager/chronicle.h"
@@ -20,6 +21,16 @@ constexpr Duration kListenInterval = 50ms;
 constexpr uint64_t kRepairWork = 1;
 constexpr uint64_t kTicketWork = 2;
 
+Attempt attempt_of(const Env& env, const pb::Intent& intent) {
+  Attempt attempt{.era = intent.era()};
+  if (intent.has_clock_ns()) {
+    // A time that is yet to come is from before this machine restarted.
+    const Time greeted{Duration(intent.clock_ns())};
+    attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
+  }
+  return attempt;
+}
+
 template <class Request, class Reply>
 Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
@@ -28,7 +39,7 @@ Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request)
         shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
         shared.roster,   shared.liveness,
         shared.overview, shared.hosts,
-        shared.cleaner};
+        shared.cleaner,  attempt_of(shared.env(), request.intent())};
     co_return co_await command(context, std::move(request));
   } else {
     co_return co_await command(shared, std::move(request));
@@ -192,16 +203,18 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    reply.set_era(co_await current_era(reader));
+    reply.set_era(co_await meta::current_era(reader));
     reply.set_revision(reader.revision());
+    reply.set_clock_ns(env_.now().time_since_epoch().count());
   }
   co_return reply;
 }
 
 Task<pb::HelloReply> Manager::new_era(pb::HelloRequest /*request*/) {
   pb::HelloReply reply;
-  reply.set_era(co_await start_era(context_.meta));
+  reply.set_era(co_await meta::start_era(context_.meta));
   reply.set_revision(reply.era());
+  reply.set_clock_ns(env_.now().time_since_epoch().count());
   co_return reply;
 }
 

@@ -1,5 +1,8 @@
 #include "manager/release.h"
 
+#include "manager/orders.h"
+#include "meta/barring.h"
+
 namespace millpond::manager {
 
 Task<bool> rescue(Context& context, pb::Disk disk) {
@@ -29,7 +32,12 @@ Task<> release(Context& context, pb::Disk disk, Clients clients) {
   order.set_force(clients != Clients::kRefuse);
   order.set_bar(clients == Clients::kBar);
   order.set_term(disk.term());
-  co_await context.hosts.order(disk.owner(), control::kDetach, order);
+  co_await give_order(context, disk.owner(), control::kDetach, order);
+}
+
+void shut_out_former_clients(pb::Disk& disk) {
+  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+  meta::bar_displaced(disk);
 }
 
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer) {

@@ -20,10 +20,9 @@ enum class Clients : uint8_t {
 // One step towards a disk with no owner.
 Task<> release(Context& context, pb::Disk disk, Clients clients);
 
-// For a disk that is given other contents. A visitor is no client, and must not go on with them.
-inline void end_migration(pb::Disk& disk) {
-  if (disk.has_migration()) disk.mutable_migration()->clear_to();
-}
+// For a disk that is given other contents. Neither a visitor nor a VM that is still waiting to
+// reconnect may go on with them, and a host that is up again says nothing about its VMs.
+void shut_out_former_clients(pb::Disk& disk);
 
 // Marks a writable layer as one that its disk will write no more.
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer);

@@ -1,5 +1,6 @@
 // Taking snapshots, removing them, and going back to them.
 #include "manager/commands.h"
+#include "manager/orders.h"
 
 namespace millpond::manager {
 namespace {
@@ -64,12 +65,14 @@ Task<bool> try_snapshot(Context& context, pb::Disk seen, std::string name, uint6
     order.set_disk(disk.id());
     order.set_name(name);
     order.set_intent(intent);
+    limit_cut(context, disk.owner(), order);
     const Result<> taken =
-        co_await attempt(context.hosts.order(disk.owner(), control::kSnapshot, order));
+        co_await attempt(give_order(context, disk.owner(), control::kSnapshot, order));
     // The name may have been taken by another attempt at this command.
     if (!taken && taken.error().code() != Code::kExists) throw Error(taken.error());
     co_return taken.has_value();
   }
+  check_cut_in_time(context);
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   meta::add_snapshot(context.env(), transaction, disk, top.record, name, intent);
@@ -92,16 +95,6 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot) {
 Task<> remove_one(Context& context, Target target, std::set<DiskId>& disks) {
   co_await converge(context, [&] { return try_remove(context, target.snapshot); });
   disks.insert(target.snapshot.disk());
-}
-
-// A VM on a host that lost the disk must not reconnect to other contents. A host that is up has had
-// the chance to bring its VM back, and so is taken to have none, unless the operator used force.
-void bar_displaced(const Context& context, pb::Disk& disk, bool force) {
-  for (const std::string& name : disk.displaced()) {
-    const pb::Host* host = context.roster.host(name);
-    const bool up = host != nullptr && !context.hosts.is_silent(host->session());
-    if ((force || !up) && std::ranges::count(disk.barred(), name) == 0) disk.add_barred(name);
-  }
 }
 
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
@@ -129,8 +122,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   disk.set_intent(intent);
-  end_migration(disk);
-  bar_displaced(context, disk, force);
+  shut_out_former_clients(disk);
   if (target.snapshot.disk() != disk.id()) {
     disk.set_origin(target.path);
     disk.set_origin_layer(parent.id());

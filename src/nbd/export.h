@@ -14,6 +14,7 @@ namespace millpond::nbd {
 struct ExportInfo {
   uint64_t size = 0;
   bool read_only = false;
+  uint64_t id = 0;  // of one that may be written: it stays when the name changes
 };
 
 // A run of bytes that is either stored data, or a hole that reads as zeros.

@@ -266,10 +266,16 @@ class Handshake {
 
   Task<> open(std::string name) {
     Seats::Seat seat;
-    if (seats_ != nullptr && !(co_await or_reject(exports_.describe(name))).read_only) {
-      seat = co_await or_reject(seats_->take(name, scheduler_.now() + kSeatGrace));
+    ExportInfo seated;
+    if (seats_ != nullptr) seated = co_await or_reject(exports_.describe(name));
+    if (seats_ != nullptr && !seated.read_only) {
+      seat = co_await or_reject(seats_->take(seated.id, name, scheduler_.now() + kSeatGrace));
     }
-    served_ = co_await or_reject(exports_.open(name));
+    std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name));
+    if (seat && opened->info().id != seated.id) {
+      throw Rejection{kRepErrUnknown, "the name has just passed to another disk: try again"};
+    }
+    served_ = std::move(opened);
     terms_.seat = std::move(seat);
     terms_.info = served_->info();
     if (selection_.name != name) co_return;

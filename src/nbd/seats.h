@@ -19,20 +19,20 @@ class Seats {
   using Seat = std::shared_ptr<void>;
 
   // Throws kBusy if the export's seat is still taken at `deadline`.
-  Task<Seat> take(std::string name, Time deadline) {
-    while (!taken_.insert(name).second) {
+  Task<Seat> take(uint64_t id, std::string name, Time deadline) {
+    while (!taken_.insert(id).second) {
       if (!co_await freed_.wait_until(deadline)) {
         throw Error(Code::kBusy, "{} has a remote client already, and takes one at a time", name);
       }
     }
-    co_return Seat(this, [name](Seats* seats) {
-      seats->taken_.erase(name);
+    co_return Seat(this, [id](Seats* seats) {
+      seats->taken_.erase(id);
       seats->freed_.notify_all();
     });
   }
 
  private:
-  std::set<std::string> taken_;
+  std::set<uint64_t> taken_;
   Condition freed_;
 };
 

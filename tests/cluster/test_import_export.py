@@ -42,6 +42,14 @@ def test_round_trip(shared_cluster: Cluster, tmp_path: Path, format: str) -> Non
     run("qemu-img", "compare", "-f", "raw", "-F", "raw", source, cluster.uri(f"{format}-2"))
 
 
+def test_a_raw_export_has_the_disks_size(shared_cluster: Cluster, tmp_path: Path) -> None:
+    data = os.urandom(MIB + 512)
+    shared_cluster.create("uneven", len(data))
+    shared_cluster.write("uneven", 0, data)
+    shared_cluster.cli("disk", "export", "uneven", tmp_path / "uneven.raw")
+    assert (tmp_path / "uneven.raw").read_bytes() == data
+
+
 @pytest.mark.parametrize(
     "name", ["-x", "a b; $(c) 'd\".img", "nbd:e", "json:{}", "f,file=g", "ü\n"]
 )

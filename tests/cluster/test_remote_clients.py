@@ -77,6 +77,16 @@ def test_a_disk_takes_one_remote_connection_at_a_time(port: Port) -> None:
     assert port.open(port.uri("d")).pread(512, 0) == b"a" * 512
 
 
+def test_a_remote_connection_keeps_its_place_under_a_new_name(cluster: Cluster, port: Port) -> None:
+    first = port.open(port.uri("d"))
+    cluster.cli("disk", "rename", "d", "e")
+    with pytest.raises(nbd.Error):
+        port.open(port.uri("e"))
+    cluster.create("d")
+    port.open(port.uri("d")).pwrite(b"a" * 512, 0)
+    assert first.pread(512, 0) == bytes(512)
+
+
 def test_nothing_is_served_without_the_key(cluster: Cluster, port: Port, tmp_path: Path) -> None:
     clear = f"nbd://127.0.0.1:{port.number}"
     assert "TLS" in run("qemu-io", "-f", "raw", f"{clear}/d", "-c", "quit", status=1).stderr

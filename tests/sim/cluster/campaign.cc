@@ -80,6 +80,7 @@ void count_probes(Worker& worker) {
     probe_counts().clear();
     Verdict verdict = run_scenario(worker.seed);
     count_probes(worker);
+    probe_counts().clear();  // they are among the figures that nodes send
     if (verdict.failure.empty() && worker.seed % campaign.repeat_every == 0 &&
         run_scenario(worker.seed).trace != verdict.trace) {
       verdict.failure = "a second run took another course";

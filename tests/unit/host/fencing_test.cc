@@ -165,6 +165,50 @@ TEST_P(Barring, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
+TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
+  client->write(0, 1);
+  snapshot("d@s");
+  client->write(0, 2);
+  // A VM may wait many seconds between its attempts to reconnect.
+  restart(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(5s);
+  pb::SnapshotRequest rollback;
+  rollback.set_snapshot("d@s");
+  command(admin::kRollback, rollback);
+  EXPECT_FALSE(try_open(0));
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {
+  cluster.store().latency = {20ms, 20ms};
+  int refused = 0;
+  for (Duration lead = 0ms; lead < 500ms; lead += 10ms) {
+    const std::string name = fmt::format("e{}", lead / 1ms);
+    create(name);
+    const std::unique_ptr<Client> source = open(0, name);
+    pb::MigrateRequest migrate;
+    migrate.add_names(name);
+    migrate.set_host(host(1).name());
+    admin::require_success(command(admin::kMigrate, migrate));
+    const std::unique_ptr<Client> visitor = open(1, name);
+    // Its write reaches the owner some time after this, and the open may come before or after.
+    wires.cut(host(0), host(1));
+    const Client::Ticket write = visitor->send_write(0, 2);
+    TaskGroup healing(stage.env);
+    healing.spawn(after(300ms, [this] { wires.heal_all(); }));
+    world.run_for(lead);
+    if (const std::unique_ptr<Client> latecomer = try_open(0, name)) {
+      EXPECT_EQ(record(name).barred_size(), 0) << name;
+    } else {
+      ++refused;
+    }
+    EXPECT_TRUE(visitor->succeeds(write));
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_LT(refused, 50);
+}
+
 TEST_P(Barring, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
   pb::MigrateRequest migrate;
   migrate.add_names("d");
@@ -197,6 +241,24 @@ TEST_P(Barring, HoldsOnAHostThatCannotAsk) {
   wires.isolate(host(0));
   open(1)->write(0, 1);
   EXPECT_FALSE(try_open(0));
+}
+
+TEST_P(Barring, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
+  client->write(0, 1);
+  // The owner never hears that the rename has been committed.
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
+    if (!record("e").name().empty() && wires.reaches(host(0), manager())) {
+      wires.cut(host(0), manager());
+    }
+  };
+  pb::RenameRequest rename;
+  rename.set_name("d");
+  rename.set_new_name("e");
+  command(admin::kRename, rename);
+  create("d");
+  EXPECT_FALSE(try_open(0));
+  EXPECT_EQ(client->read(0), 1);
+  cluster.store().on_commit = nullptr;
 }
 
 TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {

@@ -55,6 +55,18 @@ TEST_P(LostNodes, NoneIsRemovedJustAfterAPartnerCameBackOnAnOldPool) {
   EXPECT_EQ(refusal_to_remove(*first), Code::kBusy);
 }
 
+TEST_P(LostNodes, NoneIsRemovedWhileAPartnersLogMayBeOld) {
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 1);
+  // No host is left to replace the epoch, while the pools are compared as usual.
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  restart(*second, [&] { second->log().restore(old); });
+  world.run_for(10s);
+  first->process.kill();
+  world.run_for(3s);
+  EXPECT_EQ(refusal_to_remove(*first), Code::kBusy);
+}
+
 TEST_P(LostNodes, ABlankPoolIsFilledAgain) {
   write_and_detach();
   for (sim::Member* node : nodes()) {

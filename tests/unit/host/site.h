@@ -81,6 +81,11 @@ class Site : public testing::TestWithParam<int> {
   std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d");
   std::unique_ptr<Client> open(size_t host, const std::string& name = "d");
 
+  // To spawn, for a fault in the middle of a call that runs the world.
+  Task<> after(Duration delay, std::function<void()> fault) {
+    co_await stage.env.sleep(delay);
+    fault();
+  }
   // Kills the node if it runs, calls `meanwhile`, and starts it again.
   void restart(sim::Member& node, const std::function<void()>& meanwhile = [] {});
   void wipe(sim::Member& node);

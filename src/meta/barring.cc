@@ -1,12 +1,11 @@
-#include "disk/barring.h"
+#include "meta/barring.h"
 
 #include <algorithm>
 
 #include "base/error.h"
 #include "base/probe.h"
-#include "meta/eviction.h"
 
-namespace millpond::disk {
+namespace millpond::meta {
 namespace {
 
 using Hosts = google::protobuf::RepeatedPtrField<std::string>;
@@ -51,11 +50,20 @@ void bar(pb::Disk& disk, const std::string& host) {
 void unbar(pb::Disk& disk, const std::string& host) {
   Hosts& barred = *disk.mutable_barred();
   barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
+}
+
+void reinstate(pb::Disk& disk, const std::string& host) {
+  unbar(disk, host);
   forget_eviction(disk, host);
 }
 
+bool evicted_since(const pb::Disk& disk, const std::string& host, uint32_t term) {
+  const auto found = std::ranges::find(disk.evictions(), host, &pb::Eviction::host);
+  return found != disk.evictions().end() && found->term() >= term;
+}
+
 void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t term) {
-  if (!is_barred(disk, host) || !meta::evicted_since(disk, host, term)) return;
+  if (!is_barred(disk, host) || !evicted_since(disk, host, term)) return;
   probe("host.late_unbar_refused");
   throw Error(Code::kBusy, "disk {} changed hands meanwhile: try again", disk.name());
 }
@@ -67,4 +75,4 @@ void bar_displaced(pb::Disk& disk, const std::string& server) {
   disk.clear_displaced();
 }
 
-}  // namespace millpond::disk
+}  // namespace millpond::meta

@@ -1,0 +1,153 @@
+// Orders that lie in a frozen host's socket until their command has failed.
+#include <gmock/gmock.h>
+
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+
+class LateOrders : public Site {
+ protected:
+  // The disk is idle on host 0, and the manager has a connection to hosts 0 and 1.
+  LateOrders() {
+    client->write(0, 1);
+    client.reset();
+    attach(1);
+    attach(0);
+    world.run_for(1s);
+  }
+
+  // With no host left, nothing is taken over.
+  void freeze_hosts() {
+    for (size_t i = 0; i < 3; ++i) host(i).pause();
+  }
+  void thaw_hosts() {
+    for (size_t i = 0; i < 3; ++i) host(i).resume();
+    world.run_for(10s);
+  }
+
+  template <class Request, class Reply>
+  std::string failure_of(rpc::Method<Request, Reply> method, Request request,
+                         Duration patience = 10s) {
+    admin::Client operator_link(stage.network, cluster.manager_addresses(), patience);
+    const Result<Reply> reply =
+        world.run(stage.process, attempt(operator_link.call(method, std::move(request))), 1min);
+    return reply ? "" : reply.error().what();
+  }
+
+  static pb::SnapshotRequest snapshot_request() {
+    pb::SnapshotRequest request;
+    request.set_snapshot("d@s");
+    return request;
+  }
+  int snapshots() {
+    pb::DiskInfoRequest request;
+    request.set_name("d");
+    return command(admin::kListSnapshots, request).snapshots_size();
+  }
+
+  // As a manager that froze between a client's hello and its request.
+  template <class Request>
+  Result<pb::AdminDone> send_late(rpc::Method<Request, pb::AdminDone> method, Request request) {
+    rpc::Caller& peer = stage.network.peer(manager().name() + ":1");
+    pb::HelloRequest greeting;
+    greeting.set_want_revision(true);
+    const pb::HelloReply hello = world.run(stage.process, peer.call(admin::kHello, greeting, 1s));
+    request.mutable_intent()->set_id(1);
+    request.mutable_intent()->set_revision(hello.revision());
+    request.mutable_intent()->set_era(hello.era());
+    request.mutable_intent()->set_clock_ns(hello.clock_ns());
+    world.run_for(admin::kCutWindow);
+    return world.run(stage.process, attempt(peer.call(method, request, kPatience)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LateOrders, kSeeds);
+
+TEST_P(LateOrders, AnAttachMovesNoDisk) {
+  const uint32_t term = record().term();
+  pb::AttachRequest request;
+  request.add_names("d");
+  request.set_host(host(1).name());
+  host(1).pause();
+  EXPECT_THAT(failure_of(admin::kAttach, request), HasSubstr("may have been carried out"));
+  const ProbeCount dropped("host.late_order_dropped");
+  host(1).resume();
+  world.run_for(10s);
+  EXPECT_EQ(record().term(), term);
+  EXPECT_GT(dropped(), 0);
+}
+
+TEST_P(LateOrders, AnAttachStaysUndoneWhenItsClientGivesUpAtOnce) {
+  pb::AttachRequest request;
+  request.add_names("d");
+  request.set_host(host(1).name());
+  host(1).pause();
+  ASSERT_NE(failure_of(admin::kAttach, request, 0s), "");
+  host(1).resume();
+  world.run_for(10s);
+  EXPECT_EQ(record().owner(), host(0).name());
+}
+
+TEST_P(LateOrders, OneThatWentUnansweredEndsItsEraThoughTheNextSucceeds) {
+  pb::AttachRequest request;
+  request.add_names("d");
+  request.set_host(host(1).name());
+  pb::HelloRequest greeting;
+  greeting.set_want_revision(true);
+  const int64_t era = command(admin::kHello, greeting).era();
+  wires.cut(host(0), host(1));
+  TaskGroup faults(stage.env);
+  faults.spawn(after(100ms, [this] {
+    wires.reset_connections(host(1));
+    wires.heal_all();
+  }));
+  admin::require_success(command(admin::kAttach, request));
+  EXPECT_GT(command(admin::kHello, greeting).era(), era);
+}
+
+TEST_P(LateOrders, ADetachLeavesTheDiskAttached) {
+  pb::DetachRequest request;
+  request.add_names("d");
+  freeze_hosts();
+  ASSERT_NE(failure_of(admin::kDetach, request), "");
+  thaw_hosts();
+  EXPECT_NE(record().owner(), "");
+}
+
+TEST_P(LateOrders, ASnapshotIsNotTakenOnceItsEraIsOver) {
+  freeze_hosts();
+  const Duration start = world.now();
+  ASSERT_NE(failure_of(admin::kCreateSnapshot, snapshot_request(), 0s), "");
+  ASSERT_LT(world.now() - start, admin::kCutWindow - 1s);
+  thaw_hosts();
+  EXPECT_EQ(snapshots(), 0);
+}
+
+TEST_P(LateOrders, ASnapshotIsNotTakenLateThoughNoManagerCouldEndItsEra) {
+  freeze_hosts();
+  TaskGroup faults(stage.env);
+  faults.spawn(after(100ms, [this] { manager().pause(); }));
+  EXPECT_THAT(failure_of(admin::kCreateSnapshot, snapshot_request(), 0s), HasSubstr("may yet be"));
+  const ProbeCount expired("disk.cut_too_late");
+  manager().resume();
+  thaw_hosts();
+  EXPECT_EQ(snapshots(), 0);
+  EXPECT_GT(expired(), 0);
+}
+
+TEST_P(LateOrders, NorDoesAManagerTakeOneLate) {
+  pb::GroupSnapshotRequest group;
+  group.add_names("d@s");
+  EXPECT_FALSE(send_late(admin::kCreateSnapshots, group));
+  pb::DetachRequest detach;
+  detach.add_names("d");
+  admin::require_success(command(admin::kDetach, detach));
+  EXPECT_FALSE(send_late(admin::kCreateSnapshot, snapshot_request()));
+  EXPECT_EQ(snapshots(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
