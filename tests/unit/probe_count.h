@@ -1,3 +1,4 @@
+// For tests that must show that they reached a rare path.
 #pragma once
 
 #include "base/probe.h"
