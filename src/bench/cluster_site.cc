@@ -73,7 +73,9 @@ class ClusterSite final : public Site {
   // Only looks until the cluster has moved the disk by itself, which is what is being timed.
   Task<std::string> locate(std::string name, std::string last) override {
     if (name.contains('@')) co_return last;
-    const std::string owner = (co_await admin_.call(admin::kDiskInfo, about(name))).owner();
+    pb::DiskInfoRequest request = about(name);
+    request.set_brief(true);  // every desktop of a lost host asks ten times a second
+    const std::string owner = (co_await admin_.call(admin::kDiskInfo, request)).owner();
     if (owner.empty()) co_return last;
     if (!sockets_.contains(owner)) co_await hosts();
     const std::string socket = sockets_[owner];

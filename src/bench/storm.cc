@@ -161,6 +161,8 @@ Task<> Storm::show_progress(Time start) {
 Task<> Storm::watch_devices() {
   while (true) {
     co_await sample_devices();
+    // Every sample is of the whole cluster, so one shard is enough to follow it through faults.
+    if (options_.shard != 0) co_return;
     co_await env_.sleep(1s);
   }
 }

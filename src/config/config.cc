@@ -22,6 +22,9 @@ constexpr int kPagePort = 7410;
 constexpr int kManagerMetricsPort = 7411;
 constexpr int kNodeMetricsPort = 7412;
 constexpr int kHostMetricsPort = 7413;
+// Any slower, and a ping behind a full window of segments would be late enough to end the
+// connection.
+constexpr uint64_t kLeastDestagePace = 12 * kMiB;
 
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
@@ -159,7 +162,7 @@ class Loader {
   }
 
   void add_host(const Section& section) {
-    section.allow({"address", "socket", "socket_group", "memory", "remote_address",
+    section.allow({"address", "socket", "socket_group", "memory", "destage_pace", "remote_address",
                    "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
@@ -176,6 +179,10 @@ class Loader {
       host.remote_key_file = section.path("remote_key_file");
     }
     host.memory_bytes = section.size("memory", host.memory_bytes, kMiB);
+    host.destage_pace = section.size("destage_pace", host.destage_pace);
+    if (host.destage_pace != 0 && host.destage_pace < kLeastDestagePace) {
+      section.refuse("destage_pace", "expected 0, or at least 12M");
+    }
     config_.hosts.push_back(std::move(host));
   }
 

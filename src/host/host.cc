@@ -24,6 +24,7 @@ class Host {
         exports_(network, context_, attachments_),
         orders_(context_, attachments_, exports_),
         tasks_(network.env()) {
+    context_.pool.pace_writes(options_.destage_pace);
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
   }
 

@@ -21,6 +21,7 @@ struct Options {
   std::string remote_key_file;
   nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
+  uint64_t destage_pace = 0;  // in bytes a second to each node; 0 for no limit
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

@@ -31,6 +31,8 @@ class Stream {
   virtual size_t backlog() const = 0;
   // Waits until the backlog is at most `limit`, or the stream has ended.
   virtual Task<> drain(size_t limit) = 0;
+  // Spaces what it sends, so that a large message leaves no queue in the network. Only TCP does.
+  virtual void pace(uint64_t /*bytes_per_second*/) {}
   // Sends the backlog, and then whatever marks an orderly end. Nothing may be written after it.
   virtual Task<> finish() { return drain(0); }
 

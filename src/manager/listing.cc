@@ -106,7 +106,9 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
-  pb::DiskInfo info = describe(disk, co_await Usage::read(reader));
+  Usage usage;
+  if (!request.brief()) usage = co_await Usage::read(reader);
+  pb::DiskInfo info = describe(disk, usage);
   const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
   if (!paths.empty()) info.set_parent(paths.begin()->second);
   if (request.freed()) {

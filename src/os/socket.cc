@@ -34,6 +34,10 @@ class Socket::Handle final : public Stream {
   Task<> drain(size_t limit) override { return drain(socket_, limit); }
   Task<> hung_up() override { return await_hang_up(driver_, socket_); }
 
+  void pace(uint64_t bytes_per_second) override {
+    setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, sizeof bytes_per_second);
+  }
+
   void close() override {
     Socket& socket = *socket_;
     if (std::exchange(socket.closed_, true)) return;

@@ -63,6 +63,10 @@ Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Clien
 
 Client::~Client() = default;
 
+void Client::pace_writes(uint64_t bytes_per_second) {
+  state_->peers.pace_background(bytes_per_second);
+}
+
 void Client::connect_ahead() {
   for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {
     if (!view.up() || !state_->greeted.insert(view.node().id()).second) continue;

@@ -47,6 +47,9 @@ class Client : public BlockSource {
   // Connects to the nodes that it has not tried yet, so that a guest's first reads need not.
   void connect_ahead();
 
+  // The fastest that segments are sent to any one node, or 0 for no limit. Set it before any use.
+  void pace_writes(uint64_t bytes_per_second);
+
   // Offers the cache a block that was just written. It keeps a copy, made on this thread: malloc
   // has a heap for each thread, and a cache that moved among them would leave each at its largest.
   void remember(Address address, const Block& block);

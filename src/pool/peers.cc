@@ -16,7 +16,8 @@ bool Peers::is_up(NodeId node) const {
 rpc::Caller& Peers::caller(NodeId node, Lane lane) {
   const pb::NodeView* view = directory_.node(node);
   if (view == nullptr) throw Error(Code::kUnavailable, "node {:016x} is not registered", node);
-  return network_.peer(view->node().pool_address(), static_cast<int>(lane));
+  return network_.peer(view->node().pool_address(), static_cast<int>(lane),
+                       lane == Lane::kBackground ? background_pace_ : 0);
 }
 
 Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit) {

@@ -48,6 +48,8 @@ class Peers {
   Env& env() const { return network_.env(); }
   cluster::Directory& directory() const { return directory_; }
 
+  void pace_background(uint64_t bytes_per_second) { background_pace_ = bytes_per_second; }
+
   bool is_up(NodeId node) const;
   // Stays valid.
   Health& health(NodeId node) { return health_[node]; }
@@ -59,6 +61,7 @@ class Peers {
  private:
   rpc::Network& network_;
   cluster::Directory& directory_;
+  uint64_t background_pace_ = 0;
   absl::node_hash_map<NodeId, Health> health_;
 };
 

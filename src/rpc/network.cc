@@ -31,8 +31,8 @@ Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
 // the next attempt is due.
 class Peer final : public Caller {
  public:
-  Peer(Network& network, std::string address)
-      : network_(network), env_(network.env()), address_(std::move(address)) {}
+  Peer(Network& network, std::string address, uint64_t pace)
+      : network_(network), env_(network.env()), address_(std::move(address)), pace_(pace) {}
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
     if (!connected()) {
@@ -60,7 +60,8 @@ class Peer final : public Caller {
   }
 
   Task<> try_to_connect() {
-    Result<std::shared_ptr<Connection>> result = co_await attempt(network_.connect(address_));
+    Result<std::shared_ptr<Connection>> result =
+        co_await attempt(network_.connect(address_, nullptr, pace_));
     if (result) {
       connection_ = std::move(*result);
       failure_.reset();
@@ -76,6 +77,7 @@ class Peer final : public Caller {
   Network& network_;
   Env& env_;
   std::string address_;
+  uint64_t pace_;
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
@@ -99,12 +101,14 @@ Network::Network(Env& env, const Handshake& handshake)
 // A handler may be in the middle of a call to a peer.
 Network::~Network() { state_->tasks.cancel(); }
 
-Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router) {
+Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router,
+                                                   uint64_t pace) {
   Result<std::unique_ptr<Stream>> stream =
       co_await attempt(with_timeout(env_, kConnectTimeout, dial(*this, address)));
   if (!stream) {
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }
+  if (pace != 0) (*stream)->pace(pace);
   auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks);
   state_->tasks.spawn(Channel::run(channel));
   // The caller's references are counted apart from the reader's, and the last of them closes it.
@@ -112,8 +116,8 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
                                         [channel](Connection*) { channel->close(); });
 }
 
-Caller& Network::peer(const std::string& address, int lane) {
-  return state_->peers[address].try_emplace(lane, *this, address).first->second;
+Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
+  return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
 }
 
 struct Server::State {

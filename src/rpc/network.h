@@ -28,12 +28,15 @@ class Network {
   const Handshake& handshake() const { return handshake_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
-  // `router` handles what the other end sends. Gives up after a second or two.
-  Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr);
+  // `router` handles what the other end sends. Gives up after a second or two. `pace` is the most
+  // bytes that this end sends in a second, or 0 for no limit.
+  Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr,
+                                            uint64_t pace = 0);
 
   // A shared caller that connects on demand, and again after a break or a long silence. Each `lane`
-  // is a separate connection, so that bulk transfers do not delay small ones.
-  Caller& peer(const std::string& address, int lane = 0);
+  // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
+  // `pace` of its first use.
+  Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
 
  private:
   struct State;

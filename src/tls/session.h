@@ -26,6 +26,7 @@ class Session final : public Stream {
   void write(Bytes bytes) override;
   size_t backlog() const override;
   Task<> drain(size_t limit) override;
+  void pace(uint64_t bytes_per_second) override { wire_->pace(bytes_per_second); }
   Task<> finish() override;
   Task<> hung_up() override { return wire_->hung_up(); }
   void close() override;

@@ -173,6 +173,18 @@ TEST_F(Commands, ResetGoesToTheOriginOrToANewImageButNeverToANamesake) {
   EXPECT_EQ(layer(disk("desk-0001").layer()).parent(), records(meta::all_snapshots())[0].layer());
 }
 
+TEST_F(Commands, BriefInfoNamesTheOwnerAndLeavesOutWhatTakesAScan) {
+  desktops(1);
+  snapshot("desk-0001@now");
+  admin::require_success(attach({"desk-0001"}, "h0"));
+  auto request = about<pb::DiskInfoRequest>("desk-0001");
+  EXPECT_EQ(ask(admin::kDiskInfo, request).snapshots(), 1U);
+  request.set_brief(true);
+  const pb::DiskInfo brief = ask(admin::kDiskInfo, request);
+  EXPECT_EQ(brief.owner(), "h0");
+  EXPECT_EQ(brief.snapshots(), 0U);
+}
+
 TEST_F(Commands, AClonesParentFollowsTheRenamingOfItsImage) {
   desktops(1);
   auto rename = about<pb::RenameRequest>("golden");

@@ -154,6 +154,16 @@ LOOP_TEST(Streams, StopSendingToAPeerThatHasGone) {
   EXPECT_EQ(client->backlog(), 0);
 }
 
+LOOP_TEST(Streams, SendNoFasterThanTheirPace) {
+  auto [client, server] = co_await connect_pair(env);
+  client->pace(8 * kMiB);
+  const Time began = env.now();
+  client->write(Bytes::zeros(4 * kMiB));
+  co_await server->read(4 * kMiB);
+  // Not the whole half second: the kernel lets a connection's first packets go unpaced.
+  EXPECT_GE(env.now() - began, 250ms);
+}
+
 LOOP_TEST(Addresses, AreResolvedOrRefused) {
   auto listener = env.listen("localhost:0");
   const std::string address = listener->address();
