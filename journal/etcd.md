@@ -52,3 +52,9 @@ completes it.
 
 The price is availability. Two sound members no longer restart without the third, unless an operator says so.
 We took it because the loss was silent, and the wait is loud and ends with one command.
+
+## A join that fails
+
+The independent check once saw a new learner exit: etcd asks its peers for the list of members a single time.
+`millpond etcd` becomes etcd, so that signals reach the member, and nothing was left to try again. The join now
+runs in a child, which is killed as soon as it has a log. With a log, etcd asks nobody.

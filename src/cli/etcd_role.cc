@@ -1,10 +1,14 @@
 // `millpond etcd`: this process becomes etcd, and leaves one behind to promote it.
 #include <fcntl.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <array>
+#include <csignal>
 #include <cstring>
+#include <thread>
 #include "cli/output.h"
 #include "cli/role_startup.h"
 #include "cli/roles.h"
@@ -57,8 +61,29 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
 }
 
 Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, process::Command& command) {
+  command = {"etcd"};
   std::ranges::copy(co_await etcd::prepare_member(network, std::move(member)),
                     std::back_inserter(command));
+}
+
+// An etcd that joins with no log asks its peers for the list of members, once, and exits if they do
+// not answer. So that step is left to a child, which is stopped as soon as there is a log.
+bool get_first_log(const process::Command& command, const etcd::MemberOptions& member) {
+  if (std::ranges::count(command, "--initial-cluster-state=existing") == 0) return true;
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(1);
+    process::become(command);
+  }
+  const fs::path log = fs::path(member.directory) / "member" / "wal";
+  while (waitpid(child, nullptr, WNOHANG) == 0) {
+    if (fs::exists(log)) kill(child, SIGKILL);
+    std::this_thread::sleep_for(5ms);
+  }
+  return fs::exists(log);
 }
 
 }  // namespace
@@ -69,8 +94,12 @@ void run_etcd(Context& context, const std::string& name) {
   member.founding = !fs::exists(founded_mark(member));
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);
-  process::Command command{"etcd"};
-  context.run([&](rpc::Network& network) { return prepare_etcd(network, member, command); });
+  process::Command command;
+  for (;; std::this_thread::sleep_for(2s)) {
+    context.run([&](rpc::Network& network) { return prepare_etcd(network, member, command); });
+    if (get_first_log(command, member)) break;
+    spdlog::warn("{} could not join etcd, and tries again", member.name);
+  }
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.
   setenv("GOGC", "400", 0);
   setenv("GOMAXPROCS", "4", 0);

@@ -66,6 +66,23 @@ def test_etcd_starts_without_a_member_only_when_told_to(
     cluster.start("etcd2")
 
 
+def test_a_member_whose_first_try_to_join_fails_tries_again(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.create("kept")
+    cluster.kill("etcd0")
+    failing = tmp_path / "bin" / "etcd"
+    failing.parent.mkdir()
+    failing.write_text(f"#!/bin/sh\nrm {failing}\nexit 1\n")
+    failing.chmod(0o700)
+    cluster.env["PATH"] = f"{failing.parent}:{os.environ['PATH']}"
+    cluster.start("etcd0")
+    assert not failing.exists()
+    cluster.kill("etcd1")
+    cluster.create("with-its-vote")
+
+
 def test_three_members_are_restored_from_one_backup(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -57,14 +57,25 @@ Task<> lose_members(Env& env) {
 }
 TEST(Members, CatchUpBeforeTheyVote) { os::run(lose_members); }
 
+// A member that rejoins as a learner gets a new one.
+Task<std::string> id_of(Env& env, const TestCluster& cluster, size_t member) {
+  const MemberOptions options = cluster.member(member);
+  const MemberAddress& address = options.members[member];
+  Membership membership(env, address.client, options.credentials);
+  const std::vector<Membership::Member> members = co_await membership.list();
+  co_return std::ranges::find(members, address.peer, &Membership::Member::peer)->id;
+}
+
 // Only members 0 and 1 have the commit, and 0 then forgets it.
 Task<> restore_an_old_disk(Env& env) {
   namespace fs = std::filesystem;
   TestCluster cluster(env, 3);
   co_await cluster.start_all();
   const auto store = open_store(env, cluster.options());
+  const std::string laggard = co_await id_of(env, cluster, 2);
   cluster.kill(2);
   co_await read_patiently(env, *store, "a");
+  co_await store->commit(change("b", 0, "in the copy"));
   const std::string disk = cluster.member(0).directory;
   cluster.signal(0, SIGSTOP);
   fs::copy(disk, disk + ".old", fs::copy_options::recursive);
@@ -78,6 +89,7 @@ Task<> restore_an_old_disk(Env& env) {
   EXPECT_EQ(co_await error_of(with_timeout(env, 4s, cluster.restart({0, 2}))), Code::kUnavailable);
   EXPECT_FALSE(cluster.is_running(0) || cluster.is_running(2));
   co_await cluster.restart({0, 2, 1});
+  EXPECT_NE(co_await id_of(env, cluster, 2), laggard);
   EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
 }
 TEST(Members, AnOldDiskOutvotesNoCommit) { os::run(restore_an_old_disk); }
