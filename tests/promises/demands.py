@@ -40,7 +40,7 @@ def demand_clean_check(pond: Pond) -> None:
     """
     def clean() -> bool:
         check = pond.command("check")
-        if check.outcome == REFUSED:
+        if check.answered and check.outcome == REFUSED:
             pond.recorder.add(Demand("check reports no fault", check.start, check.end, False,
                                      check.output))
         return check.outcome == DONE

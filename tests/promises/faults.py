@@ -112,7 +112,7 @@ class Faults:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
         demand_health(self._pond)
         nodes = self._take("node", self._copies - 1)
-        kind = self._rng.choice(["wipe", "old copy", "flip bits", "flip bits live"])
+        kind = self._rng.choice(["wipe", "wipe pool", "old copy", "flip bits", "flip bits live"])
         if kind == "old copy":
             self._keep_copies(nodes)
         hosts = self._pond.names("host")
@@ -131,11 +131,13 @@ class Faults:
             demand_clean_check(self._pond)
 
     def _etcd_damage(self) -> None:
+        """With a host dying at the same instant, or with everything."""
         demand_health(self._pond)
         member, kind = self._take("etcd", 1), self._rng.choice(["wipe", "old copy"])
         if kind == "old copy":
             self._keep_copies(member)
-        with self._down("kill", member + self._take("host", 1)), self._noted(kind, member):
+        others = self._take("host", 1) if self._rng.random() < 0.5 else self._free
+        with self._down("kill", member + others), self._noted(kind, member):
             self._damage(kind, member)
             self._linger()
         demand_health(self._pond)
@@ -221,6 +223,8 @@ class Faults:
             folder = self._pond.folder / name
             if kind == "wipe":
                 damage.wipe(folder)
+            elif kind == "wipe pool":
+                (folder / "pool").unlink()
             elif kind == "old copy":
                 damage.copy(self._old_copy(name), folder)
             else:

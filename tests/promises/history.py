@@ -5,7 +5,8 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
-from .record import CALM, DONE, UNANSWERED, Command, Connection, Demand, Event, Fault, Request, only
+from .record import (CALM, DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, UNANSWERED, Command, Connection,
+                     Demand, Event, Fault, Request, only)
 
 
 @dataclass
@@ -93,13 +94,15 @@ class History:
                 if name := self.imported_snapshot(command):
                     self.cuts[name] = Cut(name, command.end, command.end)
                     life.cuts.append(self.cuts[name])
-            case ["snapshot", "create", *names]:
+            case ["snapshot", "create", *names] if (command.outcome != REFUSED
+                                                    or TAKEN in command.output):
                 for name in names:
                     if name not in self.cuts:
                         self.cuts[name] = Cut(name, command.start, command.end)
                         life = self.life(name.partition("@")[0], command.start)
                         life.cuts.append(self.cuts[name])
-                    self.cuts[name].end = latest_effect(command)
+                    if command.outcome != REFUSED:
+                        self.cuts[name].end = command.end
 
     def life(self, disk: str, time: float) -> Life:
         return [life for life in self.lives[disk] if life.start <= time][-1]
@@ -111,4 +114,6 @@ def first_name(name: str) -> str:
 
 
 def latest_effect(command: Command) -> float:
-    return math.inf if command.outcome == UNANSWERED else command.end
+    """One that hung or crashed has promised nothing."""
+    late = STILL_OPEN in command.output or OPEN not in command.output
+    return math.inf if command.outcome == UNANSWERED and late else command.end

@@ -46,7 +46,8 @@ class Ledger:
         values = list(self._codes)
         for fact, reads in self._reads.items():
             writes = self._writes[fact]
-            done = [span for span in writes if span.end < math.inf]
+            done = [span for span in writes
+                    if isinstance(span.source, Command) and span.source.outcome == DONE]
             known = min((span.end for span in done), default=math.inf)
             if fact[0] == "existence":
                 known = -math.inf
@@ -135,8 +136,8 @@ class Ledger:
                     f"{first_name(disk)}@{entry['name']}" for entry in json.loads(command.output)])
             case "done", ["disk", "rm", disk]:
                 self._note_listing(command, first_name(disk), [])
-            case "refused", ["disk", "create", name, *_] | ["clone", _, name] \
-                    if TAKEN in command.output:
+            case "refused", (["disk", "create", name, *_] | ["clone", _, name]
+                             | ["snapshot", "create", name]) if TAKEN in command.output:
                 self._saw(command, "existence", name, True)
             case "refused", _ if found := NO_DISK.search(command.output):
                 self._saw(command, "existence", found[1], False)

@@ -6,9 +6,7 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, Command, Connection, Request
-
-LEASE = 1.0  # A host is not taken for silent within this of its last write.
+from .record import DONE, ENDING, REFUSED, Connection, Request
 
 
 class Leave(NamedTuple):
@@ -129,29 +127,24 @@ class Ownership:
                 for command in self._history.runs_of(*words, "--to") if command.outcome != REFUSED]
 
     def _was_taken(self, claim: Claim) -> bool:
-        """Whether the disk was taken from under this link, and not given up by an idle host."""
+        """Whether the disk was taken from under this link, and not given up by an idle host.
+
+        A rewinding bars a host that has restarted too, unless it may have had a client since.
+        """
         old, ousted = claim.link, self._ousted[claim.link.id]
-        if any(fault.kind in ENDING and old.host in fault.targets
-               and claim.start < fault.end < ousted for fault in self._history.faults):
-            return False  # Its host had started again, without the link.
-        rewind = self._rewinds.get(old.id)
-        if rewind and rewind.end == ousted and not self._must_bar(rewind, old):
+        rewound = old.id in self._rewinds and self._rewinds[old.id].end == ousted
+        if not rewound and any(
+                fault.kind in ENDING and old.host in fault.targets
+                and claim.start < fault.end < ousted for fault in self._history.faults):
             return False
         if ousted < old.end:
             return True
         detached = any(command.start < ousted and claim.start < latest_effect(command)
                        for command in self._history.runs_of("disk", "detach", self._disk))
         reopened = any(link.host == old.host and link.start < ousted and old.end < link.end
-                       for link, _ in self._opened)
+                       for link in self._links
+                       if link.opened is not None or (rewound and not link.error))
         return old.dropped and not (detached or reopened)
-
-    def _must_bar(self, rewind: Command, link: Connection) -> bool:
-        """Whether the link's host was away throughout, or had no time to lose the disk before."""
-        away = any(fault.kind in (*ENDING, "freeze") and link.host in fault.targets
-                   and fault.start < rewind.start and rewind.end < fault.end
-                   for fault in self._history.faults)
-        return away or (link.end > rewind.start and any(
-            sent.connection == link.id and sent.start > rewind.end - LEASE for sent in self._done))
 
 
 def _overlapping(leaves: list[Leave], link: Connection, until: float) -> list[Leave]:

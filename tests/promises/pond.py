@@ -7,11 +7,10 @@ import time
 import tomllib
 from pathlib import Path
 
-from .record import DONE, REFUSED, UNANSWERED, Command, Demand, Recorder
+from .record import DONE, OPEN, REFUSED, UNANSWERED, Command, Demand, Recorder
 
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
 COMMAND_LIMIT = 120.0
-NO_ANSWER = "no manager can serve"
 
 Address = Path | tuple[str, int]  # A unix socket, or a port that needs TLS.
 
@@ -50,7 +49,7 @@ class Pond:
         try:
             result = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_LIMIT)
             output = result.stdout + (result.stderr if result.returncode else "")
-            refused = result.returncode == 1 and NO_ANSWER not in output
+            refused = result.returncode == 1 and OPEN not in output
             outcome = DONE if result.returncode == 0 else REFUSED if refused else UNANSWERED
             sound = result.returncode in (0, 1)
         except subprocess.TimeoutExpired:

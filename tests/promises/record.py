@@ -14,6 +14,9 @@ DONE = "done"
 REFUSED = "refused"
 UNANSWERED = "unanswered"
 
+OPEN = "may have been carried out"  # What the error of an UNANSWERED command says.
+STILL_OPEN = "or may yet be"
+NO_MANAGER = "no manager can serve"
 TAKEN, MISSING = "exists", "there is no"  # What the refusal of a name says.
 
 ROLES = ("etcd", "manager", "node", "host")
@@ -56,13 +59,17 @@ class Request:
 
 @dataclass
 class Command:
-    """One run of the program. One that is UNANSWERED may take effect at any later time."""
+    """One run of the program. One that is UNANSWERED may have taken effect, or not."""
 
     words: list[str]
     start: float
     end: float
     outcome: str
     output: str = ""
+
+    @property
+    def answered(self) -> bool:
+        return self.outcome != UNANSWERED and NO_MANAGER not in self.output
 
 
 @dataclass

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from .guest import sweep
 from .pond import Pond
-from .record import DONE, MISSING, REFUSED, TAKEN, UNANSWERED, Command
+from .record import DONE, MISSING, REFUSED, TAKEN, Command
 
 
 def any_of(names: list[str], rng: random.Random) -> list[str]:
@@ -30,9 +30,8 @@ class Site:
 
     def insist(self, *words: str) -> Command:
         """Repeats a command until it is answered."""
-        while (command := self.pond.command(*words)).outcome == UNANSWERED:
-            if self.over.wait(0.2):
-                break
+        while not (command := self.pond.command(*words)).answered and not self.over.wait(0.2):
+            pass
         return command
 
     def make(self, *words: str) -> bool:

@@ -3,7 +3,7 @@
 import pytest
 
 from .findings import Promise
-from .record import DONE, REFUSED, UNANSWERED, Demand, Event, Fault, Shape
+from .record import DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, UNANSWERED, Demand, Event, Fault, Shape
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -213,7 +213,7 @@ def test_rollback_keeps_a_later_write(planted: bool) -> None:
     story.snapshot("a@s", ZERO)
     story.write(story.vm, 1)
     story.command("disk rollback a@s", DONE if planted else REFUSED)
-    story.read(story.open("a", "host0"), 1)
+    story.read(story.open("a", "host1"), 1)
     story.expect(Promise.CLONES, planted)
 
 
@@ -298,26 +298,28 @@ def test_write_of_a_guest_that_was_cut_off_appears_after_the_reset(planted: bool
 
 
 @both
-def test_guest_that_a_reset_cut_off_reconnects(planted: bool) -> None:
+@pytest.mark.parametrize("line", ["disk rollback a@s", "disk reset a --to a@s --force"])
+@pytest.mark.parametrize("restarted", [False, True])
+def test_old_guest_reconnects_after_a_rollback(planted: bool, line: str, restarted: bool) -> None:
     story = Story()
     story.snapshot("a@s", ZERO)
-    sent = story.write(story.vm, 1)
-    command = story.command("disk reset a --to a@s --force")
-    sent.start = sent.end = command.start = command.end - 0.1
+    if restarted:
+        story.vm.end, story.vm.dropped = story.now(), True
+        story.events.append(Fault("kill", ["host0"], story.now(), story.now()))
+    story.command(line)
     story.command("disk attach a --host host0", REFUSED if planted else DONE)
     story.open("a", "host0")
     story.expect(Promise.BARRED, planted)
 
 
 @both
-def test_guest_of_a_frozen_host_reconnects_after_a_rollback(planted: bool) -> None:
+def test_snapshot_is_taken_after_its_command_gave_up(planted: bool) -> None:
     story = Story()
-    story.snapshot("a@s", ZERO)
-    start = story.now()
-    command = story.command("disk rollback a@s")
-    story.events.append(Fault("freeze", ["host0"], start, command.end + (0.5 if planted else -0.5)))
-    story.open("a", "host0")
-    story.expect(Promise.BARRED, planted)
+    story.command("snapshot create a@s", UNANSWERED, f"{OPEN} {STILL_OPEN}")
+    story.write(story.vm, 1)
+    story.command("snapshot create a@s", REFUSED, TAKEN)
+    story.read(story.open("a@s", "host1"), 1 if planted else ZERO)
+    story.expect(Promise.SNAPSHOT, planted)
 
 
 @both
@@ -326,7 +328,7 @@ def test_shrunk_part_returns_when_the_disk_grows_again(planted: bool) -> None:
     story.snapshot("a@s", ZERO)
     story.write(story.vm, 1, at=1)
     story.command("disk rollback a@s")
-    story.read(story.open("a", "host0"), ZERO, 1 if planted else ZERO)
+    story.read(story.open("a", "host1"), ZERO, 1 if planted else ZERO)
     story.expect(Promise.CLONES, planted)
 
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import CALM, DONE, REFUSED, UNANSWERED, Demand
+from .record import CALM, DONE, OPEN, REFUSED, STILL_OPEN, UNANSWERED, Demand
 from .story import Story, both
 
 
@@ -36,6 +36,15 @@ def test_listing_belies_a_command(planted: bool, line: str, outcome: str,
     story.command("disk detach a")
     story.command(line, outcome if planted else UNANSWERED)
     story.command("disk ls --json", output=json.dumps(listed))
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+def test_command_takes_effect_after_it_gave_up(planted: bool) -> None:
+    story = Story()
+    story.command("disk rm a", UNANSWERED, OPEN if planted else f"{OPEN} {STILL_OPEN}")
+    story.command("disk ls --json", output=json.dumps([disk()]))
+    story.command("disk ls --json", output="[]")
     story.expect(Promise.COMMANDS, planted)
 
 
