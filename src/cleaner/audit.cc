@@ -12,6 +12,13 @@ constexpr size_t kLayersInFlight = 8;
 // Something wrong, in words that are the same each time that it is seen.
 using Findings = std::map<LayerId, std::set<std::string>>;
 
+// The floor says nothing here. It stays below a batch that is still being written, and the batch
+// before may have committed segments above it.
+bool may_name(const pb::Layer& layer, pool::SegmentId segment) {
+  return is_settled(layer, segment) ||
+         (segment.layer == layer.id() && segment.term == layer.term());
+}
+
 Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
                const std::set<pool::SegmentId>& damaged, LayerId id, Findings& findings) {
   const Census::Layer& layer = *census.find(id);
@@ -31,7 +38,7 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
     const auto stored =
         std::ranges::lower_bound(inventory.segments, pool::StoredSegment{segment, use.group, 1});
     std::string_view fault;
-    if (!is_settled(layer.record, segment)) {
+    if (!may_name(layer.record, segment)) {
       fault = "is not its own";
     } else if (!inventory.answered.contains(use.group)) {
       fault = "is out of reach";

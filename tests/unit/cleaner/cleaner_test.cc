@@ -250,6 +250,21 @@ TEST(Cleaner, CheckReportsDamageOnlyInASegmentThatAMapNames) {
               ElementsAre(HasSubstr("damaged in every copy")));
 }
 
+TEST(Cleaner, CheckAllowsSegmentsAboveTheFloorButNoneOfALaterTerm) {
+  Site site;
+  site.create("a");
+  site.write("a", blocks_between(0, 200, 2));
+  pb::Layer layer = site.layer_of("a");
+  layer.set_term(site.segments().front().id.term);
+  layer.set_floor(0);
+  site.put(meta::layers() / layer.id(), layer);
+  EXPECT_THAT(site.run(site.adviser.check_maps()).problems, IsEmpty());
+  layer.set_term(layer.term() - 1);
+  site.put(meta::layers() / layer.id(), layer);
+  EXPECT_THAT(site.run(site.adviser.check_maps()).problems,
+              testing::Contains(HasSubstr("is not its own")));
+}
+
 TEST(Cleaner, CheckFindsAMissingSegmentAndAMissingPage) {
   Site site;
   site.create("a");
