@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/resource.h>
 
+#include <fcntl.h>
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
@@ -31,6 +32,16 @@ void raise_file_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Once a process has threads, each doubling of its table of descriptors stops the caller for tens
+// of milliseconds, until the kernel knows that no other thread is reading the old one.
+void enlarge_file_table() {
+  constexpr rlim_t kDescriptors = 16384;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const Descriptor last(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
+                              static_cast<int>(std::min(limit.rlim_cur, kDescriptors) - 1)));
 }
 
 // Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
@@ -60,6 +71,7 @@ void on_stop_signal(int number) {
 
 void run(const std::function<Task<>(Env&)>& main, Backend backend) {
   raise_file_limit();
+  enlarge_file_table();
   keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
   Loop(backend == Backend::kAuto ? backend_from_environment() : backend).drive(main);
