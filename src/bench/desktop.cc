@@ -1,4 +1,5 @@
 #include "bench/desktop.h"
+#include "io/sync.h"
 
 #include <spdlog/spdlog.h>
 
@@ -15,6 +16,11 @@ Task<> at_full_depth(Env& env, const auto& make) {
   tasks.reserve(kQueueDepth);
   while (tasks.size() < kQueueDepth) tasks.push_back(make());
   return run_all(env, std::move(tasks));
+}
+
+Task<> hold(Semaphore::Permit /*slot*/, Task<> request, Result<>& outcome) {
+  Result<> result = co_await attempt(std::move(request));
+  if (outcome) outcome = std::move(result);
 }
 
 Task<> report_when_overdue(Env& env, std::string snapshot) {
@@ -43,26 +49,28 @@ Task<> Desktop::age_in_turn(Drive& drive, uint64_t& blocks_left) {
 }
 
 Task<> Desktop::boot_open_loop(const Stage& stage, Drive& drive) {
-  co_await at_full_depth(stage.env, [&] { return serve_arrivals(stage, drive); });
-  tally_.reconnections = drive.reconnections();
-}
-
-// One of the disk's slots. Whichever is free takes the next request, so they queue in order.
-Task<> Desktop::serve_arrivals(const Stage& stage, Drive& drive) {
-  for (auto next = arrivals_.next(); next.due < stage.length; next = arrivals_.next()) {
+  Env& env = stage.env;
+  Semaphore slots(kQueueDepth);
+  Time slot_freed = stage.start;  // requests that were due before this have waited for the disk
+  Result<> outcome;
+  TaskGroup requests(env);
+  for (auto next = arrivals_.next(); next.due < stage.length && outcome; next = arrivals_.next()) {
     const Time due = stage.start + next.due;
-    const Time now = stage.env.now();
-    if (now > stage.start + stage.length + kOvertime) {
-      select(tally_.latencies, next.kind).record(now - due);
+    const bool full = slots.held() == kQueueDepth;
+    Semaphore::Permit slot = co_await slots.acquire();
+    if (full) slot_freed = env.now();
+    if (env.now() > stage.start + stage.length + kOvertime) {
+      select(tally_.latencies, next.kind).record(env.now() - due);
       ++tally_.never_issued;
       continue;
     }
-    if (due > now) {
-      co_await stage.env.sleep_until(due);
-      tally_.lag.record(stage.env.now() - due);
-    }
-    co_await perform(stage, drive, next.kind, due);
+    if (due > env.now()) co_await env.sleep_until(due);
+    if (due >= slot_freed) tally_.lag.record(env.now() - due);
+    requests.spawn(hold(std::move(slot), perform(stage, drive, next.kind, due), outcome));
   }
+  if (outcome) co_await requests.join();
+  unwrap(std::move(outcome));
+  tally_.reconnections = drive.reconnections();
 }
 
 Task<> Desktop::boot_closed_loop(const Stage& stage, Drive& drive) {

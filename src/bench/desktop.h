@@ -46,7 +46,6 @@ class Desktop {
 
  private:
   Task<> age_in_turn(Drive& drive, uint64_t& blocks_left);
-  Task<> serve_arrivals(const Stage& stage, Drive& drive);
   Task<> perform(const Stage& stage, Drive& drive, Kind kind, Time due);
   Task<> write(Drive& drive, Range range);
   Task<> verify_all(Env& env, Drive& drive, std::vector<Range> ranges, Ledger::Window window);

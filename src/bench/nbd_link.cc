@@ -111,15 +111,12 @@ class NbdLink final : public Link {
   // Waits for the socket and lets libnbd use it. False once the connection has ended.
   Task<bool> step() {
     awaited_ = wanted();
-    pollfd socket{.fd = nbd_aio_get_fd(handle_.get())};
-    co_await os::wait_ready(env_, socket.fd, awaited_);
-    // A wake-up may be for bytes that were already read. Told of one, libnbd 1.14 waits for a reply
-    // and sends nothing until it comes, which with no request in flight is for ever.
-    socket.events = static_cast<int16_t>(wanted());
-    ::poll(&socket, 1, 0);
-    if ((socket.revents & ~POLLOUT) != 0 && (socket.events & POLLIN) != 0) {
+    // Only bytes that are there may be reported. Told of others, libnbd 1.14 waits for a reply and
+    // sends nothing until it comes, which with no request in flight is for ever.
+    const int ready = co_await os::wait_ready(env_, nbd_aio_get_fd(handle_.get()), awaited_);
+    if ((ready & ~POLLOUT) != 0 && (wanted() & POLLIN) != 0) {
       nbd_aio_notify_read(handle_.get());
-    } else if (socket.revents != 0) {
+    } else if ((wanted() & POLLOUT) != 0) {
       nbd_aio_notify_write(handle_.get());
     }
     co_return connected();

@@ -1,1 +1,1 @@
-millpond_library(io base)
+millpond_library(io base absl::btree)

@@ -6,7 +6,9 @@ void Waiter::suspend(std::coroutine_handle<> handle, Scheduler& scheduler) {
   handle_ = handle;
   scheduler_ = &scheduler;
   if (queue_ != nullptr) queue_->push_back(*this);
-  if (deadline_ != kNever) timer_ = scheduler.timers_.emplace(deadline_, this);
+  if (deadline_ == kNever) return;
+  timer_ = ++scheduler.timers_set_;
+  scheduler.timers_.emplace(std::pair(deadline_, timer_), this);
 }
 
 void Waiter::wake() {
@@ -15,8 +17,7 @@ void Waiter::wake() {
 }
 
 void Waiter::disarm() {
-  if (timer_) scheduler_->timers_.erase(*timer_);
-  timer_.reset();
+  if (timer_ != 0) scheduler_->timers_.erase({deadline_, std::exchange(timer_, 0)});
 }
 
 void Scheduler::run() {

@@ -4,8 +4,9 @@
 // so code between two suspensions runs undisturbed.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <coroutine>
-#include <map>
 #include <optional>
 
 #include "base/units.h"
@@ -68,7 +69,7 @@ class [[nodiscard]] Waiter : private Link {
   bool expired_ = false;
   std::coroutine_handle<> handle_;
   Scheduler* scheduler_ = nullptr;
-  std::optional<std::multimap<Time, Waiter*>::iterator> timer_;
+  uint64_t timer_ = 0;  // its number in the scheduler, or zero
 };
 
 class Scheduler {
@@ -85,13 +86,15 @@ class Scheduler {
   // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
   void run();
   bool has_ready() const { return !ready_.alone(); }
-  Time next_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+  Time next_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
 
  private:
   friend class Waiter;
 
   Link ready_;
-  std::multimap<Time, Waiter*> timers_;
+  // By deadline, and then in the order that they were set.
+  absl::btree_map<std::pair<Time, uint64_t>, Waiter*> timers_;
+  uint64_t timers_set_ = 0;
 };
 
 // Lets coroutines wait for a change of state. Wait in a loop that tests the state.
