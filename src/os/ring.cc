@@ -74,6 +74,8 @@ io_uring_sqe* Ring::next_entry() {
   return io_uring_get_sqe(&ring_);
 }
 
+void Ring::submit() { check_entered(io_uring_submit(&ring_)); }
+
 // Entries run in order, so this cannot hit a later operation at the same address.
 void Ring::cancel(Operation& operation) {
   io_uring_sqe* entry = next_entry();

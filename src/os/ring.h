@@ -41,6 +41,7 @@ class Ring {
     ++in_flight_;
   }
   void cancel(Operation& operation);
+  void submit();
 
   // Makes a receive take one of the ring's buffers when data arrives.
   static void select_buffer(io_uring_sqe* entry);

@@ -134,6 +134,8 @@ class UringDriver final : public Driver {
   explicit UringDriver(const Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void turn(Time deadline) override {
+    // The kernel holds back a submission's disk requests until it has made all of its sends.
+    if (std::exchange(files_waiting_, false) && !agenda_.empty()) ring_.submit();
     agenda_.serve();
     ring_.take_back_buffers();
     ring_.enter(deadline == kNever ? std::nullopt : std::optional(deadline - scheduler_.now()));
@@ -155,6 +157,7 @@ class UringDriver final : public Driver {
   Task<ssize_t> perform(FileCall call) override {
     const auto operation = Awaited::make();
     operation->call = std::move(call);
+    files_waiting_ = true;
     ring_.start(*operation,
                 [&](io_uring_sqe* entry) { prepare_file_call(entry, operation->call); });
     co_await operation->completed.wait();
@@ -165,6 +168,7 @@ class UringDriver final : public Driver {
   const Scheduler& scheduler_;
   Socket::Agenda agenda_;
   Ring ring_;
+  bool files_waiting_ = false;
 };
 
 }  // namespace
