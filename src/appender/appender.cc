@@ -188,7 +188,11 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
   }
   if (pending.durable.none()) links_.note_first_copy(links_.env().now() - pending.sent_at);
   pending.durable.set(index);
-  if (pending.durable.count() < copies_) return;
+  if (pending.durable.count() < copies_) {
+    // If the first copy was late too, the delay was probably not the other node's.
+    pending.hedge_at = std::max(pending.hedge_at, links_.env().now() + links_.hedge_delay() / 2);
+    return;
+  }
   const MemberSet overtaken = pending.first_choices & ~pending.durable;
   for (size_t i = 0; i < members_.size(); ++i) {
     if (overtaken[i]) members_[i].link->mark_late();
@@ -243,7 +247,12 @@ Task<> Appender::keep_hedging() {
     Time next = kNever;
     for (Pending& pending : pending_) {
       if (pending.durable.count() >= copies_) continue;
-      if (pending.hedge_at <= now) {
+      // The spare can stand in for one copy. While more are missing, the fault is more likely here.
+      const bool all_late =
+          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
+      if (pending.hedge_at <= now && all_late && now < pending.sent_at + kResendEvery) {
+        pending.hedge_at = now + links_.hedge_delay() / 2;
+      } else if (pending.hedge_at <= now) {
         probe("appender.hedged");
         send_until(pending, members_.size());
         pending.hedge_at = now + kResendEvery;
