@@ -82,21 +82,25 @@ void Index::add(const Listing& listing) {
   Entries& entries = disk.epochs[listing.epoch];
   auto place = entry.seq > disk.last_seq ? entries.end() : entries.lower_bound(entry.seq);
   if (place != entries.end() && place->seq == entry.seq) {
-    disk.lost_records -= place->lost;
-    space_.remove({listing.disk, listing.epoch, *place});
+    forget(disk, {listing.disk, listing.epoch, *place});
+
     place = entries.erase(place);
   }
   entries.insert(place, entry);
+  disk.stored_bytes += listing.stored_bytes();
   disk.lost_records += entry.lost;
   disk.last_seq = std::max(disk.last_seq, entry.seq);
 }
 
+void Index::forget(Disk& disk, const Listing& listing) {
+  disk.stored_bytes -= listing.stored_bytes();
+  disk.lost_records -= listing.entry.lost;
+  space_.remove(listing);
+}
+
 void Index::drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator from,
                  Entries::iterator to) {
-  for (auto entry = from; entry != to; ++entry) {
-    disk.lost_records -= entry->lost;
-    space_.remove({id, epoch, *entry});
-  }
+  for (auto entry = from; entry != to; ++entry) forget(disk, {id, epoch, *entry});
   disk.epochs.at(epoch).erase(from, to);
 }
 

@@ -28,6 +28,7 @@ class Index {
     std::map<log::EpochId, Entries> epochs;  // none is empty
     // Space::distance of its first record. Copying the record forward does not make it younger.
     uint64_t since = 0;
+    uint64_t stored_bytes = 0;
     uint64_t lost_records = 0;
     Seq last_seq = 0;  // the highest that it has held
   };
@@ -52,6 +53,7 @@ class Index {
   void release_all(DiskId disk);
 
  private:
+  void forget(Disk& disk, const Listing& listing);
   void drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator from,
             Entries::iterator to);
 

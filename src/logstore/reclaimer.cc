@@ -4,18 +4,17 @@
 
 #include <algorithm>
 
-#include "base/mix.h"
 #include "base/probe.h"
 
 namespace millpond::logstore {
 namespace {
 
-// A disk is asked to destage once its oldest record is this far behind the head, in hundredths of
-// the log. Each disk has its own point in the range, so disks that start together drift apart; it
-// is the same on every node, so that the earliest of a log set's three is no earlier.
-constexpr uint64_t kEarliestPercent = 25;
-constexpr uint64_t kLatestPercent = 60;
-
+// Owners are asked, oldest disk first, for whatever exceeds this part of the log. So destage keeps
+// step with the intake, however many disks began together. Records then reach twice this age, and
+// at first 2.7 times.
+constexpr double kKeptPart = 0.22;
+// A disk that has this much of the log behind its oldest record is asked regardless.
+constexpr double kGreatestAge = 0.6;
 constexpr Duration kAskAgainAfter = 1s;
 constexpr Duration kShortestRound = 10ms;
 constexpr Duration kLongestRound = 500ms;
@@ -45,23 +44,50 @@ Reclaimer::Watch& Reclaimer::watch(DiskId id, const Index::Disk& disk, Time now)
   return watch;
 }
 
-bool Reclaimer::is_overdue(DiskId id, const Index::Disk& disk) const {
-  if (disk.lost_records > 0 || !writer_.failure().empty() || space_.fill() >= 1) return true;
-  constexpr uint64_t kSteps = 1024;
-  const uint64_t step = mix(id, 0) % kSteps;
-  const uint64_t point = kEarliestPercent * kSteps + (kLatestPercent - kEarliestPercent) * step;
-  return writer_.distance() > disk.since + space_.ordinary_bytes() / (100 * kSteps) * point;
+double Reclaimer::age(const Index::Disk& disk) const {
+  return (static_cast<double>(writer_.distance()) - static_cast<double>(disk.since)) /
+         static_cast<double>(space_.ordinary_bytes());
+}
+
+void Reclaimer::choose_overdue(Time now) {
+  const bool all = !writer_.failure().empty() || space_.fill() >= 1;
+  auto excess = static_cast<int64_t>(space_.live_bytes()) -
+                static_cast<int64_t>(kKeptPart * static_cast<double>(space_.ordinary_bytes()));
+  const auto choose = [&](DiskId id, const Index::Disk& disk) {
+    excess -= static_cast<int64_t>(disk.stored_bytes);
+    Patience& patience = watch(id, disk, now).patience;
+    if (!overdue_.insert_or_assign(id, disk.since).second) return;
+    patience.audit_at = std::max(patience.audit_at, now + kShortestAuditGap);
+  };
+  absl::erase_if(overdue_, [this](const auto& chosen) {
+    const Index::Disk* disk = index_.find(chosen.first);
+    return disk == nullptr || disk->since != chosen.second;
+  });
+  std::vector<std::pair<uint64_t, DiskId>> candidates;
+  for (const auto& [id, disk] : index_.disks()) {
+    const double disk_age = age(disk);
+    if (all || disk.lost_records > 0 || disk_age > kGreatestAge || overdue_.contains(id)) {
+      choose(id, disk);
+    } else if (disk_age > kKeptPart / 2) {
+      candidates.emplace_back(disk.since, id);
+    }
+  }
+  std::ranges::make_heap(candidates, std::greater());
+  for (; excess > 0 && !candidates.empty(); candidates.pop_back()) {
+    std::ranges::pop_heap(candidates, std::greater());
+    choose(candidates.back().second, *index_.find(candidates.back().second));
+  }
 }
 
 void Reclaimer::ask() {
   const Time now = env_.now();
+  choose_overdue(now);
   std::vector<std::pair<uint64_t, DiskId>> overdue;
-  for (const auto& [id, disk] : index_.disks()) {
-    if (!is_overdue(id, disk)) continue;
-    Watch& state = watch(id, disk, now);
+  for (const auto& [id, since] : overdue_) {
+    Watch& state = watches_.at(id);
     if (!state.owner || now < state.patience.ask_at) continue;
     state.patience.ask_at = now + kAskAgainAfter;
-    overdue.emplace_back(disk.since, id);
+    overdue.emplace_back(since, id);
   }
   std::ranges::sort(overdue);
 
@@ -95,7 +121,7 @@ std::vector<DiskId> Reclaimer::choose_stragglers() {
     const Watch& state = watch(id, disk, now);
     const bool active =
         state.owner && state.owner->is_open() && now < state.stored_at + kQuietAfter;
-    if (now >= state.patience.audit_at && (!active || is_overdue(id, disk))) {
+    if (now >= state.patience.audit_at && (!active || overdue_.contains(id))) {
       due.emplace_back(state.patience.audit_at, id);
     }
   }

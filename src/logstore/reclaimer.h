@@ -40,7 +40,9 @@ class Reclaimer {
   };
 
   Watch& watch(DiskId id, const Index::Disk& disk, Time now);
-  bool is_overdue(DiskId id, const Index::Disk& disk) const;
+  // How far behind the head its oldest record is, as a part of the log.
+  double age(const Index::Disk& disk) const;
+  void choose_overdue(Time now);
   void ask();
   std::vector<DiskId> choose_stragglers();
   Task<> audit(meta::Client meta, std::span<const DiskId> disks);
@@ -50,6 +52,8 @@ class Reclaimer {
   Index& index_;
   const Writer& writer_;
   absl::flat_hash_map<DiskId, Watch> watches_;
+  // The disks that are to destage, until their Index::Disk::since changes.
+  absl::flat_hash_map<DiskId, uint64_t> overdue_;
 };
 
 }  // namespace millpond::logstore
