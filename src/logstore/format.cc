@@ -51,7 +51,7 @@ std::optional<Header> Window::header_at(uint64_t position) const {
   const bool ours = header.secret == secret_ && header.position == position &&
                     header.header_checksum == own_checksum(header);
   const bool sound = header.version == Header::kVersion && header.bytes % kBlockBytes == 0 &&
-                     header.bytes >= framed_bytes(header.count);
+                     header.bytes >= framed_bytes(header.count) && header.unsettled <= position;
   return ours && sound ? std::optional(header) : std::nullopt;
 }
 
@@ -112,6 +112,13 @@ uint64_t Window::put_batch(Header header, std::span<Listing> listings,
   }
   put_table(header, start_ + sizeof(Header), listings);
   return header.bytes;
+}
+
+void Window::put_cover(Header header, uint64_t end) {
+  header.position = start_;
+  header.bytes = static_cast<uint32_t>(end - start_);
+  std::fill_n(at(start_), kBlockBytes, 0);
+  put_table(header, start_ + sizeof(Header), {});
 }
 
 void Window::put_summary(Header header, std::span<const Listing> listings, uint64_t from) {

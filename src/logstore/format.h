@@ -77,8 +77,8 @@ struct Header {
   ChunkId next = kNoChunk;  // set in a chunk's last batch: where the log goes on
   uint32_t prepared = 0;    // this many chunks had been pre-written
   uint16_t version = kVersion;
-  uint16_t damaged = 0;  // 1 if unknown records were missing that could still matter
-  uint32_t unused = 0;
+  uint16_t damaged = 0;         // 1 if unknown records were missing that could still matter
+  uint32_t unsettled = 0;       // this many bytes before the batch were not yet known to be durable
   uint32_t table_checksum = 0;  // salted with the secret, the position and the generation
   uint32_t header_checksum = 0;
 };
@@ -109,6 +109,8 @@ class Window {
   // For whoever allocated the bytes. `header` needs only what the arguments do not tell.
   // A batch starts the window, and its size is returned. Sets each listing's sector.
   uint64_t put_batch(Header header, std::span<Listing> listings, std::span<const Bytes> data);
+  // The one block of an empty batch that reaches to `end`.
+  void put_cover(Header header, uint64_t end);
   // A summary ends the window. What lies between `from` and the summary is cleared.
   void put_summary(Header header, std::span<const Listing> listings, uint64_t from);
 

@@ -18,7 +18,8 @@ struct Scan {
   std::vector<Listing> listings;
   std::optional<Header> last;  // of the last batch that is kept
   uint64_t end = 0;            // of that batch
-  bool gap = false;            // a batch was passed over that had a successor
+  bool gap = false;            // a batch was passed over that was known to be durable
+  std::vector<std::pair<uint64_t, uint64_t>> torn;  // start and end of the others passed over
 };
 
 std::vector<Header> batch_headers(const Window& chunk) {
@@ -44,20 +45,31 @@ bool verify(const Window& chunk, std::vector<Listing>& listings) {
 Scan scan(const Window& chunk, Generation generation, bool newest) {
   std::vector<Header> headers = batch_headers(chunk);
   std::erase_if(headers, [&](const Header& header) { return header.generation != generation; });
+  // A crash can have torn only what no batch says was durable.
+  uint64_t durable_end = newest ? chunk.start() : chunk.end();
+  for (const Header& header : headers) {
+    durable_end = std::max(durable_end, header.position - header.unsettled);
+  }
   Scan scan{.end = chunk.start()};
   for (const Header& header : headers) {
-    scan.gap |= header.position != scan.end;
+    if (header.position < scan.end) continue;  // of a torn batch, within the one that covers it
     std::optional<std::vector<Listing>> table = chunk.batch_table(header);
-    const bool intact = table && verify(chunk, *table);
-    if (!intact && newest && &header == &headers.back()) {
+    if (!(table && verify(chunk, *table)) && header.position >= durable_end) {
       probe("log.torn_tail");
-      scan.end = header.position;
-      break;
+      continue;
+    }
+    if (header.position != scan.end) {
+      if (scan.end >= durable_end) scan.torn.emplace_back(scan.end, header.position);
+      scan.gap |= scan.end < durable_end;
     }
     scan.gap |= !table;
     if (table) scan.listings.insert(scan.listings.end(), table->begin(), table->end());
     scan.last = header;
     scan.end = header.position + header.bytes;
+  }
+  if (newest && scan.end < durable_end) {
+    scan.gap = true;
+    scan.end = durable_end;
   }
   return scan;
 }
@@ -79,7 +91,9 @@ class Recovery {
   void note(ChunkId chunk, const Header& header);
   Task<> read_ends(ChunkId chunk, std::vector<ChunkId>& headless);
   Task<> find_generations();
-  Task<Head> find_head(ChunkId newest, Scan& tail);
+  Task<> cover(const Scan& tail, ChunkId chunk);
+  Task<> rewrite_summary(const Scan& tail, ChunkId chunk);
+  Task<Head> find_head(ChunkId chunk, Generation generation);
   Task<> load_closed(ChunkId chunk, Generation generation);
   void load(ChunkId chunk, const std::vector<Listing>& listings);
   void report_damage(ChunkId chunk);
@@ -156,23 +170,43 @@ Task<> Recovery::find_generations() {
   }
 }
 
-Task<Head> Recovery::find_head(ChunkId newest, Scan& tail) {
-  const Generation generation = latest_.generation;
-  tail = scan(co_await salvage(newest), generation, true);
-  if (tail.gap) report_damage(newest);
-  if (tail.last) note(newest, latest_ = *tail.last);
-  if (!tail.last || tail.last->next >= prepared_) {
-    co_return Head{newest, generation, tail.end, tail.listings};
+// The next batch will say that all before it is durable, so what was torn becomes an empty batch.
+Task<> Recovery::cover(const Scan& tail, ChunkId chunk) {
+  for (const auto& [start, end] : tail.torn) {
+    probe("log.torn_batch_covered");
+    Window block = device_.allocate(start, start + kBlockBytes);
+    block.put_cover({.generation = tail.last->generation,
+                     .damaged = tail.last->damaged,
+                     .unsettled = static_cast<uint32_t>(start - layout_.start_of(chunk))},
+                    end);
+    co_await device_.write(block);
   }
-  // The summary went out in the same write as the last batch, and may not have arrived.
+}
+
+// The summary went out in the same write as the last batch, and may not have arrived.
+Task<> Recovery::rewrite_summary(const Scan& tail, ChunkId chunk) {
   probe("log.summary_rewritten");
-  const uint64_t end = layout_.end_of(newest);
+  const uint64_t end = layout_.end_of(chunk);
   Window summary = device_.allocate(end - framed_bytes(tail.listings.size()), end);
   Header header = *tail.last;
   header.damaged |= damaged_;
   summary.put_summary(header, tail.listings, summary.start());
   co_await device_.write(summary);
-  co_return Head{header.next, generation + 1, layout_.start_of(header.next), {}};
+}
+
+// A chunk's later batches may land without its first, so one that is named as next is searched too.
+Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
+  for (;; ++generation) {
+    const Scan tail = scan(co_await salvage(chunk), generation, true);
+    if (tail.gap) report_damage(chunk);
+    if (tail.last) note(chunk, latest_ = *tail.last);
+    co_await cover(tail, chunk);
+    if (!tail.last || tail.last->next >= prepared_) {
+      co_return Head{chunk, generation, tail.end, tail.listings};
+    }
+    co_await rewrite_summary(tail, chunk);
+    chunk = tail.last->next;
+  }
 }
 
 void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
@@ -206,15 +240,16 @@ Task<Recovered> Recovery::run() {
   }
   while (space_.prepared() < prepared_) space_.add_prepared();
 
+  const auto newest = std::ranges::max_element(generations_);
+  Head head =
+      co_await (newest->value_or(0) == 0 ? find_head(0, 1)
+                                         : find_head(newest - generations_.begin(), **newest));
+
   // Oldest first, so that a record's latest copy replaces the others.
   std::map<Generation, ChunkId> used;
   for (ChunkId chunk = 0; chunk < prepared_; ++chunk) {
     if (generations_[chunk] >= floor_) used.emplace(*generations_[chunk], chunk);
   }
-  Head head{.position = layout_.start_of(0)};
-  Scan tail;
-  if (!used.empty()) head = co_await find_head(used.rbegin()->second, tail);
-
   for (ChunkId chunk = 0; chunk < prepared_; ++chunk) {
     if (!generations_[chunk] && chunk != head.chunk) report_damage(chunk);
   }

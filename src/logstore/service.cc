@@ -146,6 +146,8 @@ void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
     if (verdict == Verdict::kDurable) {
       reclaimer_.note_stored(listing.disk, append.from->connection, now);
       governor_.note_stored(listing.disk, listing.credits());
+      if (listing.entry.data_bytes() <= kSmallRecordBytes)
+        options_.small_records.add(listing.stored_bytes());
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "admission/flow.h"
 #include "cluster/cluster.pb.h"
 #include "meta/client.h"
 #include "rpc/network.h"
@@ -16,6 +17,7 @@ struct Options {
   uint64_t size_if_new = kGiB;
   NodeId node = 0;
   BootId boot;
+  admission::ByteCount small_records = {};  // of the bytes of those that it stores
 };
 
 class Service {

@@ -9,13 +9,15 @@ namespace {
 
 using log::Verdict;
 
-constexpr uint64_t kSmallRecordBytes = 32 * kKiB;
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 // A lane's share of one batch. While small appends are arriving, the other lanes get the smaller
 // one, since everybody in a batch waits for all of it.
 constexpr uint64_t kShareBytes = 4 * kMiB;
 constexpr uint64_t kModestShareBytes = 512 * kKiB;
 constexpr Duration kSharedFor = 100ms;
+// A device that is quicker than this has one write at a time.
+constexpr Duration kOverlapAfter = 300us;
+constexpr size_t kMostInFlight = 4;
 
 }  // namespace
 
@@ -81,7 +83,7 @@ void Writer::take_from(LaneId lane, Batch& batch) {
         room_after(batch.appends.size() + 1, batch.data_bytes + append.data.size()) >= 0;
     // The reserve for front records may be the head itself, which only closing can free.
     const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
-                            space_.chunk(head_.chunk).live_bytes == 0;
+                            in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0;
     const bool allowed =
         failure_.empty() && space_.allows(append.claim, fits || swaps_head ? 0 : 1);
     if (allowed && !fits) {
@@ -107,6 +109,8 @@ Writer::Batch Writer::take_batch() {
   for (size_t i = 0; i < kLanes && !batch.stays_empty; ++i) {
     take_from(static_cast<LaneId>((first + i) % kLanes), batch);
   }
+  for (size_t i = 0; i < kLanes; ++i)
+    batch.settled[i] = lanes_[i].submitted - lanes_[i].queue.size();
   return batch;
 }
 
@@ -119,44 +123,72 @@ std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
   return closes ? space_.first_free() : std::nullopt;
 }
 
-Task<> Writer::write(Batch& batch, std::optional<ChunkId> next) {
+// Gives the batch its place at the head.
+Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
+  in_flight_.push_back(head_.position);
   const Header header{.generation = head_.generation,
                       .floor = space_.floor(),
                       .next = next.value_or(kNoChunk),
                       .prepared = space_.prepared(),
-                      .damaged = damaged_};
-  const size_t count = batch.appends.size();
+                      .damaged = damaged_,
+                      .unsettled = static_cast<uint32_t>(head_.position - in_flight_.front())};
   std::vector<Bytes> data;
-  data.reserve(count);
+  data.reserve(batch.appends.size());
+  batch.placed.reserve(batch.appends.size());
   for (Append& append : batch.appends) {
-    head_.listings.push_back(append.listing);
+    batch.placed.push_back(append.listing);
     data.push_back(std::move(append.data));
   }
-  const std::span<Listing> listings = std::span(head_.listings).last(count);
-  const uint64_t batch_end = head_.position + framed_bytes(count, batch.data_bytes);
+  const uint64_t batch_end = head_.position + framed_bytes(data.size(), batch.data_bytes);
   Window window =
       device_.allocate(head_.position, next ? device_.layout().end_of(head_.chunk) : batch_end);
-  window.put_batch(header, listings, data);
-  data.clear();
+  window.put_batch(header, batch.placed, data);
+  head_.listings.insert(head_.listings.end(), batch.placed.begin(), batch.placed.end());
+  head_.position = batch_end;
   if (next) {
     window.put_summary(header, head_.listings, batch_end);
     space_.open(*next, head_.generation + 1);
   }
+  return window;
+}
 
-  co_await device_.write(window);
-
-  for (size_t i = 0; i < count; ++i) {
+Task<> Writer::write(Batch batch, Window window) {
+  const Result<> written = co_await attempt(device_.write(window));
+  if (!written) fail(written.error());
+  while (in_flight_.front() != window.start()) {
+    probe("log.landed_out_of_order");
+    co_await settled_.wait();
+  }
+  for (size_t i = 0; i < batch.appends.size() && failure_.empty(); ++i) {
     // The original of a copy may have been released meanwhile.
     const Append& append = batch.appends[i];
-    if (append.claim != Claim::kCopy || index_.holds(append.listing)) index_.add(listings[i]);
+    if (append.claim != Claim::kCopy || index_.holds(append.listing)) index_.add(batch.placed[i]);
   }
-  head_.position = batch_end;
-  if (next) {
-    space_.close(std::exchange(head_.chunk, *next));
-    ++head_.generation;
-    head_.position = device_.layout().start_of(*next);
-    head_.listings.clear();
-  }
+  report_(batch.appends, failure_.empty() ? Verdict::kDurable : Verdict::kFailed);
+  in_flight_.pop_front();
+  mark_settled(batch);
+}
+
+void Writer::mark_settled(const Batch& batch) {
+  for (size_t i = 0; i < kLanes; ++i) lanes_[i].settled = batch.settled[i];
+  settled_.notify_all();
+}
+
+// Returns when another batch may start. One has just started.
+Task<> Writer::await_room() {
+  const Time overlap_from = env_.now() + kOverlapAfter;
+  while (!in_flight_.empty() && env_.now() < overlap_from)
+    co_await settled_.wait_until(overlap_from);
+  while (in_flight_.size() >= kMostInFlight) co_await settled_.wait();
+}
+
+Task<> Writer::await_all_landed() {
+  while (!in_flight_.empty()) co_await settled_.wait();
+}
+
+void Writer::move_to(ChunkId next) {
+  space_.close(head_.chunk);
+  head_ = {next, head_.generation + 1, device_.layout().start_of(next), {}};
 }
 
 Task<> Writer::write_batches() {
@@ -169,17 +201,22 @@ Task<> Writer::write_batches() {
       report_(batch.refused, failure_.empty() ? Verdict::kFull : Verdict::kFailed);
     }
     const std::optional<ChunkId> next = choose_next(batch);
-    const bool writes =
-        !batch.appends.empty() || next || (wanted && failure_.empty() && room_after(0, 0) >= 0);
-    if (writes) {
-      const Result<> written = co_await attempt(write(batch, next));
-      if (!written) fail(written.error());
-      report_(batch.appends, written ? Verdict::kDurable : Verdict::kFailed);
+    bool blocked = false;
+    if (!batch.appends.empty() || next || (wanted && failure_.empty() && room_after(0, 0) >= 0)) {
+      Window window = lay_out(batch, next);
+      tasks_.spawn(write(std::move(batch), std::move(window)));
+      co_await (next || wanted ? await_all_landed() : await_room());
+      if (next && failure_.empty()) move_to(*next);
+    } else {
+      blocked = batch.overflows && in_flight_.empty();
+      co_await await_all_landed();
+      mark_settled(batch);
     }
-    for (Lane& lane : lanes_) lane.settled = lane.submitted - lane.queue.size();
-    if (wanted) batch_wanted_ = false;
-    settled_.notify_all();
-    if (!writes && batch.overflows) {
+    if (wanted) {
+      batch_wanted_ = false;
+      settled_.notify_all();
+    }
+    if (blocked) {
       probe("log.waited_for_preparation");
       co_await space_.changed().wait();
     }

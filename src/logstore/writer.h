@@ -1,7 +1,8 @@
 // Group commit: the only writer of a log's device. Belongs to the log's thread.
 //
-// One durable write of records is in flight at a time. It takes whatever has arrived, and an idle
-// log waits for nobody. A record enters the index only once it is durable. After a failed write
+// A batch takes whatever has arrived, and an idle log waits for nobody. If the device is slow to
+// finish one, a few more may start behind it in the same chunk. Batches land in order: a record is
+// indexed and answered only once its batch and all earlier ones are durable. After a failed write
 // nothing more is written.
 #pragma once
 
@@ -16,6 +17,9 @@
 #include "logstore/recovery.h"
 
 namespace millpond::logstore {
+
+// Somebody is waiting for a record up to this size. Larger ones are bulk, which wants bandwidth.
+inline constexpr uint64_t kSmallRecordBytes = 32 * kKiB;
 
 struct Peer;
 
@@ -59,8 +63,10 @@ class Writer {
     std::vector<Append> appends;
     std::vector<Append> refused;
     uint64_t data_bytes = 0;
-    bool overflows = false;    // something is waiting for the next chunk
-    bool stays_empty = false;  // so that the chunk which it closes is free at once
+    bool overflows = false;                  // something is waiting for the next chunk
+    bool stays_empty = false;                // so that the chunk which it closes is free at once
+    std::array<uint64_t, kLanes> settled{};  // each lane's count, once it has landed
+    std::vector<Listing> placed;             // the listings of its appends, with their places
   };
 
   Task<> write_batches();
@@ -70,7 +76,12 @@ class Writer {
   uint64_t share_of(LaneId lane) const;
   int64_t room_after(uint64_t listings, uint64_t data_bytes) const;
   std::optional<ChunkId> choose_next(const Batch& batch) const;
-  Task<> write(Batch& batch, std::optional<ChunkId> next);
+  Window lay_out(Batch& batch, std::optional<ChunkId> next);
+  Task<> write(Batch batch, Window window);
+  void mark_settled(const Batch& batch);
+  Task<> await_room();
+  Task<> await_all_landed();
+  void move_to(ChunkId next);
   void fail(const Error& error);
 
   Env& env_;
@@ -78,6 +89,7 @@ class Writer {
   Space& space_;
   Index& index_;
   Head head_;
+  std::deque<uint64_t> in_flight_;  // the position of each batch that has not landed
   bool damaged_;
   bool batch_wanted_ = false;  // even an empty one
   Report report_;

@@ -17,6 +17,7 @@ struct Identity {
   pb::Node node;
   Options options;
   const rpc::Handshake* handshake = nullptr;
+  admission::ByteCount small_records;
 };
 
 BootId draw_boot(Env& env) {
@@ -36,10 +37,12 @@ Task<> serve_log(Env& env, Identity identity) {
   const Options& options = identity.options;
   pb::Node& node = identity.node;
   rpc::Network network(env, *identity.handshake);
-  const auto log = co_await logstore::Service::open(network, {.path = options.log_path,
-                                                              .size_if_new = options.log_bytes,
-                                                              .node = node.id(),
-                                                              .boot = node.boot()});
+  const auto log =
+      co_await logstore::Service::open(network, {.path = options.log_path,
+                                                 .size_if_new = options.log_bytes,
+                                                 .node = node.id(),
+                                                 .boot = node.boot(),
+                                                 .small_records = identity.small_records});
   std::unique_ptr<Listener> listener = env.listen(options.log_address);
   node.set_log_address(listener->address());
   cluster::Uplink uplink(network, options.managers, [&log] {
@@ -59,12 +62,13 @@ Task<> serve_log(Env& env, Identity identity) {
 Task<> serve(rpc::Network& network, Options options) {
   Env& env = network.env();
   const BootId boot = draw_boot(env);
+  const admission::ByteCount small_records;
   const auto pool = co_await poolstore::Service::open(
       network,
       {.path = options.pool_path,
        .size_if_new = options.pool_bytes,
        .cache_bytes = options.cache_bytes,
-       .destage_limit = options.destage_limit,
+       .pace = {.limit = options.destage_limit, .small_records = small_records},
        .id_if_new = std::bind_front(inherit_id, std::ref(network), options)},
       boot);
   std::unique_ptr<Listener> listener = env.listen(options.pool_address);
@@ -74,7 +78,8 @@ Task<> serve(rpc::Network& network, Options options) {
     return heartbeat;
   });
 
-  Identity identity{.options = options, .handshake = &network.handshake()};
+  Identity identity{
+      .options = options, .handshake = &network.handshake(), .small_records = small_records};
   identity.node.set_name(options.name);
   identity.node.set_id(pool->id());
   identity.node.set_boot(boot);

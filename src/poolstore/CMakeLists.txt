@@ -1,1 +1,1 @@
-millpond_library(poolstore pool)
+millpond_library(poolstore admission pool)

@@ -8,12 +8,10 @@ namespace millpond::poolstore {
 namespace {
 
 constexpr uint64_t kBlocksPerPiece = 64;
-constexpr uint64_t kPiecesInFlight = 2;
+constexpr uint64_t kBlocksInFlight = 128;
 // A batch ends with a few pages of its map, and its disk sends no more until they are written. So
 // they pass the large segments of other disks.
 constexpr uint64_t kSmallSegmentBlocks = 16;
-constexpr uint64_t kGentleBytesPerSecond = 256 * kMiB;
-constexpr Duration kBacklogTime = 15ms;
 constexpr Duration kStall = 2s;
 
 // Fills `out` with the segment's stored bytes from `position` on.
@@ -36,14 +34,8 @@ void lay_out(const pool::SealedBlocks& blocks, uint64_t position, std::span<uint
 
 }  // namespace
 
-Device::Device(Env& env, File& file, uint64_t write_limit)
-    : env_(env),
-      file_(file),
-      write_limit_(write_limit),
-      window_(kBlocksPerPiece * kPiecesInFlight),
-      small_window_(kBlocksPerPiece),
-      limiter_(env, 20ms),
-      smoother_(env, 250us) {}
+Device::Device(Env& env, File& file, Pace pace)
+    : env_(env), file_(file), throttle_(env, std::move(pace)), in_flight_(kBlocksInFlight) {}
 
 Task<> Device::watch(Task<> operation) {
   if (watched_++ == 0) last_progress_ = env_.now();
@@ -60,35 +52,35 @@ Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   return watch(file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync));
 }
 
-Task<> Device::write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks) {
-  const uint64_t size = run.count * kBlockBytes;
-  co_await limiter_.pass(size, write_limit_);
-  co_await smoother_.pass(size,
-                          std::max(kGentleBytesPerSecond, backlog_bytes_ * (1s / kBacklogTime)));
-  backlog_bytes_ -= size;
-  Bytes piece = Bytes::allocate_aligned(size);
-  lay_out(blocks, position, {piece.mutable_data(), size});
-  co_await write_blocks(run.first, std::move(piece));
+Task<> Device::write_piece(uint64_t first, Bytes bytes, Semaphore::Permit /*room*/,
+                           Result<>& outcome) {
+  Result<> written = co_await attempt(write_blocks(first, std::move(bytes)));
+  if (!written) outcome = std::move(written);
 }
 
 Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
-  for (const Run& run : runs) backlog_bytes_ += run.count * kBlockBytes;
-  Semaphore& window = blocks.size() <= kSmallSegmentBlocks ? small_window_ : window_;
-  const Semaphore::Permit turn = co_await window.acquire(blocks.size());
+  for (const Run& run : runs) throttle_.expect(run.count * kBlockBytes);
+  Semaphore::Permit turn;
+  if (blocks.size() > kSmallSegmentBlocks) turn = co_await order_.acquire();
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
-  std::vector<Task<Result<>>> pieces;
+  Result<> outcome;
+  TaskGroup pieces(env_);
   uint64_t position = 0;
   for (const Run& run : runs) {
-    const uint64_t step = ceil_div(run.count, std::max<uint64_t>(1, run.count / kBlocksPerPiece));
+    const uint64_t step = ceil_div(run.count, ceil_div(run.count, kBlocksPerPiece));
     for (uint64_t first = run.first; first < run.end(); first += step) {
-      const Run piece{first, std::min(step, run.end() - first)};
-      pieces.push_back(attempt(write_piece(piece, position, blocks)));
-      position += piece.count * kBlockBytes;
+      const uint64_t count = std::min(step, run.end() - first);
+      co_await throttle_.pass(count * kBlockBytes);
+      Semaphore::Permit room = co_await in_flight_.acquire(count);
+      Bytes piece = Bytes::allocate_aligned(count * kBlockBytes);
+      lay_out(blocks, position, {piece.mutable_data(), piece.size()});
+      position += piece.size();
+      pieces.spawn(write_piece(first, std::move(piece), std::move(room), outcome));
     }
   }
-  for (Result<>& result : co_await gather(env_, std::move(pieces), kPiecesInFlight)) {
-    unwrap(std::move(result));
-  }
+  turn = {};
+  co_await pieces.join();
+  unwrap(std::move(outcome));
 }
 
 Task<Bytes> Device::read_range(const Runs& runs, uint64_t begin, uint64_t end) {

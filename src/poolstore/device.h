@@ -1,14 +1,13 @@
 // A segment's bytes on the pool's device, for one thread.
 //
 // The log usually shares the device, and each of its syncs waits for whatever was written before.
-// So segments go out one after another, in modest pieces, and with gaps between them that close
-// only as a backlog builds up.
+// So segments go out one after another, in modest pieces, at the pace of a Throttle.
 #pragma once
 
 #include "io/env.h"
 #include "io/sync.h"
 #include "poolstore/format.h"
-#include "poolstore/pacer.h"
+#include "poolstore/throttle.h"
 
 namespace millpond::poolstore {
 
@@ -21,8 +20,7 @@ struct Layout {
 
 class Device {
  public:
-  // `write_limit` is in bytes a second; zero for none.
-  Device(Env& env, File& file, uint64_t write_limit);
+  Device(Env& env, File& file, Pace pace);
 
   // Durable at the next sync.
   Task<> write(const Runs& runs, const pool::SealedBlocks& blocks);
@@ -37,6 +35,7 @@ class Device {
   }
   Task<> write_blocks(uint64_t first, Bytes bytes);
   Task<> sync() { return watch(file_.sync()); }
+  Duration sync_interval() { return throttle_.sync_interval(); }
 
   // Whether seconds have passed in which writes or syncs were waiting, and none ended.
   bool is_stalled() const;
@@ -45,17 +44,14 @@ class Device {
 
  private:
   Task<> watch(Task<> operation);
-  Task<> write_piece(Run run, uint64_t position, const pool::SealedBlocks& blocks);
+  Task<> write_piece(uint64_t first, Bytes bytes, Semaphore::Permit room, Result<>& outcome);
   Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
 
   Env& env_;
   File& file_;
-  uint64_t write_limit_;
-  Semaphore window_;
-  Semaphore small_window_;
-  Pacer limiter_;
-  Pacer smoother_;
-  uint64_t backlog_bytes_ = 0;
+  Throttle throttle_;
+  Semaphore order_;  // held by the large segment whose pieces are going out
+  Semaphore in_flight_;
   uint64_t bytes_written_ = 0;
   uint32_t watched_ = 0;
   Time last_progress_;

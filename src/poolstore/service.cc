@@ -27,9 +27,8 @@ class Handlers {
       : env_(network.env()),
         store_(store),
         boot_(std::move(boot)),
-        queue_limit_(options.destage_limit == 0
-                         ? kMaxQueuedBytes
-                         : std::min(kMaxQueuedBytes, 2 * options.destage_limit)),
+        queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
+                                             : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
         mender_(store, peers_, meta),
         cache_(env_, options.cache_bytes,
@@ -254,7 +253,7 @@ Service::~Service() = default;
 
 Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options, BootId boot) {
   std::unique_ptr<Store> store = co_await Store::open(
-      network.env(), options.path, options.size_if_new, options.destage_limit, options.id_if_new);
+      network.env(), options.path, options.size_if_new, options.pace, options.id_if_new);
   co_return std::unique_ptr<Service>(new Service(
       std::make_unique<State>(network, std::move(options), std::move(boot), std::move(store))));
 }

@@ -7,6 +7,7 @@
 #include "cluster/directory.h"
 #include "meta/client.h"
 #include "poolstore/superblock.h"
+#include "poolstore/throttle.h"
 #include "rpc/network.h"
 
 namespace millpond::poolstore {
@@ -15,7 +16,7 @@ struct Options {
   std::string path;  // a file or a block device
   uint64_t size_if_new = 16 * kGiB;
   uint64_t cache_bytes = kGiB;
-  uint64_t destage_limit = 0;       // bytes a second of new segments; zero for no limit
+  Pace pace = {};
   Duration scrub_period = 7 * 24h;  // in which every block is read once
   IdSource id_if_new = {};
 };

@@ -8,7 +8,6 @@ namespace millpond::poolstore {
 
 namespace {
 
-constexpr Duration kSyncInterval = 10ms;
 constexpr Duration kFullFileSystemRetry = 5s;
 constexpr size_t kDropBatch = 256;
 constexpr Duration kIdleSpacePeriod = 30s;
@@ -251,7 +250,7 @@ Task<> Store::sync_when_wanted() {
       co_await device_.sync();
       ++syncs_done_;
       sync_done_.notify_all();
-      co_await env_.sleep_until(start + kSyncInterval);
+      co_await env_.sleep_until(start + device_.sync_interval());
     }
   } catch (const Error& error) {
     probe("poolstore.failed");

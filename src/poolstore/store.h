@@ -35,7 +35,7 @@ class Store {
 
   // Throws as open_or_format does.
   static Task<std::unique_ptr<Store>> open(Env& env, std::string path, uint64_t size_if_new,
-                                           uint64_t write_limit = 0, IdSource id_if_new = {});
+                                           Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
   // Throws kInvalid if the pool belongs to another cluster.
@@ -68,7 +68,7 @@ class Store {
 
  private:
   Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
-        uint64_t write_limit);
+        Pace pace);
 
   Task<> recover();
   bool adopt(const Slots& slots);

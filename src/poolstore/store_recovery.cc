@@ -6,21 +6,21 @@
 namespace millpond::poolstore {
 
 Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
-             uint64_t write_limit)
+             Pace pace)
     : env_(env),
       path_(std::move(path)),
       file_(std::move(file)),
       superblock_(superblock),
-      device_(env, *file_, write_limit),
+      device_(env, *file_, std::move(pace)),
       index_(env, device_, superblock),
       tasks_(env) {}
 
 Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t size_if_new,
-                                         uint64_t write_limit, IdSource id_if_new) {
+                                         Pace pace, IdSource id_if_new) {
   std::unique_ptr<File> file = co_await env.open(path, round_down(size_if_new, kBlockBytes));
   const Superblock superblock = co_await open_or_format(env, *file, path, std::move(id_if_new));
   std::unique_ptr<Store> store(
-      new Store(env, std::move(path), std::move(file), superblock, write_limit));
+      new Store(env, std::move(path), std::move(file), superblock, std::move(pace)));
   co_await store->recover();
   co_return store;
 }

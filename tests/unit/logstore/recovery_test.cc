@@ -90,7 +90,8 @@ TEST(RecoveryTest, APowerCutAtAnyMomentLosesNothingAndIsNotDamage) {
       ASSERT_NO_FATAL_FAILURE(expect_all_kept(rig, workload));
     }
   }
-  for (const char* path : {"log.torn_tail", "log.summary_rewritten", "log.copied_forward"}) {
+  for (const char* path : {"log.torn_tail", "log.torn_batch_covered", "log.landed_out_of_order",
+                           "log.summary_rewritten", "log.copied_forward"}) {
     EXPECT_GT(probe_counts()[path], 0) << path;
   }
 }

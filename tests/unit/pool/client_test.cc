@@ -248,7 +248,7 @@ TEST_F(ClientTest, ABatchThatDoesNotFitLeavesNothingBehind) {
 
 TEST_F(ClientTest, KeepsToTheDestageLimit) {
   for (Node& node : nodes) {
-    node.options.destage_limit = kMiB;
+    node.options.pace.limit = kMiB;
     restart(node);
   }
   wait_until_whole();

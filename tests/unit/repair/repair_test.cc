@@ -102,7 +102,7 @@ TEST_F(RepairTest, ASegmentFromBeforeARestartCannotBeCommittedAfterTheComparison
   const sim::Drive::Image old = nodes[0].drive().save();
   write_mebibytes(1);
   // The catching up is slow, so the late segment arrives between the inventory and its record.
-  nodes[0].options.destage_limit = 200 * kKiB;
+  nodes[0].options.pace.limit = 200 * kKiB;
   pool::SegmentId next{.layer = 2, .term = 1};
   pool::Writer writer(client, next, pool::Purpose::kDestage);
   const Written late{world.run(host, writer.write(pool::blocks_of(1, 1024)))};
@@ -280,7 +280,7 @@ TEST_F(RepairTest, APartnerThatIsDownIsNoReasonToLetANodeGo) {
 TEST_F(RepairTest, ANewManagerResumesACopy) {
   start_cluster(2);
   write_mebibytes(20);
-  nodes[0].options.destage_limit = 2 * kMiB;
+  nodes[0].options.pace.limit = 2 * kMiB;
   const uint64_t before = written_to(nodes[0]);
   return_with(nodes[0], {});
   world.run_for(5s);
