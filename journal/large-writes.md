@@ -47,3 +47,39 @@ takeover and the sweep.
 Until all is in the pool, the log's path is only a little quicker. A disk destages one batch (32 MiB in these runs) at
 a time, and the devices are idle for it while it waits for those syncs and the commit. So, by inference, beyond the
 512 MiB that a tail may hold, destage sets the speed of one disk's sequential writes.
+
+## Overlapping batches
+
+So a disk that is two batches behind now writes the second while the first waits for its syncs and its
+commit (36962a6). Three rules keep that safe, and the simulator fails within 25 seeds without any one:
+batches commit in order, and none after a failure; partial blocks are completed only once the batch before
+has committed; and a commit's floor stays below the next batch's segments, or a sweep deletes them.
+
+One disk, 2 GiB in 1 MiB writes at depth 16, on an idle 32-core virtual machine. Each figure is one run.
+
+| | MiB/s | Reaching the device, MiB/s |
+|---|---|---|
+| One batch at a time | 338 | 1,331 |
+| Two | 534, 453 | 2,116, 1,796 |
+| Two, on pools that were not written beforehand | 456 | 1,815 |
+| Two, with neighbouring buffers merged in each send | 491 | 1,945 |
+| That, with sends of 200 KB or more on the kernel's workers | 468, 470 | 1,853, 1,863 |
+| That, and such receives too | 423 | 1,678 |
+| Ceph | 676 | 1,363 |
+| The device, with each write durable | | 1,962, 1,702 |
+
+Two batches fill the device, so a third could add nothing. Credits played no part: in a traced run on another
+machine, no grant was in force at any of the batches that were looked at.
+
+**A wrong guess.** In memory, 64% of the host's loop was in `sendmsg`, so I expected it to be the next
+limit, and moved large copies to other threads. The device gave out first, and that was not kept.
+
+## What is left
+
+Four writes for each byte allow a quarter of one shared device, which is 425 to 490 MiB/s here by
+arithmetic. Ceph writes two. Only going past the log could close that gap, and at depth 16 it cannot: 16 MiB
+at Ceph's speed allows 24 ms for each write, and the straight path took 30 ms with one in flight.
+
+An import has no such limit on its depth, and needs nothing to be durable before its end. So the command
+could write segments itself. That was not built. It would be a second writer to the pool, outside credits and
+outside the guard that keeps room for the logs, and half of the device is at best level with Ceph.
