@@ -1,5 +1,7 @@
 #include "pool/copy_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 
 namespace millpond::pool {
@@ -76,6 +78,9 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, SealedBl
   rank(nodes, address);
   hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
   Round round{.address = address, .blocks = blocks, .purpose = purpose};
+  const int64_t long_blocks = round.lane() == Lane::kLongRead ? std::ssize(blocks) : 0;
+  long_blocks_asked_ += long_blocks;
+  const absl::Cleanup answered = [&] { long_blocks_asked_ -= long_blocks; };
   TaskGroup calls(env);
   for (size_t i = 0; i < nodes.size() && !round.complete; ++i) {
     round.waited_for.push_back(nodes[i]);
@@ -84,7 +89,7 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, SealedBl
     if (!co_await round.progress.wait_until(env.now() + patience(round, nodes[i + 1])) &&
         !round.complete) {
       probe("pool.hedged_read");
-      hedge_credit_ -= std::min(hedge_credit_, kHedgeCost);
+      hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kMaxHedgeCredit);
     }
   }
   while (!round.complete && !round.waited_for.empty()) {
@@ -125,7 +130,11 @@ Duration CopyReader::patience(const Round& round, NodeId next) {
   if (round.purpose == Purpose::kUpkeep) return kUpkeepPatience;
   const Duration transfer = kPatiencePerBlock * static_cast<int64_t>(round.blocks.size());
   if (hedge_credit_ < kHedgeCost) return kMaxPatience + transfer;
-  return std::clamp(4 * peers_.health(next).read_latency, kMinPatience, kMaxPatience) + transfer;
+  // A stream's reads wait for each other, and a second copy would only lengthen that queue.
+  const int64_t others =
+      round.lane() == Lane::kLongRead ? long_blocks_asked_ - std::ssize(round.blocks) : 0;
+  const Duration expected = 4 * peers_.health(next).read_latency + kPatiencePerBlock * others;
+  return std::clamp(expected, kMinPatience, kMaxPatience) + transfer;
 }
 
 Task<> CopyReader::ask_one(Round& round, NodeId node) {

@@ -45,13 +45,15 @@ class CopyReader {
 
   Peers& peers_;
   GroupRecords& groups_;
-  uint32_t hedge_credit_ = kMaxHedgeCredit;
+  int32_t hedge_credit_ = kMaxHedgeCredit;
+  int64_t long_blocks_asked_ = 0;
   uint32_t hints_in_flight_ = 0;
   TaskGroup hints_;
 
-  // A read earns one credit, so early hedges add at most a tenth to the load of busy nodes.
-  static constexpr uint32_t kHedgeCost = 10;
-  static constexpr uint32_t kMaxHedgeCredit = 64 * kHedgeCost;
+  // A read earns one credit, so early hedges add at most a tenth to the load of busy nodes. Reads
+  // that are late together have all counted on the same credit, so it can go into debt.
+  static constexpr int32_t kHedgeCost = 10;
+  static constexpr int32_t kMaxHedgeCredit = 64 * kHedgeCost;
 };
 
 }  // namespace millpond::pool

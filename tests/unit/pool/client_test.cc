@@ -179,6 +179,21 @@ TEST_F(ClientTest, AFrozenNodeCostsReadsMilliseconds) {
   EXPECT_THAT(hedges(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
 }
 
+TEST_F(ClientTest, AStreamThatQueuesIsNotReadTwice) {
+  std::vector<Task<>> reads;
+  for (int i = 0; i < 8; ++i) {
+    const Written written = write(kMaxSegmentBlocks);
+    for (uint32_t slot = 0; slot < written.count; slot += 256) {
+      reads.push_back(read_and_compare(written, slot, 256, Purpose::kGuest));
+    }
+  }
+  for (Node& node : nodes) node.drive().read_latency = {12ms, 12ms};
+  const ProbeCount hedges("pool.hedged_read");
+  world.run(host, run_all(host.env(), std::move(reads), 16));
+  // The first ones are sent before there is a queue.
+  EXPECT_LE(hedges(), 3);
+}
+
 TEST_F(ClientTest, ASlowNodeIsAvoidedAndThenTrustedAgain) {
   for (int i = 0; i < 30; ++i) write(20);
   nodes[0].process.network_delay = 50ms;
