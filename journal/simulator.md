@@ -113,6 +113,9 @@ records, a restored store or a client that misbehaves. Unit tests now assert tha
 being reached already, seven of those without saying so. `log.queue_full`, `log.waited_for_preparation` and
 `rpc.call_waited_for_backlog` got new tests, which found no fault.
 
+After late orders, blank pools and overlapped batches had changed, 5,000 more seeds passed. A pool was replaced
+beside its log in 209 of them, and a late order was dropped in 850.
+
 ## Cost
 
 Those seeds took 25 minutes with 24 jobs on a busy machine. An earlier profile was flat: the allocator took about 23%, copying 9% and

@@ -18,7 +18,7 @@ bool lists_as_voter(const std::string& members, const MemberAddress& member) {
   const nlohmann::json urls = nlohmann::json::array({"https://" + member.peer});
   return std::ranges::any_of(nlohmann::json::parse(members, nullptr, false), [&](const auto& each) {
     return each.is_object() && each.value("peerURLs", nlohmann::json()) == urls &&
-           each.value("isLearner", nlohmann::json()) != true;
+           !each.value("isLearner", false);
   });
 }
 

@@ -37,12 +37,11 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
   if (attachment.snapshot.empty() && !visits) {
     pb::AttachOrder order;
     order.set_disk(disk.id());
-    order.set_unbar_before(attachment.seen->term());
     // Force is meant for the owner that the operator saw.
     if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
-      order.set_take_from(disk.owner_session());
-      order.set_term(disk.term());
+      order = takeover_of(disk);
     }
+    order.set_unbar_before(attachment.seen->term());
     co_await give_order(context, host, control::kAttach, order);
   }
   const pb::Host* record = context.roster.host(host);

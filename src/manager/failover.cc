@@ -156,12 +156,8 @@ bool Failover::admit(DiskId disk, SessionId owner) {
 
 Task<> Failover::move(pb::Disk disk, std::string to) {
   const Semaphore::Permit slot = co_await slots_.acquire();
-  pb::AttachOrder order;
-  order.set_disk(disk.id());
-  order.set_take_from(disk.owner_session());
-  order.set_term(disk.term());
   probe("manager.failover");
-  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, order));
+  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, takeover_of(disk)));
   moves_.at(disk.id()).running = false;
   if (!result && result.error().code() != Code::kStale) {
     spdlog::warn("disk {} did not move to {}: {}", disk.name(), to, result.error().what());

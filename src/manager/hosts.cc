@@ -17,6 +17,14 @@ constexpr size_t kRememberedImages = 64;
 
 }  // namespace
 
+pb::AttachOrder takeover_of(const pb::Disk& disk) {
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  order.set_take_from(disk.owner_session());
+  order.set_term(disk.term());
+  return order;
+}
+
 Liveness::Voice Hosts::voice_of(SessionId session) const {
   const uint32_t copies = roster_.records().cluster.copies();
   return liveness_.voice_of(session, copies, liveness_.witnessed_for(copies));

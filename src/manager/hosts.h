@@ -14,6 +14,9 @@
 
 namespace millpond::manager {
 
+// An order to take `disk` without asking, which is void once it has changed hands.
+pb::AttachOrder takeover_of(const pb::Disk& disk);
+
 class Hosts {
  public:
   Hosts(rpc::Network& network, const Roster& roster, const Liveness& liveness,

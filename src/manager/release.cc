@@ -16,12 +16,8 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   const bool restarted = owner != nullptr && owner->session() != disk.owner_session() &&
                          context.liveness.host_up(owner->session());
   if (!restarted && !context.hosts.is_silent(disk.owner_session())) co_return false;
-  pb::AttachOrder order;
-  order.set_disk(disk.id());
-  order.set_take_from(disk.owner_session());
-  order.set_term(disk.term());
   const std::string host = restarted ? disk.owner() : context.hosts.place({&disk, 1}).front();
-  co_await context.hosts.order(host, control::kAttach, order);
+  co_await context.hosts.order(host, control::kAttach, takeover_of(disk));
   co_return true;
 }
 
