@@ -40,6 +40,11 @@ bool BlockCache::holds(Address address) {
   return shard(key).contains(key);
 }
 
+void BlockCache::anticipate(Address first, uint32_t count) {
+  for (Key key{first.segment, first.slot}; key.slot < first.slot + count; ++key.slot)
+    shard(key).prefetch(key);
+}
+
 void BlockCache::insert(Address address, SealedBlock block) {
   const Key key{address.segment, address.slot};
   if (capacity_ == 0 || !shard(key).try_emplace(key, Entry{.block = std::move(block)}).second)

@@ -22,6 +22,9 @@ class BlockCache {
   const SealedBlock* find(Address address);
   // Unlike find, this does not count as a use.
   bool holds(Address address);
+  // Starts fetching the table's memory for blocks that will soon be looked up or inserted. A busy
+  // cache is far larger than the processor's, and waits that overlap cost little more than one.
+  void anticipate(Address first, uint32_t count);
   // Keeps `block.data` itself, which should be a buffer of its own.
   void insert(Address address, SealedBlock block);
 

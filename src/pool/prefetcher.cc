@@ -42,6 +42,7 @@ void Prefetcher::note(Step step) {
   Trail& trail = trails_[layer];
   if (trail.reported >= kMostBootSteps || trail.unreported.size() == kMostStepsAtOnce) return;
   trail.unreported.push_back(step);
+  client_.state_->cached.cache().anticipate(step.address, step.count);
   trail.missed = trail.missed || !client_.state_->cached.cache().holds(step.address);
   if (trail.unreported.size() < kStepsPerReport || trail.busy) return;
   std::vector<Step> steps = std::exchange(trail.unreported, {});
@@ -55,8 +56,10 @@ Task<> Prefetcher::follow(Trail& trail, std::vector<Step> steps) {
   Client::State& state = *client_.state_;
   std::map<NodeId, std::vector<Step>> wanted;
   if (const auto ahead = co_await attempt(ask_the_way(std::move(steps)))) {
+    BlockCache& cache = state.cached.cache();
+    for (const Step& step : *ahead) cache.anticipate(step.address + (step.count - 1), 1);
     for (const Step& step : *ahead) {
-      if (state.cached.cache().holds(step.address + (step.count - 1))) continue;
+      if (cache.holds(step.address + (step.count - 1))) continue;
       if (const auto node = state.copies.first_choice(step.address)) wanted[*node].push_back(step);
     }
   }
@@ -82,6 +85,7 @@ Task<> Prefetcher::fetch(NodeId node, std::vector<Step> steps) {
   Client::State& state = *client_.state_;
   try {
     const SealedBlocks blocks = co_await read_steps(state.peers, node, steps);
+    for (const Step& step : steps) state.cached.cache().anticipate(step.address, step.count);
     auto block = blocks.begin();
     for (const Step& step : steps) {
       for (uint32_t i = 0; i < step.count; ++i, ++block) {

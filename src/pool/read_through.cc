@@ -69,6 +69,7 @@ Task<SealedBlocks> ReadThrough::read(Address address, uint32_t count) {
   SealedBlocks blocks(count);
   absl::InlinedVector<std::shared_ptr<Load>, 2> awaited;
   const bool scan = starts_scan(address, count);
+  if (!scan && count > 1) cache_.anticipate(address, count);
   Load* growing = nullptr;
   for (uint32_t i = 0; i < count; ++i) {
     const Address at = address + i;

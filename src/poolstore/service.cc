@@ -116,6 +116,7 @@ class Handlers {
     std::vector<Task<pool::SealedBlocks>> reads;
     for (const pool::Step& step : pool::decode_steps(request.steps())) {
       mender_.count_guest_request();
+      cache_.cache().anticipate(step.address, step.count);
       reads.push_back(read_step(step));
     }
     pool::SealedBlocks blocks;
