@@ -83,9 +83,11 @@ def percentiles(latencies: Any, suffix: str = "") -> Metrics:
     }
 
 
-def storm(desktops: int, aged: bool, settings: Settings, store: Store) -> Metrics:
+def storm(
+    desktops: int, aged: bool, extra: list[str], settings: Settings, store: Store
+) -> Metrics:
     size = storm_size(settings, desktops) + (["--aged", settings.aged] if aged else [])
-    report = run_storm(store, size, [], None)
+    report = run_storm(store, size, extra, None)
     return {
         **percentiles(report["tally"]["latencies"]),
         "writes/s": report["writes_per_second"],
@@ -310,8 +312,9 @@ def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
     rows = []
     for n in storm_sizes:
         rows += [
-            Row(f"storm:{n}", partial(storm, n, False), partial(floor_storm, n)),
-            Row(f"aged:{n}", partial(storm, n, True)),
+            Row(f"storm:{n}", partial(storm, n, False, []), partial(floor_storm, n)),
+            Row(f"booted:{n}", partial(storm, n, False, ["--booted-before"])),
+            Row(f"aged:{n}", partial(storm, n, True, [])),
             Row(f"faults:{n}", partial(storm_with_faults, n)),
             Row(f"time-to-desktop:{n}", partial(time_to_desktop, n)),
         ]

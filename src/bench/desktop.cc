@@ -137,6 +137,10 @@ Task<> Desktop::read_back(Env& env, Drive& drive, const Snapshot* snapshot) {
                     snapshot != nullptr ? snapshot->window : ledger_.open_window());
 }
 
+Task<> Desktop::rehearse(Env& env, Drive& drive) {
+  return verify_all(env, drive, ledger_.image().boot_reads(), ledger_.open_window());
+}
+
 Task<> Desktop::read_image(Env& env, Drive& drive) {
   return verify_all(env, drive, ledger_.image().extents(), ledger_.open_window());
 }

@@ -41,6 +41,8 @@ class Desktop {
 
   // Checks every block that the desktop has ever written, on its disk or on one of its snapshots.
   Task<> read_back(Env& env, Drive& drive, const Snapshot* snapshot = nullptr);
+  // Makes every read of the image's boot, in order and untimed.
+  Task<> rehearse(Env& env, Drive& drive);
   // Checks all the data of the image.
   Task<> read_image(Env& env, Drive& drive);
 

@@ -62,6 +62,12 @@ Task<> Fleet::prepare() {
     co_await for_each(plan_.images, std::bind_front(&Fleet::make_image, this));
     progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
     co_await clone_desktops();
+    if (options.booted_before) {
+      progress_("reading each image as a boot would");
+      co_await for_each(witnesses_.size(), [this](Env& env, Site& site, size_t image) {
+        return rehearse(env, site, witnesses_[image]);
+      });
+    }
   }
   if (options.aged_bytes > 0) {
     progress_(fmt::format("ageing each desktop by {}", config::human_size(options.aged_bytes)));
@@ -118,6 +124,17 @@ Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
   }
   co_await site.detach({name});
   co_await site.snapshot(plan_.golden_snapshot(image));
+}
+
+// `witness` stands for an image. The clone is made for this alone.
+Task<> Fleet::rehearse(Env& env, Site& site, Desktop& witness) {
+  const std::string stem = witness.name().substr(0, witness.name().find('@')) + "-rehearsal";
+  const std::string name = (co_await site.clone(witness.name(), stem, 1)).at(0);
+  {
+    Drive drive(env, site, name, co_await attach_one(site, name, plan_.image_host()));
+    co_await witness.rehearse(env, drive);
+  }
+  co_await site.detach({name});
 }
 
 Task<> Fleet::clone_desktops() {

@@ -45,6 +45,7 @@ class Fleet {
   Task<> adopt(Site::Names disks);
   Task<> overwrite(Env& env, Site& site, size_t seat);
   Task<> make_image(Env& env, Site& site, uint32_t image);
+  Task<> rehearse(Env& env, Site& site, Desktop& witness);
   Task<> clone_desktops();
   Task<Site::Names> clone_image(uint32_t image, uint32_t count);
   Task<> age(Env& env, Site& site, size_t seat);

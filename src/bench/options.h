@@ -14,6 +14,7 @@ struct Options {
   std::optional<uint32_t> desktops;  // of all shards together
   double seconds = 30;
   bool closed_loop = false;
+  bool booted_before = false;
   std::optional<uint64_t> seed;
 
   std::optional<uint32_t> images;

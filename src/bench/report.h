@@ -58,6 +58,7 @@ struct DeviceWrites {
 struct Report {
   uint64_t seed = 0;
   bool closed_loop = false;
+  bool booted_before = false;
   uint64_t aged_bytes = 0;
   uint64_t images = 0;
   uint64_t desktops = 0;

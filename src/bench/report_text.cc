@@ -12,6 +12,7 @@ std::string heading(const Report& report) {
   std::string text =
       fmt::format("Boot storm, {} loop: {} desktops from {} images",
                   report.closed_loop ? "closed" : "open", report.desktops, report.images);
+  if (report.booted_before) text += " that have booted before";
   if (report.hosts > 0) text += fmt::format(" on {} hosts", report.hosts);
   if (report.aged_bytes > 0) text += fmt::format(", aged by {}", human_size(report.aged_bytes));
   text += fmt::format(", {:.1f} s, seed {}\n", report.seconds, report.seed);

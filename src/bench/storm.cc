@@ -188,6 +188,7 @@ Latencies Storm::in_second(size_t second) const {
 void Storm::sum_up() {
   report_.seed = plan_->seed;
   report_.closed_loop = options_.closed_loop;
+  report_.booted_before = options_.booted_before && site_->given_disks().empty();
   report_.aged_bytes = options_.aged_bytes;
   report_.images = plan_->images;
   report_.desktops = plan_->seats.size();

@@ -72,6 +72,8 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
   command.add_option("--aged-snapshots", options.aged_snapshots, "Taken while ageing; else 4")
       ->check(CLI::Range(0U, 1000U));
   add_size(command, "--image-size", options.image_size, "Of each disk; else 40G");
+  command.add_flag("--booted-before", options.booted_before,
+                   "First boot one clone of each image, so that the nodes know it");
   command.add_flag("--closed-loop", options.closed_loop,
                    "Boot flat out, and report time to desktop");
   command.add_option("--clones", options.clones, "Made during the storm; else up to 2000")

@@ -200,6 +200,16 @@ TEST_F(StormTest, HonestStoragePassesAndIsLeftEmpty) {
   EXPECT_TRUE(storage.disks.empty());
 }
 
+TEST_F(StormTest, ImagesThatBootedBeforeAreReadOnceMoreAndNotTimed) {
+  const Tally cold = run().tally;
+  options.booted_before = true;
+  const Report report = run();
+  EXPECT_TRUE(report.right()) << to_text(report);
+  EXPECT_EQ(report.tally.latencies.reads.count(), cold.latencies.reads.count());
+  EXPECT_GT(report.tally.read_back_bytes, cold.read_back_bytes + 4 * kMiB);
+  EXPECT_TRUE(storage.disks.empty());
+}
+
 TEST_F(StormTest, CatchesOneFlippedBit) { expect_caught(Lie::kFlipsABit, "never written"); }
 TEST_F(StormTest, CatchesOneDroppedWrite) { expect_caught(Lie::kDropsAWrite, "desk"); }
 TEST_F(StormTest, CatchesALossAfterTheStorm) {

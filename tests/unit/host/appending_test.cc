@@ -33,6 +33,19 @@ TEST_P(Appending, AWriteWaitsForTheOneBeforeIt) {
   }
 }
 
+TEST_P(Appending, OnlyAWriteThatLacksOneCopyIsHedged) {
+  client->write(0, 1);
+  world.run_for(10s);
+  const uint64_t before = spare->log().counts().writes;
+  for (const sim::Member* node : {first, second}) delay_writes(node->log(), 20ms);
+  client->write(0, 2);
+  EXPECT_EQ(spare->log().counts().writes, before);
+
+  delay_writes(first->log(), 200us);
+  delay_writes(second->log(), 1s);
+  EXPECT_TRUE(client->succeeds(client->send_write(0, 3), 30ms));
+}
+
 TEST_P(Appending, AWriteOutlastsBrokenConnections) {
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
   const Client::Ticket write = client->send_write(0, 1);

@@ -114,6 +114,24 @@ TEST_F(LargerLogTest, OwnersAreAskedEvenlyAndForLargeBatches) {
       << testing::PrintToString(asked);
 }
 
+TEST_F(LargerLogTest, DisksThatBeginTogetherDestageNoFasterThanTheyWrite) {
+  world.run_for(2s);
+  constexpr DiskId kDisks = 400;
+  std::map<DiskId, Seq> destaged;
+  std::vector<Seq> released(12);  // records, in each ten rounds
+  for (Seq round = 1; round <= 10 * released.size(); ++round) {
+    for (DiskId disk = 1; disk <= kDisks; ++disk) send(make_record({disk, round}, kBlockBytes));
+    world.run_for(50ms);
+    for (const DiskId disk : std::exchange(wanted, {})) {
+      released[(round - 1) / 10] += round - std::exchange(destaged[disk], round);
+      release(disk, round);
+    }
+  }
+  EXPECT_THAT(std::span(released).subspan(1),
+              testing::Each(testing::AllOf(testing::Ge(9 * kDisks), testing::Le(11 * kDisks))))
+      << testing::PrintToString(released);
+}
+
 TEST_F(ReclaimTest, AnOwnerIsAskedAgain) {
   fill(1);
   wanted.clear();

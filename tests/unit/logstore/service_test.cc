@@ -50,6 +50,21 @@ TEST_F(ServiceTest, AppendsThatArriveDuringAWriteShareTheNextOneAndItsMessage) {
   EXPECT_EQ(ack_messages, 2);
 }
 
+TEST_F(ServiceTest, ABatchStartsBehindASlowOneButIsNotAnsweredBeforeIt) {
+  world.run_for(5s);
+  drive().write_latency = {50ms, 50ms};
+  send(make_record({.disk = 1}, kBlockBytes));
+  world.run_for(5ms);
+  drive().write_latency = {1ms, 1ms};
+  const uint64_t writes = drive().counts().writes;
+  send(make_record({.disk = 2}, kBlockBytes));
+  world.run_for(20ms);
+  EXPECT_EQ(drive().counts().writes - writes, 1);
+  EXPECT_TRUE(verdicts.empty());
+  world.run_for(30ms);
+  EXPECT_EQ(verdicts.size(), 2);
+}
+
 TEST_F(ServiceTest, SmallAppendsPassABulkWriter) {
   drive().write_latency = {5ms, 5ms};
   for (Seq seq = 1; seq <= 100; ++seq) send(make_record({.seq = seq}, 64 * kKiB));

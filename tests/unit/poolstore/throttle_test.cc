@@ -1,0 +1,48 @@
+#include "poolstore/throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/world.h"
+
+namespace millpond::poolstore {
+namespace {
+
+class ThrottleTest : public testing::Test {
+ protected:
+  Task<> pass_in_pieces(uint64_t bytes) {
+    throttle.expect(bytes);
+    for (uint64_t done = 0; done < bytes; done += 256 * kKiB) co_await throttle.pass(256 * kKiB);
+  }
+  Duration time_for(uint64_t bytes) {
+    const Time began = process.env().now();
+    world.run(process, pass_in_pieces(bytes));
+    return process.env().now() - began;
+  }
+  void fill_log(uint64_t bytes_per_second, int seconds) {
+    small_records.add(bytes_per_second * seconds);
+    world.run_for(1s * seconds);
+  }
+
+  sim::World world{1};
+  sim::Process& process = world.process("node");
+  admission::ByteCount small_records;
+  Throttle throttle{process.env(), {.small_records = small_records}};
+};
+
+TEST_F(ThrottleTest, ALumpIsSpreadOutOnlyWhileTheLogIsBusy) {
+  EXPECT_LT(time_for(8 * kMiB), 1ms);
+  fill_log(100 * kMiB, 5);
+  const Duration spread = time_for(8 * kMiB);
+  EXPECT_GT(spread, 60ms);
+  EXPECT_LT(spread, 80ms);
+  fill_log(0, 5);
+  EXPECT_LT(time_for(8 * kMiB), 1ms);
+}
+
+TEST_F(ThrottleTest, ABacklogDoesNotWaitForASlowLog) {
+  fill_log(10 * kMiB, 5);
+  EXPECT_LT(time_for(256 * kMiB), 1s);  // 4 s at the least speed
+}
+
+}  // namespace
+}  // namespace millpond::poolstore
