@@ -21,12 +21,14 @@ class TestCluster {
  public:
   TestCluster(Env& env, size_t size) : env_(env), pids_(size), has_run_(size) {
     create_authority(directory_.path());
-    issue_certificate(directory_.path(), "member", {"127.0.0.1", "localhost"});
+    // A member's ports are free while it is down, so each test process has an address to itself.
+    const pid_t pid = getpid();
+    const std::string ip =
+        fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
+    issue_certificate(directory_.path(), "member", {ip, "127.0.0.1", "localhost"});
     issue_certificate(directory_.path(), "client");
     std::vector<std::unique_ptr<Listener>> taken;
-    const auto free_address = [&] {
-      return taken.emplace_back(env.listen("127.0.0.1:0"))->address();
-    };
+    const auto free_address = [&] { return taken.emplace_back(env.listen(ip + ":0"))->address(); };
     for (size_t i = 0; i < size; ++i) {
       members_.push_back({fmt::format("etcd{}", i), free_address(), free_address()});
     }
