@@ -139,14 +139,18 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
   const uint64_t limit =
       pool::repair_limit(store_.capacity_bytes(), self ? self->log_used_bytes() : 0);
   const bool had_copy = store_.blocks_in(name) > 0;
-  const Outcome outcome =
-      co_await restore({.name = name,
-                        .blocks = segment.blocks,
-                        .group_version = static_cast<uint32_t>(request.version()),
-                        .sources = pool::Nodes(request.sources().begin(), request.sources().end()),
-                        .fill_limit = had_copy ? UINT64_MAX : limit,
-                        .accept_damage = request.accept_damage()});
+  const Result<Outcome> restored = co_await attempt(
+      restore({.name = name,
+               .blocks = segment.blocks,
+               .group_version = static_cast<uint32_t>(request.version()),
+               .sources = pool::Nodes(request.sources().begin(), request.sources().end()),
+               .fill_limit = had_copy ? UINT64_MAX : limit,
+               .accept_damage = request.accept_damage()}));
   pb::CatchUpReply& reply = slice.reply;
+  if (!restored && restored.error().code() == Code::kNoSpace && request.scrub() && !had_copy) {
+    co_return reply.set_lacks_room(true);
+  }
+  const Outcome outcome = unwrap(restored);
   // Either it has just been deleted, or a source has restarted: the next inventories will tell.
   if (outcome == Outcome::kGone) co_return slice.stop_at(segment.id);
   reply.set_checked_bytes(reply.checked_bytes() + bytes);

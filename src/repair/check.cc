@@ -31,6 +31,10 @@ Task<> check_copy(pool::Peers& peers, NodeId node, const pb::Group& group, Findi
     findings.checked_bytes += reply.checked_bytes();
     findings.mended_segments += reply.mended_segments();
     for (const pb::SegmentName& name : reply.damaged()) findings.damaged.insert(pool::id_of(name));
+    // A verified member holds every committed segment. What it lacks is garbage, or on its way.
+    if (reply.lacks_room() && !pool::is_verified(group, node, reply.boot())) {
+      throw Error(Code::kNoSpace, "its pool has no room for the copies that it lacks");
+    }
     if (!reply.has_next()) co_return;
   }
 }

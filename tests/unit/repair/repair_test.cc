@@ -322,6 +322,34 @@ TEST_F(RepairTest, CheckReadsAndMendsEveryCopy) {
   EXPECT_THAT(check().problems, Contains(HasSubstr("node0")));
 }
 
+TEST_F(RepairTest, CheckNeedsNoRoomForAPartnersGarbage) {
+  add_node(16 * kMiB);
+  add_node(64 * kMiB);
+  start_cluster(2);
+  // Only the large node has this segment, as after a write that failed half way.
+  const pool::Address garbage = write(256).address;
+  committed.clear();
+  const pool::StoredSegment copy{garbage.segment, garbage.group};
+  pb::EraseRequest erase;
+  erase.set_node(nodes[0].id);
+  erase.set_segments(pool::encode_segments({&copy, 1}));
+  world.run(host, network.peer("node0:1").call(pool::kErase, erase, 1s));
+  while (world.run(host, attempt(try_write(64)))) {
+  }
+  world.run_for(1s);
+  ASSERT_GT(used_bytes(nodes[1]), used_bytes(nodes[0]));
+  corrupt(nodes[0], committed[0], 9);
+  const CheckReport report = check();
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_EQ(report.mended_segments, 1);
+  expect_all_copies();
+
+  // Until it has been compared, a node that has restarted may lack what matters.
+  restart(nodes[0]);
+  world.run_for(3s);
+  EXPECT_THAT(check().problems, Contains(HasSubstr("no room")));
+}
+
 TEST(Repair, ThreeCopiesSurviveTheLossOfTwo) {
   Rig rig(3);
   rig.start_cluster(5);
