@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/outcome.h"
 #include "io/sync.h"
 #include "io/task_group.h"
 
@@ -16,8 +17,6 @@ constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kNoLimit = 24h * 365;
-constexpr std::string_view kOutcomeOpen =
-    "The command may have been carried out, wholly or in part";
 
 // The answers of all managers to one hello.
 struct Poll {
@@ -45,10 +44,14 @@ Task<> watch(rpc::Network& network, std::string manager, Promise<Bytes> answer) 
   answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
 }
 
+Error error_of(const pb::Outcome& outcome) {
+  return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
+}
+
 }  // namespace
 
-Task<Bytes> Client::send(uint16_t method, bool changes,
-                         std::function<Rope(const pb::Intent&)> encode) {
+Task<Client::Answer> Client::send(uint16_t method, bool changes,
+                                  std::function<Rope(const pb::Intent&)> encode) {
   Env& env = network_.env();
   pb::Intent intent;
   intent.set_id(env.random() | 1);
@@ -71,19 +74,21 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();
       sent = changes;
-      co_return co_await call_while_alive(manager, method, encode(intent));
+      co_return Answer{co_await call_while_alive(manager, method, encode(intent)), begun};
     } catch (const Error& error) {
       const Code code = error.code();
       // The intent's revision has been compacted, so this attempt did nothing.
       if (code == Code::kStale && sent && begun) {
-        throw Error(Code::kUndecided, "a manager failed during the command. {}", kOutcomeOpen);
+        throw left_open(Error(Code::kUndecided, "a manager failed during the command"));
       }
-      if (code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale) throw;
+      const bool refused =
+          code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale;
+      if (refused && !abandoned) throw begun ? left_open(error) : error;
       begun = begun || (sent && code != Code::kStale);
       abandoned = abandoned || (sent && code == Code::kUnavailable);
       // An attempt that was only cut short by another client shows that the managers work.
       if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
-      if (env.now() < *give_up) continue;
+      if (!refused && env.now() < *give_up) continue;
       if (!begun) throw;
       failure = error.what();
       break;
@@ -92,8 +97,15 @@ Task<Bytes> Client::send(uint16_t method, bool changes,
   if (abandoned && sent) abandoned = !co_await attempt(end_era());
   // The margin is for the manager's clock, and a host's.
   if (abandoned) co_await env.sleep_until(greeted + kCutWindow * 5 / 4);
-  throw Error(Code::kUnavailable, "{}. {}{}", failure, kOutcomeOpen,
+  throw Error(Code::kUnavailable, "{}{}",
+              left_open(Error(Code::kUnavailable, "{}", failure)).what(),
               abandoned ? ", or may yet be" : "");
+}
+
+void Client::leave_failures_open(pb::Outcomes& outcomes) {
+  for (pb::Outcome& outcome : *outcomes.mutable_outcomes()) {
+    if (outcome.code() != 0) outcome.set_error(left_open(error_of(outcome)).what());
+  }
 }
 
 Task<pb::HelloReply> Client::start_era(std::string manager) {
@@ -133,7 +145,7 @@ Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope 
 
 void require_success(const pb::Outcomes& outcomes) {
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
-    if (outcome.code() != 0) throw Error(static_cast<Code>(outcome.code()), "{}", outcome.error());
+    if (outcome.code() != 0) throw error_of(outcome);
   }
 }
 

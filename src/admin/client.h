@@ -19,7 +19,8 @@ class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
   // its attempts have been failing for `patience`; it may then have been carried out, or not, and
-  // its message says so. If any manager can serve, it will not be carried out later.
+  // its message says so. If any manager can serve, it will not be carried out later. A refusal
+  // that follows a failed attempt says so too, since it may be a refusal to do the work twice.
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
       : network_(network), managers_(std::move(managers)), patience_(patience) {}
 
@@ -30,7 +31,12 @@ class Client {
       if constexpr (kChanges) *request.mutable_intent() = intent;
       return rpc::encode(request);
     };
-    co_return rpc::decode<Reply>(co_await send(method.id, kChanges, encode));
+    const Answer answer = co_await send(method.id, kChanges, encode);
+    Reply reply = rpc::decode<Reply>(answer.reply);
+    if constexpr (std::same_as<Reply, pb::Outcomes>) {
+      if (answer.repeated) leave_failures_open(reply);
+    }
+    co_return reply;
   }
 
  private:
@@ -39,7 +45,13 @@ class Client {
     pb::HelloReply hello;
   };
 
-  Task<Bytes> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  struct Answer {
+    Bytes reply;
+    bool repeated = false;  // an earlier attempt may have done some of the work
+  };
+
+  static void leave_failures_open(pb::Outcomes& outcomes);
+  Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
   Task<pb::HelloReply> start_era(std::string manager);
   Task<> end_era();
   Task<Contact> find_manager(bool want_revision);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/outcome.h"
 #include "base/probe.h"
 #include "host/handover.h"
 #include "meta/barring.h"
@@ -16,6 +17,10 @@ constexpr Duration kClientGrace = 500ms;
 constexpr Duration kRetryPause = 10ms;
 
 Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
+
+bool is_operators(const pb::AttachOrder& order) {
+  return order.has_unbar_before() || order.accept_loss();
+}
 
 }  // namespace
 
@@ -50,10 +55,13 @@ Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order) {
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
     // An operator's order has been carried out, even if the disk is already on its way elsewhere.
-    const bool obeyed = fresh && order.has_unbar_before();
+    const bool obeyed = fresh && is_operators(order);
     if (opened && (attachment->serving() || obeyed)) co_return attachment;
     // Somebody else's failure may not be ours: their order may have been weaker.
-    if (!opened && fresh) throw Error(opened.error());
+    if (!opened && fresh) {
+      const bool claimed = obeyed && attachment->disk;
+      throw claimed ? left_open(opened.error()) : opened.error();
+    }
     co_await attachment->removed.get();
   }
 }
@@ -201,10 +209,13 @@ Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder
 }
 
 Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted) {
-  for (;;) {
+  for (bool may_have_claimed = false;;) {
     Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, unwanted));
     if (claim && *claim) co_return std::move(**claim);
-    if (!claim && claim.error().code() != Code::kUndecided) throw Error(claim.error());
+    if (!claim && claim.error().code() != Code::kUndecided) {
+      throw may_have_claimed && is_operators(order) ? left_open(claim.error()) : claim.error();
+    }
+    if (!claim) may_have_claimed = true;
     co_await context_.env.sleep(kRetryPause);
   }
 }

@@ -1,5 +1,6 @@
 #include "host/orders.h"
 
+#include "base/outcome.h"
 #include "cleaner/rewrite.h"
 #include "control/host_methods.h"
 #include "host/visit.h"
@@ -54,7 +55,12 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
   }
   const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
   if (order.has_unbar_before() && meta::is_barred(attachment->disk->record(), context_.host)) {
-    meta::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
+    try {
+      meta::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
+    } catch (const Error& error) {
+      // It may be this order that brought the disk here.
+      throw left_open(error);
+    }
     co_await attachment->disk->amend(
         [this](pb::Disk& record) { meta::reinstate(record, context_.host); }, meta::era_of(order));
   }

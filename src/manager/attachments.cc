@@ -22,7 +22,7 @@ struct Attachment {
 };
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attachment& attachment,
-                      pb::Outcome& outcome) {
+                      pb::Outcome& outcome, bool& begun) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const pb::Disk disk = (co_await reread(reader, unwrap(attachment.seen))).record;
   if (!attachment.snapshot.empty()) co_await meta::find_snapshot(reader, disk, attachment.snapshot);
@@ -43,6 +43,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
     }
     order.set_unbar_before(attachment.seen->term());
     co_await give_order(context, host, control::kAttach, order);
+    begun = true;
   }
   const pb::Host* record = context.roster.host(host);
   if (record == nullptr) co_return false;
@@ -66,12 +67,12 @@ Task<bool> plan(Context& context, std::vector<Attachment>& attachments) {
   co_return true;
 }
 
-Task<bool> try_detach(Context& context, pb::Disk seen, bool force) {
+Task<bool> try_detach(Context& context, pb::Disk seen, bool force, bool& begun) {
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
   if (disk.owner().empty()) co_return true;
-  co_await release(context, disk,
-                   force && disk.term() == seen.term() ? Clients::kCutOff : Clients::kRefuse);
+  const Clients clients = force && disk.term() == seen.term() ? Clients::kCutOff : Clients::kRefuse;
+  if (co_await release(context, disk, clients)) begun = true;
   co_return false;
 }
 
@@ -139,8 +140,9 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
     co_await converge(context, [&] { return plan(context, attachments); });
 
   const auto work = [&](size_t i, pb::Outcome& outcome) {
-    return converge(context,
-                    [&, i] { return try_attach(context, request, attachments[i], outcome); });
+    return converge(context, [&, i](bool& begun) {
+      return try_attach(context, request, attachments[i], outcome, begun);
+    });
   };
   co_return co_await for_each_name(context, to_vector(request.names()), work);
 }
@@ -149,8 +151,9 @@ Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context,
-                    [&, i] { return try_detach(context, unwrap(disks[i]), request.force()); });
+    return converge(context, [&, i](bool& begun) {
+      return try_detach(context, unwrap(disks[i]), request.force(), begun);
+    });
   });
 }
 

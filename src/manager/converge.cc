@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/outcome.h"
+
 namespace millpond::manager {
 namespace {
 
@@ -27,16 +29,26 @@ Task<> begin(const std::function<Task<>(size_t, pb::Outcome&)>& work, size_t ind
 }  // namespace
 
 Task<> converge(Context& context, std::function<Task<bool>()> step) {
+  return converge(context, [step = std::move(step)](bool& /*begun*/) { return step(); });
+}
+
+Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step) {
   Env& env = context.env();
+  bool begun = false;
   const Time began = env.now();
   Time first_loss = kNever;
   for (Duration pause = 2ms;; pause = std::min(pause * 2, kLongestPause)) {
-    const Result<bool> done = co_await attempt(step());
+    const Result<bool> done = co_await attempt(step(begun));
     if (done && *done) co_return;
     const Code code = done ? Code::kStale : done.error().code();
     const bool lost_race = code == Code::kStale || code == Code::kUndecided;
     const bool patient = !context.attempt.in_doubt && env.now() - began < kOperatorPatience;
-    if (!lost_race && (code != Code::kUnavailable || !patient)) throw Error(done.error());
+    if (code == Code::kFenced || (code == Code::kUnavailable && !patient))
+      throw Error(done.error());
+    if (!lost_race && code != Code::kUnavailable) {
+      throw begun ? left_open(done.error()) : done.error();
+    }
+    begun = begun || code != Code::kStale;
     first_loss = std::min(first_loss, env.now());
     if (env.now() - first_loss >= kRacePatience) {
       throw Error(Code::kUnavailable, "its records keep changing; try again");

@@ -11,7 +11,12 @@ namespace millpond::manager {
 
 // Repeats `step`, which reads what it needs afresh, until it returns true. A step that returns
 // false, or throws kStale or kUndecided, has lost a race. kUnavailable is borne for a few seconds.
+//
+// A step that ended in kUndecided or kUnavailable may have had its effect, so a refusal after it is
+// left open: see base/outcome.h.
 Task<> converge(Context& context, std::function<Task<bool>()> step);
+// For a step that can do a part of the command and return false. It then sets `begun`.
+Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step);
 
 // Runs `work(index, outcome)` for each name, many at a time, and records each Error as its outcome.
 Task<pb::Outcomes> for_each_name(Context& context, std::vector<std::string> names,

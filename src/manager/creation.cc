@@ -65,7 +65,7 @@ Task<bool> commit_disks(meta::Client client, const Mould& mould,
 }
 
 Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> origin,
-                      const std::vector<std::string>& names) {
+                      const std::vector<std::string>& names, bool& begun) {
   meta::Reader reader(context.meta);
   const auto missing = co_await still_missing(reader, mould.disk.intent(), names);
   if (missing.empty()) co_return true;
@@ -82,6 +82,7 @@ Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> o
     commits.push_back(commit_disks(context.meta, mould, std::span(missing).subspan(i, count)));
   }
   const auto applied = co_await gather(context.env(), std::move(commits), kParallelCommits);
+  if (std::ranges::count(applied, true) != 0) begun = true;
   co_return std::ranges::count(applied, false) == 0;
 }
 
@@ -94,7 +95,8 @@ Task<pb::AdminDone> create_disk(Context& context, pb::CreateDiskRequest request)
   mould.disk.set_size(request.size());
   mould.disk.set_intent(request.intent().id());
   const std::vector names{request.name()};
-  co_await converge(context, [&] { return make_disks(context, mould, std::nullopt, names); });
+  co_await converge(
+      context, [&](bool& begun) { return make_disks(context, mould, std::nullopt, names, begun); });
   co_return {};
 }
 
@@ -114,7 +116,8 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   Mould mould;
   mould.disk.set_origin(request.snapshot());
   mould.disk.set_intent(request.intent().id());
-  co_await converge(context, [&] { return make_disks(context, mould, origin, names); });
+  co_await converge(context,
+                    [&](bool& begun) { return make_disks(context, mould, origin, names, begun); });
   pb::CloneReply reply;
   reply.mutable_names()->Assign(names.begin(), names.end());
   co_return reply;

@@ -18,6 +18,9 @@ Task<> await_order(Context& context, std::string host, Task<> order) {
     context.attempt.in_doubt = true;
     co_await context.env().sleep(kDoubtPause);
   }
+  if (!done && done.error().code() == Code::kStale) {
+    throw Error(Code::kUndecided, "{}", done.error().what());
+  }
   unwrap(done);
 }
 

@@ -6,7 +6,8 @@
 
 namespace millpond::manager {
 
-// Ends the attempt, unless the order was answered. See Attempt::in_doubt.
+// Ends the attempt, unless the order was answered. See Attempt::in_doubt. A host that has lost the
+// disk may have obeyed first, so its kStale becomes kUndecided.
 Task<> await_order(Context& context, std::string host, Task<> order);
 
 template <class Order>

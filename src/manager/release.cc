@@ -21,14 +21,15 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   co_return true;
 }
 
-Task<> release(Context& context, pb::Disk disk, Clients clients) {
-  if (co_await rescue(context, disk)) co_return;
+Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
+  if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_force(clients != Clients::kRefuse);
   order.set_bar(clients == Clients::kBar);
   order.set_term(disk.term());
   co_await give_order(context, disk.owner(), control::kDetach, order);
+  co_return true;
 }
 
 void shut_out_former_clients(pb::Disk& disk) {

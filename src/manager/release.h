@@ -17,8 +17,8 @@ enum class Clients : uint8_t {
   kBar,  // the contents are about to change, and the client must not reconnect to them
 };
 
-// One step towards a disk with no owner.
-Task<> release(Context& context, pb::Disk disk, Clients clients);
+// One step towards a disk with no owner. Returns whether that step was the owner's letting go.
+Task<bool> release(Context& context, pb::Disk disk, Clients clients);
 
 // For a disk that is given other contents. Neither a visitor nor a VM that is still waiting to
 // reconnect may go on with them, and a host that is up again says nothing about its VMs.

@@ -99,7 +99,7 @@ Task<> remove_one(Context& context, Target target, std::set<DiskId>& disks) {
 
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
 Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
-                       uint64_t intent, bool force) {
+                       uint64_t intent, bool force, bool& begun) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (intent != 0 && disk.intent() == intent) co_return true;
@@ -109,8 +109,10 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
   if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
   if (!disk.owner().empty()) {
-    co_await release(context, disk,
-                     force && disk.term() == seen.term() ? Clients::kBar : Clients::kRefuse);
+    const bool evicts = force && disk.term() == seen.term();
+    if (co_await release(context, disk, evicts ? Clients::kBar : Clients::kRefuse) && evicts) {
+      begun = true;
+    }
     co_return false;
   }
   meta::Transaction transaction(context.meta);
@@ -150,8 +152,8 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
                 "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it",
                 seen.name(), seen.origin());
   }
-  co_await converge(context, [&] {
-    return try_repoint(context, seen, target, request.intent().id(), request.force());
+  co_await converge(context, [&](bool& begun) {
+    return try_repoint(context, seen, target, request.intent().id(), request.force(), begun);
   });
 }
 
@@ -189,7 +191,9 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
   const meta::Path path = meta::parse_path(request.snapshot());
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
   const uint64_t intent = request.intent().id();
-  co_await converge(context, [&] { return try_repoint(context, seen, target, intent, false); });
+  co_await converge(context, [&](bool& begun) {
+    return try_repoint(context, seen, target, intent, false, begun);
+  });
   co_return {};
 }
 

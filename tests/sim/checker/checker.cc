@@ -103,8 +103,9 @@ class Checker {
           continue;
         }
         const auto lets_back = [&](const History::Attach& attach) {
-          return attach.disk == back.disk && attach.host.value_or(back.host) == back.host &&
-                 attach.time.end > zombie.dialled && attach.time.start < back.opened;
+          return !attach.refused && attach.disk == back.disk &&
+                 attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&
+                 attach.time.start < back.opened;
         };
         if (std::ranges::none_of(history_.attaches, lets_back)) {
           return report(Guarantee::kOneWriter, back.opened, back,

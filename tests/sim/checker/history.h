@@ -48,6 +48,7 @@ struct History {
     size_t disk = 0;
     std::optional<size_t> host;
     Interval time;
+    bool refused = false;
   };
 
   // An operator's leave for a host to take a disk by writing to it. With no host, its withdrawal.

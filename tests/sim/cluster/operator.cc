@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/outcome.h"
 #include "base/probe.h"
 #include "sim/cluster/workload.h"
 
@@ -25,7 +26,9 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
       probe("sim.command_undecided");
       co_return Fate::kUnknown;
     }
-    if (std::ranges::count(refusals, error.code()) > 0) co_return Fate::kRefused;
+    if (std::ranges::count(refusals, error.code()) > 0) {
+      co_return is_left_open(error) ? Fate::kRefusedLate : Fate::kRefused;
+    }
     throw Error(error.code(), "{} failed with code {}: {}", text(),
                 std::to_underlying(error.code()), error.what());
   }
@@ -110,6 +113,7 @@ Task<bool> Operator::attach(size_t disk, std::optional<size_t> host, bool force)
       stage_.history.attaches.emplace_back(History::Attach{disk, host, {.start = stage_.tick()}});
   const Fate fate = co_await command(admin::kAttach, request, {Code::kNotFound, Code::kBusy});
   if (fate != Fate::kUnknown) record.time.end = stage_.tick();
+  record.refused = fate == Fate::kRefused;
   co_return fate == Fate::kDone;
 }
 
@@ -182,7 +186,7 @@ Task<> Operator::snapshot_group() {
 }
 
 void Operator::record_restore(History::Restore restore, Fate fate) {
-  if (fate == Fate::kRefused) return;
+  if (fate == Fate::kRefused || fate == Fate::kRefusedLate) return;
   if (fate == Fate::kDone) restore.time.end = stage_.tick();
   stage_.history.restores.push_back(restore);
 }
@@ -265,6 +269,7 @@ Task<bool> Operator::allow_migration(size_t disk, std::optional<size_t> host) {
   // It lifts a bar, as an attach does.
   History::Attach* lifted = host ? &stage_.history.attaches.emplace_back(record) : nullptr;
   const Fate fate = co_await command(admin::kMigrate, request, {Code::kNotFound});
+  if (lifted != nullptr) lifted->refused = fate == Fate::kRefused;
   if (fate != Fate::kDone) co_return false;
   record.time.end = stage_.tick();
   if (lifted != nullptr) lifted->time = record.time;
@@ -289,10 +294,8 @@ Task<> Operator::remove_disk() {
   co_await maybe_vacate(disk);
   pb::RemoveRequest request;
   request.add_names(stage_.history.disks[disk].name);
-  if (co_await command(admin::kRemoveDisks, request, {Code::kNotFound, Code::kBusy}) !=
-      Fate::kRefused) {
-    disks_.erase(disk);
-  }
+  const Fate fate = co_await command(admin::kRemoveDisks, request, {Code::kNotFound, Code::kBusy});
+  if (fate == Fate::kDone || fate == Fate::kUnknown) disks_.erase(disk);
 }
 
 Task<> Operator::remove_snapshot() {

@@ -24,7 +24,8 @@ class Operator {
   Task<bool> attach(size_t disk, std::optional<size_t> host, bool force);
 
  private:
-  enum class Fate : uint8_t { kDone, kRefused, kUnknown };
+  // kRefusedLate: after a step that may have had an effect, such as lifting a bar.
+  enum class Fate : uint8_t { kDone, kRefused, kRefusedLate, kUnknown };
   using Command = Task<> (Operator::*)();
 
   // Fails the run if the command ends with an error that is not among `refusals`, and does not

@@ -1,5 +1,6 @@
 // What a host may still do with a disk that has been taken from it.
 #include "control/host_methods.h"
+#include "meta/catalog.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -178,6 +179,28 @@ TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
   EXPECT_FALSE(try_open(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, KeepsARestartedHostsClientFromAnImportedBackup) {
+  client->write(0, 1);
+  snapshot("d@base");
+  pb::CloneRequest clone;
+  clone.set_snapshot("d@base");
+  clone.set_name("staged");
+  command(admin::kClone, clone);
+  open(1, "staged")->write(0, 2);
+  restart(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(5s);
+  pb::AdoptRequest adopt;
+  adopt.set_snapshot("d@imported");
+  adopt.set_staged("staged");
+  adopt.set_base("d@base");
+  adopt.set_base_identity(
+      meta::identity_of(cluster.store().records(meta::snapshots(record().id())).at(0)));
+  command(admin::kAdopt, adopt);
+  EXPECT_FALSE(try_open(0));
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 2);
 }
 
 TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {

@@ -1,0 +1,135 @@
+// A plain refusal means that nothing was done. One that follows some of the work must say so.
+#include <gmock/gmock.h>
+
+#include "meta/catalog.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class Refusals : public Site {
+ protected:
+  static auto is_open_refusal(const std::string& reason) {
+    return testing::AllOf(testing::HasSubstr(reason),
+                          testing::HasSubstr("may have been carried out"));
+  }
+
+  // The command runs while the test goes on.
+  template <class Request, class Reply>
+  Promise<Reply> begin(rpc::Method<Request, Reply> method, Request request) {
+    const Promise<Reply> reply;
+    commands_.spawn(relay(stage.admin.call(method, std::move(request)), reply));
+    return reply;
+  }
+  Promise<pb::Outcomes> begin_attach(size_t index, bool force) {
+    pb::AttachRequest request;
+    request.add_names("d");
+    request.set_host(host(index).name());
+    request.set_force(force);
+    return begin(admin::kAttach, request);
+  }
+  template <class Reply>
+  std::string refusal_of(Promise<Reply> command) {
+    const Result<Reply> reply = world.run(stage.process, attempt(command.get()), 1min);
+    if constexpr (std::same_as<Reply, pb::Outcomes>) {
+      if (reply) return reply->outcomes(0).error();
+    }
+    return reply ? "" : reply.error().what();
+  }
+
+  // As another operator's command would, at an exact moment.
+  void rename_at_once(const pb::Disk& disk, const std::string& name) {
+    pb::DiskRef ref;
+    ref.set_disk(disk.id());
+    pb::CommitRequest commit;
+    pb::Entry& put = *commit.add_puts();
+    put.set_key((meta::disk_names() / name).text);
+    put.set_value(meta::encode_value(0, ref));
+    commit.add_erases((meta::disk_names() / disk.name()).text);
+    cluster.store().commit_now(commit);
+  }
+
+ private:
+  TaskGroup commands_{stage.env};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Refusals, kSeeds);
+
+TEST_P(Refusals, AreOtherwisePlain) {
+  EXPECT_THAT(refusal_of(begin_attach(1, /*force=*/false)),
+              testing::EndsWith("Stop its client there first"));
+}
+
+TEST_P(Refusals, OfAnAttachThatLiftedABarAreLeftOpen) {
+  attach(1, /*force=*/true);
+  ASSERT_EQ(record().barred_size(), 1);
+  world.run_for(2s);
+  cluster.store().latency = {5ms, 5ms};
+  const auto attached = begin_attach(0, /*force=*/true);
+  ASSERT_TRUE(eventually([&] { return record().owner() == host(0).name(); }));
+  wires.isolate(host(0));
+  const std::unique_ptr<Client> other = open(2);
+  wires.rejoin(host(0));
+  EXPECT_THAT(refusal_of(attached), is_open_refusal("disk d"));
+}
+
+TEST_P(Refusals, OfAnAttachThatWasOvertakenAreLeftOpen) {
+  // Host 1 stays in touch with the manager, and cannot finish opening the disk.
+  const auto attached = begin_attach(1, /*force=*/true);
+  ASSERT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
+  for (const sim::Member* node : nodes()) wires.cut(host(1), node->process);
+  attach(2, /*force=*/true);
+  wires.heal_all();
+  EXPECT_THAT(refusal_of(attached), is_open_refusal("changed hands"));
+}
+
+TEST_P(Refusals, OfAnAttachThatFoundALossAreLeftOpen) {
+  client->write(0, 1);
+  client->write(1, 1);
+  wires.isolate(host(0));
+  wires.isolate(host(2));
+  manager().pause();
+  wipe(*first);
+  wipe(*second);
+  manager().resume();
+  world.run_for(10s);
+  ASSERT_NE(record().loss(), "");
+  const uint32_t term = record().term();
+  EXPECT_THAT(refusal_of(begin_attach(1, /*force=*/true)), is_open_refusal("stays down"));
+  EXPECT_GT(record().term(), term);
+}
+
+TEST_P(Refusals, OfARepeatedCommandAreLeftOpen) {
+  create("other");
+  cluster.store().latency = {5ms, 5ms};
+  pb::CreateDiskRequest request;
+  request.set_name("e");
+  request.set_size(kMiB);
+  const auto created = begin(admin::kCreateDisk, request);
+  ASSERT_TRUE(eventually([&] { return !record("e").name().empty(); }));
+  restart(*cluster.members(sim::Role::kManager)[0], [&] {
+    rename_at_once(record("e"), "f");
+    rename_at_once(record("other"), "e");
+  });
+  EXPECT_THAT(refusal_of(created), is_open_refusal("exists"));
+}
+
+TEST_P(Refusals, OfClonesThatArePartlyMadeAreLeftOpen) {
+  snapshot("d@s");
+  create("other");
+  bool taken = false;
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
+    const bool made_first = !record("c-0001").name().empty();
+    const bool made_last = !record("c-0060").name().empty();
+    if (made_first == made_last || std::exchange(taken, true)) return;
+    rename_at_once(record("other"), made_first ? "c-0060" : "c-0001");
+  };
+  pb::CloneRequest request;
+  request.set_snapshot("d@s");
+  request.set_name("c");
+  request.set_count(60);
+  EXPECT_THAT(refusal_of(begin(admin::kClone, request)), is_open_refusal("exists"));
+  cluster.store().on_commit = nullptr;
+}
+
+}  // namespace
+}  // namespace millpond::host
