@@ -16,8 +16,8 @@ constexpr uint64_t kShareBytes = 4 * kMiB;
 constexpr uint64_t kModestShareBytes = 512 * kKiB;
 constexpr Duration kSharedFor = 100ms;
 // A device that is quicker than this has one write at a time.
-constexpr Duration kOverlapAfter = 300us;
-constexpr size_t kMostInFlight = 4;
+constexpr Duration kOverlapAfter = 400us;
+constexpr size_t kMostInFlight = 8;
 
 }  // namespace
 
