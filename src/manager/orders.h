@@ -11,7 +11,7 @@ namespace millpond::manager {
 Task<> await_order(Context& context, std::string host, Task<> order);
 
 template <class Order>
-Task<> give_order(Context& context, std::string host, rpc::Method<Order, pb::Done> method,
+Task<> give_order(Context& context, const std::string& host, rpc::Method<Order, pb::Done> method,
                   Order order) {
   if (context.attempt.era) order.set_era(*context.attempt.era);
   return await_order(context, host, context.hosts.order(host, method, std::move(order)));
