@@ -1,6 +1,7 @@
 // A plain refusal means that nothing was done. One that follows some of the work must say so.
 #include <gmock/gmock.h>
 
+#include "meta/barring.h"
 #include "meta/catalog.h"
 #include "unit/host/site.h"
 
@@ -66,10 +67,13 @@ TEST_P(Refusals, OfAnAttachThatLiftedABarAreLeftOpen) {
   cluster.store().latency = {5ms, 5ms};
   const auto attached = begin_attach(0, /*force=*/true);
   ASSERT_TRUE(eventually([&] { return record().owner() == host(0).name(); }));
-  wires.isolate(host(0));
+  // The answer is lost, the idle disk moves on, and the command is repeated.
+  wires.cut(stage.process, manager());
+  world.run_for(3s);
   const std::unique_ptr<Client> other = open(2);
-  wires.rejoin(host(0));
-  EXPECT_THAT(refusal_of(attached), is_open_refusal("disk d"));
+  wires.heal_all();
+  EXPECT_THAT(refusal_of(attached), is_open_refusal("in use on host2"));
+  EXPECT_FALSE(meta::is_barred(record(), host(0).name()));
 }
 
 TEST_P(Refusals, OfAnAttachThatWasOvertakenAreLeftOpen) {
