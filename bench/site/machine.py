@@ -11,6 +11,7 @@ import resource
 import shutil
 import socket
 import subprocess
+import sys
 import time
 import tomllib
 from typing import IO, Any, Callable
@@ -115,6 +116,19 @@ class Machine:
 
     def disks(self, prefix: str) -> list[str]:
         return [disk["name"] for disk in json.loads(self.ask("disk", "ls", prefix, "--json"))]
+
+    def announce(self, name: str) -> None:
+        """Makes a disk of that name, however busy the managers are."""
+
+        def created() -> bool:
+            try:
+                self.ask("disk", "create", name, "--size", "1M")
+            except subprocess.CalledProcessError as error:
+                print(error.stderr.strip(), file=sys.stderr)
+                return name in self.disks(name)
+            return True
+
+        self.wait(created, 300, f"{name} to be made")
 
     def whole(self) -> bool:
         status = json.loads(self.ask("status", "--json"))

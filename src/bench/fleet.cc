@@ -1,5 +1,7 @@
 #include "bench/fleet.h"
 
+#include <spdlog/spdlog.h>
+
 #include "config/quantities.h"
 
 namespace millpond::bench {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr size_t kJobsPerThread = 8;
 constexpr uint32_t kClonesReadBack = 8;
+constexpr Duration kCommandPatience = 2min;
 
 Task<> run_shift(Env& env, const SiteFactory& sites, const Fleet::Shift& shift, size_t begin,
                  size_t end) {
@@ -14,8 +17,22 @@ Task<> run_shift(Env& env, const SiteFactory& sites, const Fleet::Shift& shift, 
   co_await shift(env, *site, begin, end);
 }
 
-Task<std::string> attach_one(Site& site, std::string name, std::string host) {
-  co_return (co_await site.attach({std::move(name)}, std::move(host))).at(0);
+// Thousands of disks move at once after a storm, and a command that times out among them must not
+// cost the storm its report.
+template <class T>
+Task<T> patiently(Env& env, std::function<Task<T>()> command) {
+  for (const Time give_up = env.now() + kCommandPatience;;) {
+    Result<T> result = co_await attempt(command());
+    if (result || result.error().code() != Code::kUnavailable || env.now() > give_up) {
+      co_return unwrap(std::move(result));
+    }
+    spdlog::warn("trying a command again: {}", result.error().what());
+    co_await env.sleep(2s);
+  }
+}
+
+Task<std::string> attach_one(Env& env, Site& site, std::string name, std::string host) {
+  co_return (co_await patiently<Site::Names>(env, [&] { return site.attach({name}, host); })).at(0);
 }
 
 Task<> write_extent(Drive& drive, const Image& image, Range extent) {
@@ -107,7 +124,7 @@ Task<> Fleet::adopt(Site::Names disks) {
 Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
   const std::string& name = desktops_[seat].name();
   const Image& image = images_[plan_.seats[seat].image];
-  Drive drive(env, site, name, co_await attach_one(site, name, ""));
+  Drive drive(env, site, name, co_await attach_one(env, site, name, ""));
   for (uint64_t at = 0; at < image.size(); at += kGiB) {
     co_await drive.zero({at, static_cast<uint32_t>(std::min(kGiB, image.size() - at))});
   }
@@ -119,7 +136,7 @@ Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
   const std::string name = plan_.image_name(image);
   co_await site.create(name, images_[image].size());
   {
-    Drive drive(env, site, name, co_await attach_one(site, name, plan_.image_host()));
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
     co_await write_image(env, drive, images_[image]);
   }
   co_await site.detach({name});
@@ -131,7 +148,7 @@ Task<> Fleet::rehearse(Env& env, Site& site, Desktop& witness) {
   const std::string stem = witness.name().substr(0, witness.name().find('@')) + "-rehearsal";
   const std::string name = (co_await site.clone(witness.name(), stem, 1)).at(0);
   {
-    Drive drive(env, site, name, co_await attach_one(site, name, plan_.image_host()));
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
     co_await witness.rehearse(env, drive);
   }
   co_await site.detach({name});
@@ -171,7 +188,7 @@ Task<> Fleet::age(Env& env, Site& site, size_t seat) {
   const std::string& name = desktop.name();
   const uint32_t snapshots = site.given_disks().empty() ? plan_.options.aged_snapshots : 0;
   {
-    Drive drive(env, site, name, co_await attach_one(site, name, plan_.other_host_of(seat)));
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.other_host_of(seat)));
     for (uint32_t round = 0; round <= snapshots; ++round) {
       if (round > 0) co_await site.snapshot(fmt::format("{}@age{}", name, round));
       co_await desktop.age(env, drive, plan_.options.aged_bytes / (snapshots + 1));
@@ -210,12 +227,12 @@ void Fleet::add_witness(std::string name, uint32_t image) {
 Task<> Fleet::detach() {
   Site::Names names;
   for (const Desktop& desktop : desktops_) names.push_back(desktop.name());
-  return site_.detach(std::move(names));
+  co_await patiently<void>(env_, [&] { return site_.detach(names); });
 }
 
 Task<> Fleet::read_back() {
   // Some hosts may have been killed since the plan was made.
-  const Site::Names hosts = co_await site_.hosts();
+  const Site::Names hosts = co_await patiently<Site::Names>(env_, [&] { return site_.hosts(); });
   const auto host_after = [&](size_t seat) {
     const size_t own = std::ranges::find(hosts, plan_.host_of(seat)) - hosts.begin();
     return hosts.empty() ? "" : hosts[(own + 1) % hosts.size()];
@@ -230,22 +247,23 @@ Task<> Fleet::read_back() {
 
 Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t seat, std::string host) {
   Desktop& desktop = desktops_[seat];
-  Drive drive(env, site, desktop.name(), co_await attach_one(site, desktop.name(), host));
+  Drive drive(env, site, desktop.name(), co_await attach_one(env, site, desktop.name(), host));
   co_await desktop.read_back(env, drive);
   for (const Desktop::Snapshot& snapshot : desktop.snapshots()) {
     // A snapshot is read either as it is or through a clone. Half go each way.
     std::string name = snapshot.name;
     if (plan_.seats[seat].seed % 2 == 0) {
-      name = (co_await site.clone(name, desktop.name() + "-copy", 1)).at(0);
+      const auto copy = [&] { return site.clone(snapshot.name, desktop.name() + "-copy", 1); };
+      name = (co_await patiently<Site::Names>(env, copy)).at(0);
     }
-    Drive frozen(env, site, name, co_await attach_one(site, name, host));
+    Drive frozen(env, site, name, co_await attach_one(env, site, name, host));
     co_await desktop.read_back(env, frozen, &snapshot);
   }
 }
 
 Task<> Fleet::read_back_witness(Env& env, Site& site, Desktop& witness, std::string host) {
   Drive drive(env, site, witness.name(),
-              co_await attach_one(site, witness.name(), std::move(host)));
+              co_await attach_one(env, site, witness.name(), std::move(host)));
   co_await witness.read_image(env, drive);
 }
 

@@ -12,7 +12,7 @@ const pb::GroupView* Directory::group(GroupId id) const {
   return found == groups_.end() ? nullptr : found->second;
 }
 
-void Directory::update(pb::ClusterView view, bool informed) {
+void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
   if (view.revision() < view_.revision()) return;
   for (pb::NodeView& next : *view.mutable_nodes()) {
     const pb::NodeView* known = node(next.node().id());
@@ -24,11 +24,18 @@ void Directory::update(pb::ClusterView view, bool informed) {
       next.set_log_used_bytes(known->log_used_bytes());
     }
   }
+  if (groups == Groups::kChanged) {
+    for (pb::GroupView& changed : *view.mutable_groups()) {
+      const auto known = groups_.find(changed.group().id());
+      *(known == groups_.end() ? view_.add_groups() : known->second) = std::move(changed);
+    }
+    view.mutable_groups()->Swap(view_.mutable_groups());
+  }
   view_ = std::move(view);
   nodes_.clear();
   groups_.clear();
   for (const pb::NodeView& node : view_.nodes()) nodes_[node.node().id()] = &node;
-  for (const pb::GroupView& group : view_.groups()) groups_[group.group().id()] = &group;
+  for (pb::GroupView& group : *view_.mutable_groups()) groups_[group.group().id()] = &group;
   changed_.notify_all();
 }
 

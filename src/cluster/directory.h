@@ -13,6 +13,9 @@ namespace millpond::cluster {
 // Pointers and references from a Directory last until the caller next suspends.
 class Directory {
  public:
+  // Which groups a new view lists.
+  enum class Groups : uint8_t { kAll, kChanged };
+
   // Empty, with zero copies, until the first update.
   const pb::ClusterView& view() const { return view_; }
   const pb::NodeView* node(NodeId id) const;
@@ -20,7 +23,7 @@ class Directory {
 
   // Ignores a view whose records are older than the present one's. A manager that is not
   // `informed` may itself be cut off, so its view takes no node down.
-  void update(pb::ClusterView view, bool informed = true);
+  void update(pb::ClusterView view, bool informed = true, Groups groups = Groups::kAll);
   Condition& changed() { return changed_; }
 
   // When a manager was last asked, and had no newer view than this one.
@@ -30,7 +33,7 @@ class Directory {
  private:
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
-  absl::flat_hash_map<GroupId, const pb::GroupView*> groups_;
+  absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
   Time confirmed_at_ = Time::min();
   Condition changed_;
 };

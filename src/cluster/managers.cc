@@ -74,6 +74,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
   pulse.set_groups_tag(groups_tag_);
+  pulse.set_takes_changed_groups(true);
   rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
   const Time asked = network_.env().now();
   Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, kPulseTimeout));
@@ -102,13 +103,12 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
   const std::unique_ptr<pb::ClusterView> view(reply.release_view());
   if (!view || view->revision() < directory_.view().revision()) return;
-  if (reply.groups_tag() == sent.groups_tag()) {
-    if (groups_tag_ != sent.groups_tag()) return;
-    *view->mutable_groups() = directory_.view().groups();
-  }
+  const bool partial = reply.changed_groups_only() || reply.groups_tag() == sent.groups_tag();
+  if (partial && groups_tag_ != sent.groups_tag()) return;
   nodes_tag_ = reply.nodes_tag();
   groups_tag_ = reply.groups_tag();
-  directory_.update(std::move(*view), reply.informed());
+  directory_.update(std::move(*view), reply.informed(),
+                    partial ? Directory::Groups::kChanged : Directory::Groups::kAll);
 }
 
 // Ties go to the first in our own order, so load spreads again when a manager comes back.

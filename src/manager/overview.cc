@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/mix.h"
@@ -16,6 +17,7 @@ constexpr Duration kForgetInterval = 1min;
 // at this interval.
 constexpr uint64_t kNotableShare = 256;
 constexpr Duration kUsageInterval = 2s;
+constexpr size_t kEditionsKept = 64;
 
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
   const std::string bytes = part.SerializeAsString();
@@ -71,8 +73,35 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   pb::ClusterView& view = *reply.mutable_view() = nodes_;
   view.set_revision(revision_);
   for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
-  if (pulse.groups_tag() != groups_tag_) *view.mutable_groups() = groups_.groups();
+  if (pulse.groups_tag() == groups_tag_) return reply;
+  reply.set_changed_groups_only(pulse.takes_changed_groups() &&
+                                add_changed_groups(view, pulse.groups_tag()));
+  if (!reply.changed_groups_only()) *view.mutable_groups() = groups_.groups();
   return reply;
+}
+
+void Overview::note_edition() {
+  Edition& edition = editions_.emplace_front(groups_tag_);
+  for (const pb::GroupView& each : groups_.groups())
+    edition.groups.emplace_back(each.group().id(), each.revision());
+  if (editions_.size() > kEditionsKept) editions_.pop_back();
+}
+
+// False if changes cannot make the present list out of that one.
+bool Overview::add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const {
+  const auto edition = std::ranges::find(editions_, since_tag, &Edition::tag);
+  if (edition == editions_.end()) return false;
+  const auto& then = edition->groups;
+  const auto& now = editions_.front().groups;
+  // A store that went back in time may have fewer.
+  if (!std::ranges::equal(then | std::views::keys,
+                          now | std::views::keys | std::views::take(then.size())))
+    return false;
+  for (size_t i = 0; i < now.size(); ++i) {
+    if (i >= then.size() || then[i] != now[i])
+      *view.add_groups() = groups_.groups(static_cast<int>(i));
+  }
+  return true;
 }
 
 Task<> Overview::keep_current() {
@@ -103,7 +132,10 @@ void Overview::update() {
     groups_.Clear();
     add_groups(groups_);
     const uint64_t tag = tag_of(groups_, true);
-    changed |= std::exchange(groups_tag_, tag) != tag;
+    if (std::exchange(groups_tag_, tag) != tag) {
+      changed = true;
+      note_edition();
+    }
     changed |= deal_.update(roster_.records());
   }
   if (!changed) return;

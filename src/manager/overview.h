@@ -1,6 +1,8 @@
 // The ClusterView that a manager gives out: the roster's records, with what it hears of the nodes.
 #pragma once
 
+#include <deque>
+
 #include "cluster/directory.h"
 #include "io/task_group.h"
 #include "manager/liveness.h"
@@ -10,7 +12,8 @@
 namespace millpond::manager {
 
 // The view has two parts, each with a tag, so that a heartbeat costs a few bytes while nothing
-// changes, and the many groups are not sent again whenever a pool fills a little.
+// changes, and the many groups are not sent again whenever a pool fills a little. When some groups
+// change, a process that had a recent list is sent only those.
 class Overview {
  public:
   Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store);
@@ -25,7 +28,15 @@ class Overview {
   pb::PulseReply answer(const pb::Pulse& pulse);
 
  private:
+  // A list of groups that was given out. Groups are never removed, and new ones come last.
+  struct Edition {
+    uint64_t tag = 0;
+    std::vector<std::pair<GroupId, Revision>> groups;
+  };
+
   Task<> keep_current();
+  void note_edition();
+  bool add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const;
   void update();
   pb::ClusterView nodes_part() const;
   void add_groups(pb::ClusterView& view) const;
@@ -42,6 +53,7 @@ class Overview {
   Revision revision_ = 0;
   pb::ClusterView nodes_;
   pb::ClusterView groups_;
+  std::deque<Edition> editions_;  // the newest first
   LogDeal deal_;
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;

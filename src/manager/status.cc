@@ -185,6 +185,11 @@ Task<> Status::await_heartbeats(Time asked) {
 void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
                        const std::optional<Census::Count>& count) const {
   const repair::Reports& reports = context_.liveness.last_pool_reports();
+  std::map<NodeId, uint32_t> groups;
+  for (const pb::GroupView& each : view.groups()) {
+    for (const NodeId node : each.group().nodes()) ++groups[node];
+    for (const NodeId node : each.group().joining()) ++groups[node];
+  }
   uint64_t share = UINT64_MAX;
   for (const pb::NodeView& each : view.nodes()) {
     const pb::Node& record = each.node();
@@ -195,8 +200,7 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
     node.set_draining(record.draining());
     node.set_log_address(record.log_address());
     node.set_pool_address(record.pool_address());
-    const repair::Holdings holdings = repair::holdings_of(record.id(), view, reports);
-    node.set_groups(holdings.groups);
+    node.set_groups(groups[record.id()]);
     if (count && count->log_disks.contains(record.id())) {
       node.set_log_disks(count->log_disks.at(record.id()));
     }
@@ -223,7 +227,7 @@ void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
           failure.empty() ? "it sends no heartbeats" : failure,
           fmt::format("{} it, or `millpond node remove {}`",
                       failure.empty() ? "start" : "mend its device and restart", record.name()));
-    } else if (record.draining() && holdings.groups == 0 && count && node.log_disks() == 0) {
+    } else if (record.draining() && node.groups() == 0 && count && node.log_disks() == 0) {
       add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }

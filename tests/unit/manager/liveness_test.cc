@@ -1,5 +1,6 @@
 // Registration, the view, and what managers conclude from silence.
 #include "base/probe.h"
+#include "cluster/methods.h"
 #include "meta/catalog.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
@@ -50,6 +51,41 @@ TEST_F(Registration, TotalsSurviveAHostsRestart) {
   hosts["h0"].report.set_written_bytes(1);
   world.run_for(1s);
   EXPECT_EQ(ask(admin::kStatus).written_bytes(), 1001U);
+}
+
+TEST_F(View, AProcessWithARecentListOfGroupsIsSentOnlyThoseThatChanged) {
+  start(1, 4, 1);
+  world.run_for(5s);
+  pb::Pulse pulse;
+  pulse.set_want_view(true);
+  pulse.set_groups_tag(ask(cluster::kPulse, pulse).groups_tag());
+  const int before = hosts["h0"].uplink->directory().view().groups_size();
+
+  start_node("n4", "n4");
+  world.run_for(5s);
+  pb::Group raised = records(meta::groups()).front();
+  raised.set_version(raised.version() + 1);
+  meta::Transaction transaction({process("operator").env(), store});
+  transaction.put(meta::groups() / raised.id(), raised);
+  world.run(process("operator"), transaction.commit());
+  world.run_for(10s);
+
+  // A process of the first release does not say that it takes changes.
+  const pb::PulseReply whole = ask(cluster::kPulse, pulse);
+  ASSERT_FALSE(whole.changed_groups_only());
+  ASSERT_GT(whole.view().groups_size(), before);
+  pulse.set_takes_changed_groups(true);
+  const pb::PulseReply changes = ask(cluster::kPulse, pulse);
+  EXPECT_TRUE(changes.changed_groups_only());
+  EXPECT_EQ(changes.view().groups_size(), whole.view().groups_size() - before + 1);
+  pulse.set_groups_tag(1);
+  EXPECT_EQ(ask(cluster::kPulse, pulse).view().groups_size(), whole.view().groups_size());
+
+  const pb::ClusterView& followed = hosts["h0"].uplink->directory().view();
+  ASSERT_EQ(followed.groups_size(), whole.view().groups_size());
+  for (int i = 0; i < followed.groups_size(); ++i) {
+    EXPECT_EQ(followed.groups(i).SerializeAsString(), whole.view().groups(i).SerializeAsString());
+  }
 }
 
 TEST_F(View, TellsEachHostItsShareOfTheLogs) {
