@@ -34,3 +34,11 @@ being a first choice, so few writes ever wait for the hedge.
 
 These nodes shared a device, so their stalls came together. With a device each and bandwidth to spare,
 the quickest two of three should have a shorter tail than a fixed two. That was not measured.
+
+## When both copies are late
+
+On real machines whose hosts were short of CPU, a third of all writes were hedged (1.45 of 4.4 million,
+against 1.4% at a low load). The delay was the host's own, so each hedge made it worse. A spare can
+stand in for one copy only. Since 0cb2854 a write is hedged early only when one copy is all that it
+lacks, and otherwise after 50 ms. In the site's storm, in which some machines were saturated too, 5.6%
+were hedged. No run compared the two rules on the same machines.

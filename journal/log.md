@@ -6,8 +6,8 @@ The format is in [docs/formats/log.md](../docs/formats/log.md). This is how it c
 
 A summary written by itself is one more synchronous write for each chunk. By arithmetic, at 50,000
 appends a second a 4 MiB chunk closes every 20 ms, so about one append in 40 would wait an extra
-0.5 ms: inside the p99. Writing it beside the next chunk's first batch would break "one write in
-flight", on which the torn-tail rule rests. So the summary shares the write of the chunk's last
+0.5 ms: inside the p99. Writing it beside the next chunk's first batch would leave two
+chunks open at a crash. So the summary shares the write of the chunk's last
 batch. The price is that it can land while that batch does not, which is why the newest chunk is
 always scanned and its summary rewritten. Neither alternative was built.
 
@@ -53,6 +53,16 @@ every chunk. Each disk instead has its own distance behind the head, from a hash
 the same on every node: with independent draws, the earliest of three would decide, and batches
 would shrink. With 400 disks writing at random, the number asked stays between 200 and 300 in each
 quarter of the log.
+
+That counted disks, and hid a wave in bytes. When all disks begin together, those asked at 60% have
+2.4 times the data of those asked at 25%, and the early ones come round again meanwhile. By arithmetic
+destage peaks at about twice the intake, and in a storm that first wave is what the guests meet.
+
+Since ce19daa the log keeps its live records at 22% of its size, and asks the oldest disks for whatever
+exceeds that. Destage then equals the intake from the first request. Nodes need not agree, since a
+disk that one node asks also relieves the others. The first disks are asked at an age of 22% and the
+last at e times that, 60%; afterwards all at 44%. With 400 disks in step, every stretch of a test
+releases within 10% of what it takes in. Its effect on p99 was not measured apart from other changes.
 
 ## Speed
 

@@ -70,3 +70,23 @@ Pieces of 64 KiB did best of all in that run (0.38 and 0.54), and are the next t
 Three alternating pairs of storms (240 desktops) with and without the spacing settled nothing: at
 load averages of 35 to 80, write p99 ranged from 58 to 1,163 ms, and the client's own lag from 7 to
 51 ms.
+
+### Pacing by the log
+
+Clearing a backlog in 15 ms is no pacing at all in a storm, where a node's segments arrive in lumps of
+megabytes: a block trace showed every log write queued behind pieces of 256 to 380 KiB.
+
+| Tried, at 900 desktops | Result |
+|---|---|
+| A fixed 200 ms to clear the backlog, one piece of 128 KiB in flight | The log's median write fell from 1.45 to 1.16 ms, but segments waited 0.6 s on average and write p99 rose. Each piece needs a turn of a loop that is busy with reads |
+| The larger of the log's and the pool's average speed, plus the backlog in 300 ms (kept) | Write p99 8.6 ms, against 9.9 with 15 ms |
+| That, with pieces of 64 KiB | 8.7 ms |
+| That, with pieces of 256 KiB and syncs 30 ms apart (kept, at 25 ms) | 7.4 ms |
+
+Each is one run of 10 s; the first was on a busy machine, and the others on a quiet one, with pieces of
+128 KiB unless stated. The differences are within the machine's drift, so they only suggest that
+fewer requests matter more than smaller ones. I had expected the opposite.
+
+Pacing by averages would make a lone import take seconds to reach its speed. So it applies only while
+the log takes more than 4 MiB/s of small records, which the log's thread tells the pool's through one
+counter.

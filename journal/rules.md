@@ -80,8 +80,10 @@ stalls the logs instead.
 
 | Break | The rule that it breaks | Caught by |
 |---|---|---|
-| `log-torn-tail` | A bad last batch is a torn tail | logstore: `DamageTest.ABadLastBatchIsATornTail` |
+| `log-torn-tail` | A bad batch that no later one vouches for is torn | logstore: `DamageTest.ABadLastBatchIsATornTail` |
 | `log-damage` | Any other bad batch is damage | logstore: `DamageTest.ALostBatchIsAdmittedUntilNoEpochCouldHaveUsedIt` |
+| `log-unsettled` | A batch vouches only for what was durable when it started | logstore: `RecoveryTest.APowerCutAtAnyMomentLosesNothingAndIsNotDamage` |
+| `log-cover` | A torn batch is covered before anything vouches for it | The same |
 | `log-failure-final` | A failed sync of the log is final | logstore: `ServiceTest.AFailedWriteIsFinal` |
 | `log-pool-failure-final` | A failed sync of the pool is final | poolstore: `StoreTest.AFailedSyncIsFinal` |
 | `log-secret` | Guest data cannot pass for a batch | logstore: `DamageTest.AGuestCannotPassItsDataForABatch` |

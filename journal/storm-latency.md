@@ -52,10 +52,69 @@ back. With the pools in memory altogether, p99 improved by less than a milliseco
 **The scheduler.** Threads waited 20 to 45 µs on average for a core. Shorter slices changed neither that
 nor the tail.
 
+## The first second
+
+Every storm's p99.9 was 20 to 30 ms, and all of it came in its first two seconds, in writes as well as
+reads. I put it down to cold caches. But CPU use in those seconds was flat, and a cold cache does not delay
+a write.
+
+Hosts and nodes open connections as a storm begins, and so outgrow their table of file descriptors. In a
+process with threads, Linux doubles that table only after an RCU grace period, with the caller asleep.
+The table is now sized at the start, before any thread exists. In one pair of runs at 600 desktops, the
+first second's write p99 went from 23 ms to 4, and the storm's p99.9 from 29 ms to 8.6. It was the largest
+gain of all, and no profile of CPU could have shown it.
+
+## The device
+
+A block trace showed two more things.
+
+- io_uring holds back the disk requests of one submission until it has made that submission's sends. A log
+  write waited 60 to 150 µs behind the previous batch's answers. Disk requests now go in a call of their own.
+- This virtual disk seems to serve its queue in order, and to report nothing until the queue is empty: twenty
+  requests would complete together after 1.5 ms of silence. So each request takes as long as the device
+  stays busy. It also wrote space for the first time at 0.95 GB/s, against 2.4 GB/s for overwrites.
+
+That led to [overlapping batches](overlapping-batches.md), [even destage](log.md#when-to-ask-for-a-destage)
+and [a paced pool](pool-store.md#pacing-by-the-log).
+
+Pools that were filled beforehand did better in storms of 10 s (write p99 about 6 ms against 7.4 to 10, at
+900 desktops), and far worse in some of 20 s, with stalls of 0.1 to 1 s that also hit `baseline`. In one
+such stall the logs were under half full and no disk was being slowed. I take them for the hypervisor
+writing back, and have no proof.
+
+## CPU
+
+A host spends about 75 µs on a request, half of it in user code, with a flat profile. Its thread is woken
+1,700 times a second, and finds its caches cold each time. Three storms of 300 desktops ran side by side, so
+that they met the same noise. None of these was committed.
+
+| Change | Hosts' cores, against the unchanged storm beside it |
+|---|---|
+| At most one turn of the loop in 0.3 ms | 2.4 against 2.3, and 1.2 ms more on the median write |
+| The same, 0.7 ms | 2.1 against 2.3, and 2.6 ms more |
+| tcmalloc; mimalloc | 2.25 against 2.33; 2.2 against 2.3 |
+| A heap touched beforehand; the same in huge pages | 2.4 and 2.3 against 2.5 |
+| Link-time optimisation | 2.35 against 2.33 |
+
+Pinning each thread to a core saved hosts a sixth in one run, and gave no better p99 in several. Timers moved
+to a B-tree, and the block cache now prefetches its table's memory; neither showed above the noise.
+
+etcd takes 0.7 cores at any size of storm: about 0.6 ms for each key that is read or written, with 67 MB/s
+of garbage. Its JSON gateway is the likely cause, and speaking gRPC is the thing to try.
+
+## Reads of new images
+
+The quickest clone of each image misses every cache, which sends 6,000 reads a second to the device. Reading
+32 blocks around each miss, tried on one node in three, removed a third of them. It was not kept: it pays
+only while whole images fit in the nodes' caches, as they do in a short benchmark, and in a ten-minute storm
+it would read 32 blocks to use two.
+
 ## The limit
 
 The storm writes about 4.2 bytes for each guest byte, and its writes average 5.5 KB. By arithmetic 1,800
-desktops need 1.6 GB/s, with thousands of flushes a second, from a disk that gave 1.9 to 2.4 GB/s to plain
-sequential writes. With every file in memory that storm still fell behind, using 22 cores besides the
-kernel's threads. So on one machine it is short of both disk and CPU. What is left to gain is in fewer
-messages ([prefetch.md](prefetch.md)) and in writing less, and not in tuning.
+desktops need 1.6 GB/s, with thousands of flushes a second. In storms of 1,500 and 1,800 desktops this disk
+gave 0.83 and 0.97 GB/s, with reads waiting 7 to 10 ms in its queue. With the pools in memory, 1,800 desktops
+used 29 of the 32 cores, and still fell behind. So on one machine it is short of both disk and CPU.
+
+Writing each byte once, by turning log chunks into segments where they lie, would halve the first. It needs
+the log and the pool to share an allocator and a cleaner, and was not built.
