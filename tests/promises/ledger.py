@@ -16,7 +16,7 @@ from .register import Register, Span
 from .stamp import SECTOR
 
 NO_DISK = re.compile(rf"{MISSING} disk named (\S+);")
-TEMPORARY = ("importing-", "exporting-")
+TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-")
 
 Fact = tuple[str, str]  # What of which name.
 
@@ -26,6 +26,7 @@ class Ledger:
         self._history, self._prefix = history, prefix
         self._writes: dict[Fact, list[Span]] = defaultdict(list)
         self._reads: dict[Fact, list[Span]] = defaultdict(list)
+        self._temporaries: dict[tuple[str, str], list[Command]] = defaultdict(list)
         self._codes: dict[object, int] = {}
         self._opened = [link for link in history.connections.values() if link.opened is not None]
         self._sizes = {link.export: link.sectors * SECTOR
@@ -63,6 +64,16 @@ class Ledger:
                                "was", values[read.stamp], "for", read.source,
                                "after", hider and hider.source)
         self._check_growth(findings)
+        self._check_temporaries(findings)
+
+    def _check_temporaries(self, findings: Findings) -> None:
+        """One import or export, however it ended, must span every sighting of a temporary name."""
+        for (verb, name), sightings in self._temporaries.items():
+            runs = [run for word in (verb, f"{verb}-diff")
+                    for run in self._history.runs_of("disk", word)]
+            spanned = any(all(run.start < seen.end and seen.start < run.end for seen in sightings)
+                          for run in runs)
+            findings.check(Promise.COMMANDS, spanned, name, "was left behind, for", sightings[-1])
 
     def _check_growth(self, findings: Findings) -> None:
         for command in self._history.runs_of("disk", "resize"):
@@ -162,8 +173,10 @@ class Ledger:
             Span(start, end, self._code(link.sectors * SECTOR), link))
 
     def _saw(self, command: Command, what: str, name: str, value: object) -> None:
-        if not name.rpartition("@")[2].startswith(TEMPORARY):
+        if not (temporary := TEMPORARY.search(name)):
             self._add(self._reads, command, what, name, value, command.end)
+        elif what == "existence" and value:
+            self._temporaries[temporary[1], name].append(command)
 
     def _add(self, spans: dict[Fact, list[Span]], command: Command, what: str, name: str,
              value: object, end: float) -> None:

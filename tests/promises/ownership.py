@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, Connection, Request
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection, Request
 
 
 class Leave(NamedTuple):
@@ -36,6 +36,9 @@ class Ownership:
         self._links = [link for life in lives for link in life.connections]
         self._opened = [(link, link.opened) for link in self._links if link.opened is not None]
         self._requests = [sent for life in lives for sent in life.requests]
+        self._last_answered = {sent.connection: sent.start
+                               for sent in sorted(self._requests, key=lambda sent: sent.start)
+                               if sent.outcome != UNANSWERED}
         self._rewinds = {link.id: later.cause for life, later in itertools.pairwise(lives)
                          for link in life.connections if later.cause}
         self._migrations = self._find_migrations()
@@ -133,9 +136,7 @@ class Ownership:
         """
         old, ousted = claim.link, self._ousted[claim.link.id]
         rewound = old.id in self._rewinds and self._rewinds[old.id].end == ousted
-        if not rewound and any(
-                fault.kind in ENDING and old.host in fault.targets
-                and claim.start < fault.end < ousted for fault in self._history.faults):
+        if not rewound and self._may_have_died(claim, ousted):
             return False
         if ousted < old.end:
             return True
@@ -145,6 +146,17 @@ class Ownership:
                        for link in self._links
                        if link.opened is not None or (rewound and not link.error))
         return old.dropped and not (detached or reopened)
+
+    def _may_have_died(self, claim: Claim, ousted: float) -> bool:
+        """Whether the process that served this link may have been replaced before `ousted`.
+
+        The link can seem open long after, since a loss of power closes nothing. But what was
+        sent after a process had ended, and was answered, shows that the link is its successor's.
+        """
+        served = max(claim.start, self._last_answered.get(claim.link.id, -math.inf))
+        return any(fault.kind in ENDING and claim.link.host in fault.targets
+                   and served < min(fault.start, fault.end) and fault.end < ousted
+                   for fault in self._history.faults)
 
 
 def _overlapping(leaves: list[Leave], link: Connection, until: float) -> list[Leave]:

@@ -112,6 +112,23 @@ def test_zombie_reconnects(planted: bool, dropped: bool) -> None:
 
 
 @both
+@pytest.mark.parametrize("proof", ["opening", "answer"])
+def test_zombie_of_a_host_that_had_just_restarted_reconnects(planted: bool, proof: str) -> None:
+    """Only a link that may be the dead process's leaves its successor unbarred."""
+    story = Story()
+    outage = Fault("power loss", ["host0"], story.now(), 0)
+    story.events.append(outage)
+    if proof == "opening" and planted:
+        story.vm.start, story.vm.opened = story.now(), story.now()
+    outage.end = story.now()
+    if proof == "answer":
+        story.write(story.vm, 1, DONE if planted else UNANSWERED)
+    story.open("a", "host1").end = story.now()
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)
+
+
+@both
 def test_source_writes_after_a_migration(planted: bool) -> None:
     story = Story()
     story.command("disk migrate a --to host1")

@@ -82,3 +82,32 @@ def test_new_connection_sees_the_old_size(planted: bool) -> None:
     story.command("disk resize a --size 8192")
     story.open("a", "host0", sectors=8 if planted else 16)
     story.expect(Promise.COMMANDS, planted)
+
+
+@both
+@pytest.mark.parametrize("outcome", [REFUSED, UNANSWERED])
+@pytest.mark.parametrize("line, listing, listed", [
+    ("disk import b f", "disk ls", [disk(), disk("importing-1")]),
+    ("disk import-diff b f", "disk ls", [disk(), disk("importing-1")]),
+    ("disk export a g", "snapshot ls a", [{"name": "s"}, {"name": "exporting-1"}])])
+def test_temporary_name_outlives_its_command(planted: bool, outcome: str, line: str, listing: str,
+                                             listed: list[object]) -> None:
+    story = Story()
+    story.snapshot("a@s", 0)
+    story.command("disk export a@s f")
+    command = story.command(line, outcome)
+    seen = story.command(f"{listing} --json", output=json.dumps(listed))
+    if not planted:
+        command.end = seen.end
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
+def test_later_import_does_not_excuse_a_leftover(planted: bool) -> None:
+    story = Story()
+    story.snapshot("a@s", 0)
+    story.command("disk export a@s f")
+    for name in ("importing-1", "importing-1" if planted else "importing-2"):
+        command = story.command("disk import b f", REFUSED)
+        command.end = story.command("disk ls --json", output=json.dumps([disk(), disk(name)])).end
+    story.expect(Promise.COMMANDS, planted)
