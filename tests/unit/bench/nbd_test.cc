@@ -19,15 +19,18 @@ class Rig {
     server_.emplace(env_, env_.listen(directory_ / "nbd"), exports_);
   }
 
-  // Calls `during` just after the desktops start to boot.
+  // Calls `during` while each desktop's first write waits, however the threads are scheduled.
   Task<Report> storm(std::function<void()> during) {
     Site::Names uris;
     for (const char* name : {"one", "two"}) {
       exports_.disks[name].sectors[0] = os::noise(kSectorBytes, 1);
       uris.push_back(fmt::format("nbd+unix:///{}?socket={}", name, directory_ / "nbd"));
     }
-    Storm storm(env_, uri_site(uris), {.seconds = 1, .seed = 1}, [&](const std::string& line) {
-      if (line.starts_with("booting")) background_.spawn(run_later(during));
+    const Options options{.seconds = 1, .closed_loop = true, .seed = 1};
+    Storm storm(env_, uri_site(uris), options, [&](const std::string& line) {
+      if (!line.starts_with("attaching")) return;
+      for (auto& [name, disk] : exports_.disks) disk.writes_held = true;
+      background_.spawn(run_once_all_wait(during));
     });
     co_return co_await storm.run();
   }
@@ -35,9 +38,12 @@ class Rig {
   nbd::MemoryDisk& disk() { return exports_.disks["one"]; }
 
  private:
-  Task<> run_later(std::function<void()> action) {
-    co_await env_.sleep(10ms);
+  Task<> run_once_all_wait(std::function<void()> action) {
+    for (const auto& [name, disk] : exports_.disks) {
+      while (disk.waiting_write_bytes == 0) co_await env_.sleep(10ms);
+    }
     action();
+    for (auto& [name, disk] : exports_.disks) disk.release_writes();
   }
 
   Env& env_;

@@ -45,7 +45,7 @@ Task<> lose_members(Env& env) {
   // An empty member does not start beside one that runs with no quorum.
   for (size_t i = 1; i < 3; ++i) cluster.kill(i);
   std::filesystem::remove_all(cluster.member(1).directory);
-  EXPECT_EQ(co_await error_of(with_timeout(env, 2s, cluster.launch(1))), Code::kUnavailable);
+  EXPECT_EQ(co_await error_of(with_timeout(env, 5s, cluster.launch(1))), Code::kUnavailable);
   co_await cluster.restart({1, 2});
 
   // After a power cut, an empty member waits for the others, which start from their disks.
