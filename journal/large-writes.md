@@ -83,3 +83,8 @@ at Ceph's speed allows 24 ms for each write, and the straight path took 30 ms wi
 An import has no such limit on its depth, and needs nothing to be durable before its end. So the command
 could write segments itself. That was not built. It would be a second writer to the pool, outside credits and
 outside the guard that keeps room for the logs, and half of the device is at best level with Ceph.
+
+Exports were not improved, and their speed is not understood. Timed until the file is synced, three runs gave 362 to
+495 MiB/s against Ceph's 621 to 997. On another machine of the same kind, one pair gave 805 against 285.
+There, qemu-img gave 828 and 1,029 with direct writes, 278 and 1,199 through the page cache, and 845 and 1,019
+into a preallocated file, so its options were left alone.
