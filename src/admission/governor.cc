@@ -40,8 +40,6 @@ constexpr double kMostSaved = 4 * kMiB;
 constexpr double kLeastSavedSeconds = 0.1;
 constexpr double kLeastShare = 64;
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 // One at the set point, and nearly flat around it; unbounded at the onset, and zero when full.
 double correction(double steady_fill, double fill) {
   const double above_onset = std::max(steady_fill - kOnset, 1e-3) / (kSetPoint - kOnset);
@@ -78,7 +76,7 @@ double Governor::release_speed(const LogState& log) {
     samples_.pop_front();
   }
   const Sample& first = samples_.front();
-  return std::max(last.released - first.released, 0.0) / seconds(last.time - first.time);
+  return std::max(last.released - first.released, 0.0) / in_seconds(last.time - first.time);
 }
 
 // Chunks come free in jumps, when the last disk that pins them destages, while the live records
@@ -95,14 +93,14 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
 double Governor::busiest_disk_speed(Time now) {
   if (now >= tally_began_ + kTally) {
     most_in_last_tally_ = static_cast<double>(std::exchange(most_in_tally_, 0)) /
-                          seconds(now - std::exchange(tally_began_, now));
+                          in_seconds(now - std::exchange(tally_began_, now));
     tally_.clear();
   }
-  return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / seconds(kTally));
+  return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / in_seconds(kTally));
 }
 
 void Governor::update(Time now, const LogState& log) {
-  const double elapsed = seconds(now - samples_.back().time);
+  const double elapsed = in_seconds(now - samples_.back().time);
   const double intake = (stored_ - samples_.back().stored) / elapsed;
   samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
   const double busiest = busiest_disk_speed(now);

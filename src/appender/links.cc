@@ -27,7 +27,7 @@ bool same_members(const LogSet& a, const LogSet& b) {
 Links::Links(rpc::Network& network, cluster::Directory& directory, const std::string& host,
              SessionId session)
     : shared_{.network = network, .directory = directory, .session = session},
-      rank_seed_(checksum(Bytes::copy(host))),
+      rank_seed_(checksum(bytes_in(host))),
       tasks_(network.env()) {
   tasks_.spawn(keep_choosing());
 }

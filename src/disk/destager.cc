@@ -134,11 +134,7 @@ void Destager::launch(TaskGroup& tasks) {
 }
 
 Task<> Destager::fly(Flight& flight) {
-  if (const Result<> done = co_await attempt(destage(flight))) {
-    flight.committed.set();
-  } else {
-    flight.committed.fail(done.error());
-  }
+  co_await relay(destage(flight), flight.committed);
   wake_.notify_all();
 }
 
