@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "config/quantities.h"
+#include "base/wording.h"
 
 namespace millpond::bench {
 namespace {
@@ -74,8 +74,8 @@ Task<> Fleet::prepare() {
   } else {
     design_images(options.image_size);
     progress_(fmt::format("making {} images of {}, each with {} of data", plan_.images,
-                          config::human_size(options.image_size),
-                          config::human_size(images_[0].extents().size() * Image::kExtentBytes)));
+                          human_size(options.image_size),
+                          human_size(images_[0].extents().size() * Image::kExtentBytes)));
     co_await for_each(plan_.images, std::bind_front(&Fleet::make_image, this));
     progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
     co_await clone_desktops();
@@ -87,7 +87,7 @@ Task<> Fleet::prepare() {
     }
   }
   if (options.aged_bytes > 0) {
-    progress_(fmt::format("ageing each desktop by {}", config::human_size(options.aged_bytes)));
+    progress_(fmt::format("ageing each desktop by {}", human_size(options.aged_bytes)));
     co_await for_each(desktops_.size(), std::bind_front(&Fleet::age, this));
   }
   progress_("attaching the desktops");

@@ -1,12 +1,10 @@
 #include <fmt/format.h>
 
+#include "base/wording.h"
 #include "bench/report.h"
-#include "config/quantities.h"
 
 namespace millpond::bench {
 namespace {
-
-using config::human_size;
 
 std::string heading(const Report& report) {
   std::string text =

@@ -5,11 +5,11 @@
 #include <iostream>
 
 #include "backup/copy.h"
+#include "base/wording.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/staging.h"
 #include "cli/vm_arguments.h"
-#include "config/quantities.h"
 
 namespace millpond::cli {
 namespace {
@@ -81,7 +81,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     });
   }
   fmt::print(stderr, "Exported {}{}: {} of data in {:.1f} s.\n", arguments.name,
-             label.base.empty() ? "" : " since " + label.base, config::human_size(bytes),
+             label.base.empty() ? "" : " since " + label.base, human_size(bytes),
              whole.elapsed_seconds());
 }
 
@@ -178,8 +178,8 @@ void import_diff(Context& context, const BackupArguments& arguments) {
   }
   context.call(admin::kAdopt, plan, "Destaging");
   std::move(undo).Cancel();
-  fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(),
-             config::human_size(bytes), whole.elapsed_seconds());
+  fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(), human_size(bytes),
+             whole.elapsed_seconds());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
+#include "base/wording.h"
 #include "cli/commands.h"
 #include "cli/status_report.h"
-#include "config/quantities.h"
 #include "monitor/observer.h"
 
 namespace millpond::cli {
@@ -33,9 +33,9 @@ void check(Context& context) {
                        {"faults", std::vector(report.faults().begin(), report.faults().end())}});
   }
   for (const std::string& fault : report.faults()) fmt::print("{}\n", fault);
-  fmt::print("Read {} and the maps of {}: {} mended, {} left.\n",
-             config::human_size(report.bytes()), count_text(report.layers(), "layer"),
-             report.mended(), count_text(report.faults_size(), "fault"));
+  fmt::print("Read {} and the maps of {}: {} mended, {} left.\n", human_size(report.bytes()),
+             count_text(report.layers(), "layer"), report.mended(),
+             count_text(report.faults_size(), "fault"));
 }
 
 void add_listing(CLI::App& family, Context& context, const std::string& key,

@@ -2,12 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "config/quantities.h"
+#include "base/wording.h"
 
 namespace millpond::cli {
 namespace {
-
-using config::human_size;
 
 Json limits_json(const pb::Limits& limits) {
   return {{"weight", std::max(limits.weight(), 1U)},

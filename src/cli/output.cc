@@ -26,10 +26,6 @@ std::string date_text(int64_t unix_seconds) {
   return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(unix_seconds));
 }
 
-std::string count_text(uint64_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
 std::string shell_word(const std::string& text) {
   const auto is_plain = [](char c) {
     return absl::ascii_isalnum(c) || std::string_view("-._/@=,:+").contains(c);

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/wording.h"
+
 namespace millpond::cli {
 
 using Json = nlohmann::ordered_json;
@@ -21,8 +23,6 @@ std::string or_dash(const std::string& text);
 
 // In the local time zone.
 std::string date_text(int64_t unix_seconds);
-// "1 disk", "2 disks".
-std::string count_text(uint64_t count, std::string_view noun);
 // `text`, quoted if a shell would take it for anything but one word.
 std::string shell_word(const std::string& text);
 

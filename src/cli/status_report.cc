@@ -2,13 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "config/quantities.h"
+#include "base/wording.h"
 #include "monitor/activity_json.h"
 
 namespace millpond::cli {
 namespace {
-
-using config::human_size;
 
 std::string space_text(const pb::Space& space) {
   if (space.capacity_bytes() == 0) return "-";

@@ -6,12 +6,11 @@
 #include <array>
 #include <cmath>
 
-#include "config/quantities.h"
+#include "base/wording.h"
 
 namespace millpond::cli {
 namespace {
 
-using config::human_size;
 using monitor::Activity;
 
 constexpr size_t kBarWidth = 20;

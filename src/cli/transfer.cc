@@ -2,11 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/wording.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/staging.h"
 #include "cli/vm_arguments.h"
-#include "config/quantities.h"
 #include "meta/catalog.h"
 
 namespace millpond::cli {
@@ -62,7 +62,7 @@ void import_disk(Context& context, const Transfer& transfer) {
   context.call(admin::kRename, rename);
   std::move(undo).Cancel();
   fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
-             config::human_size(image.size), image.format, whole.elapsed_seconds());
+             human_size(image.size), image.format, whole.elapsed_seconds());
 }
 
 void export_disk(Context& context, const Transfer& transfer) {

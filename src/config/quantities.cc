@@ -9,16 +9,15 @@
 #include <optional>
 
 #include "base/error.h"
+#include "base/wording.h"
 
 namespace millpond::config {
 namespace {
 
-constexpr std::string_view kPrefixes = "KMGTPE";
-
 std::optional<uint64_t> unit_of(std::string_view suffix) {
   const std::string upper = absl::AsciiStrToUpper(std::string(suffix));
   if (upper.empty() || upper == "B") return 1;
-  const size_t power = kPrefixes.find(upper.front());
+  const size_t power = kSizePrefixes.find(upper.front());
   const std::string rest = upper.substr(1);
   if (power == std::string_view::npos ||
       !(rest.empty() || rest == "B" || rest == "I" || rest == "IB"))
@@ -61,16 +60,7 @@ Duration parse_duration(std::string_view text) {
 std::string exact_size(uint64_t bytes) {
   size_t power = 0;
   for (; bytes != 0 && bytes % kKiB == 0; bytes /= kKiB) ++power;
-  return power == 0 ? std::to_string(bytes) : fmt::format("{}{}", bytes, kPrefixes[power - 1]);
-}
-
-std::string human_size(uint64_t bytes) {
-  if (bytes < kKiB) return fmt::format("{} B", bytes);
-  size_t power = 0;
-  double value = static_cast<double>(bytes) / kKiB;
-  for (; value >= 1023.5; value /= kKiB) ++power;
-  const int decimals = value < 99.95 && value != std::floor(value) ? 1 : 0;
-  return fmt::format("{:.{}f} {}iB", value, decimals, kPrefixes[power]);
+  return power == 0 ? std::to_string(bytes) : fmt::format("{}{}", bytes, kSizePrefixes[power - 1]);
 }
 
 }  // namespace millpond::config

@@ -15,7 +15,5 @@ Duration parse_duration(std::string_view text);
 
 // Exact, for parse_size: "1536M".
 std::string exact_size(uint64_t bytes);
-// Rounded, for people: "1.5 GiB".
-std::string human_size(uint64_t bytes);
 
 }  // namespace millpond::config

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "base/wording.h"
 #include "config/quantities.h"
 
 namespace millpond::config {

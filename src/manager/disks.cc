@@ -1,4 +1,5 @@
 // Changes to a disk's own record, and its removal.
+#include "base/wording.h"
 #include "manager/commands.h"
 
 namespace millpond::manager {
@@ -65,9 +66,9 @@ Task<bool> try_remove(Context& context, DiskId id) {
   const pb::Disk& disk = present->record;
   if (const auto snapshots = co_await reader.list(meta::snapshots(id)); !snapshots.empty()) {
     throw Error(Code::kBusy,
-                "disk {0} has {1} snapshot{2}; remove {3} first, as with `millpond snapshot rm "
-                "{0}@{4}`",
-                disk.name(), snapshots.size(), snapshots.size() == 1 ? "" : "s",
+                "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm "
+                "{0}@{3}`",
+                disk.name(), count_text(snapshots.size(), "snapshot"),
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
   if (!disk.owner().empty()) {

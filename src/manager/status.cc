@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admission/pool_guard.h"
+#include "base/wording.h"
 #include "repair/assessment.h"
 
 namespace millpond::manager {
@@ -87,7 +88,7 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
     add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
   } else if (slack && std::cmp_less(*slack, usable / 100 * kWarnBelowPercent)) {
     add(status, Problem::WARNING, "the pool is nearly full",
-        fmt::format("writes will be refused after {} MiB more", *slack / kMiB), remedy);
+        fmt::format("writes will be refused after {} more", human_size(*slack)), remedy);
   }
 }
 

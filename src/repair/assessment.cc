@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "base/wording.h"
 #include "repair/picture.h"
 
 namespace millpond::repair {
@@ -40,11 +41,6 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
                      : ", and are being rebuilt");
 }
 
-std::string size_text(uint64_t bytes) {
-  return bytes < 10 * kGiB ? fmt::format("{} MiB", ceil_div(bytes, kMiB))
-                           : fmt::format("{} GiB", bytes / kGiB);
-}
-
 }  // namespace
 
 Assessment assess(const pb::ClusterView& view, const Reports& reports) {
@@ -71,7 +67,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   }
   for (const auto& [trouble, bytes] : bytes_by_trouble) {
     assessment.degraded_bytes += bytes;
-    assessment.problems.push_back(fmt::format("{} of copies {}", size_text(bytes), trouble));
+    assessment.problems.push_back(fmt::format("{} of copies {}", human_size(bytes), trouble));
   }
   if (picture.groups.empty()) {
     assessment.problems.push_back(

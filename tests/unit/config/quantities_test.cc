@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/wording.h"
 
 namespace millpond::config {
 namespace {

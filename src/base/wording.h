@@ -1,0 +1,18 @@
+// Numbers as messages and reports give them to people.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace millpond {
+
+// Of each power of 1024, from the first.
+inline constexpr std::string_view kSizePrefixes = "KMGTPE";
+
+// Rounded: "1.5 GiB".
+std::string human_size(uint64_t bytes);
+// "1 disk", "2 disks".
+std::string count_text(uint64_t count, std::string_view noun);
+
+}  // namespace millpond
