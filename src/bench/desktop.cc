@@ -1,7 +1,8 @@
 #include "bench/desktop.h"
-#include "io/sync.h"
 
 #include <spdlog/spdlog.h>
+
+#include "io/sync.h"
 
 namespace millpond::bench {
 namespace {
@@ -16,11 +17,6 @@ Task<> at_full_depth(Env& env, const auto& make) {
   tasks.reserve(kQueueDepth);
   while (tasks.size() < kQueueDepth) tasks.push_back(make());
   return run_all(env, std::move(tasks));
-}
-
-Task<> hold(Semaphore::Permit /*slot*/, Task<> request, Result<>& outcome) {
-  Result<> result = co_await attempt(std::move(request));
-  if (outcome) outcome = std::move(result);
 }
 
 Task<> report_when_overdue(Env& env, std::string snapshot) {
@@ -66,7 +62,7 @@ Task<> Desktop::boot_open_loop(const Stage& stage, Drive& drive) {
     }
     if (due > env.now()) co_await env.sleep_until(due);
     if (due >= slot_freed) tally_.lag.record(env.now() - due);
-    requests.spawn(hold(std::move(slot), perform(stage, drive, next.kind, due), outcome));
+    requests.spawn(holding(std::move(slot), perform(stage, drive, next.kind, due), outcome));
   }
   if (outcome) co_await requests.join();
   unwrap(std::move(outcome));

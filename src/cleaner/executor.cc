@@ -1,5 +1,6 @@
 #include "cleaner/executor.h"
 
+#include "base/pieces.h"
 #include "base/probe.h"
 #include "io/task_group.h"
 #include "meta/catalog.h"
@@ -72,11 +73,11 @@ Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order) {
 }
 
 Task<> Executor::drop(std::vector<const Census::Layer*> layers) {
-  for (size_t first = 0; first < layers.size(); first += kDropsPerCommit) {
+  for (const auto piece : in_pieces(layers, kDropsPerCommit)) {
     meta::Transaction transaction(tools_.meta);
-    for (size_t i = first; i < std::min(layers.size(), first + kDropsPerCommit); ++i) {
-      const meta::Key<pb::Layer> key = meta::layers() / layers[i]->record.id();
-      transaction.expect(key, layers[i]->revision);
+    for (const Census::Layer* layer : piece) {
+      const meta::Key<pb::Layer> key = meta::layers() / layer->record.id();
+      transaction.expect(key, layer->revision);
       transaction.erase(key);
     }
     if (co_await transaction.commit()) probe("cleaner.dropped_layers");

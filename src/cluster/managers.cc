@@ -121,8 +121,7 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   const auto changed = calls_.emplace(calls_.end());
   const absl::Cleanup leave = [&] { calls_.erase(changed); };
   TaskGroup call(network_.env());
-  call.spawn(
-      detail::deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
+  call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
   while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
   if (answer) co_return unwrap(std::move(*answer));
   probe("cluster.manager_abandoned");

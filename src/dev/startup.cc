@@ -58,7 +58,7 @@ class Watch {
     std::optional<Result<>> result;
     Condition done;
     TaskGroup tasks(env);
-    tasks.spawn(detail::deliver((this->*wait)(network), result, done));
+    tasks.spawn(deliver((this->*wait)(network), result, done));
     for (const Time deadline = env.now() + limit; !result && env.now() < deadline;) {
       co_await done.wait_until(env.now() + 4 * kPollInterval);
       for (const Process& process : launched_) {

@@ -32,4 +32,9 @@ void Semaphore::wake_first() {
   if (!queue_.alone()) static_cast<Request&>(queue_.front()).turn.notify_all();
 }
 
+Task<> holding(Semaphore::Permit /*permit*/, Task<> task, Result<>& outcome) {
+  Result<> result = co_await attempt(std::move(task));
+  if (outcome) outcome = std::move(result);
+}
+
 }  // namespace millpond

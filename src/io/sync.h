@@ -105,4 +105,7 @@ class Semaphore {
   Link queue_;
 };
 
+// Spawn it to run `task` under a permit. `outcome` keeps the first Error of all that share it.
+Task<> holding(Semaphore::Permit permit, Task<> task, Result<>& outcome);
+
 }  // namespace millpond

@@ -32,15 +32,12 @@ class TaskGroup {
   Condition finished_;
 };
 
-namespace detail {
-
+// Spawn it to wait for `task` and for something else: it sets `result`, and then notifies `done`.
 template <class T>
 Task<> deliver(Task<T> task, std::optional<Result<T>>& result, Condition& done) {
   result.emplace(co_await attempt(std::move(task)));
   done.notify_all();
 }
-
-}  // namespace detail
 
 // Cancels `task` and throws kUnavailable if it takes longer than `limit`.
 template <class T>
@@ -48,7 +45,7 @@ Task<T> with_timeout(Scheduler& scheduler, Duration limit, Task<T> task) {
   std::optional<Result<T>> result;
   Condition done;
   TaskGroup group(scheduler);
-  group.spawn(detail::deliver(std::move(task), result, done));
+  group.spawn(deliver(std::move(task), result, done));
   co_await done.wait_until(scheduler.now() + limit);
   if (!result) throw Error(Code::kUnavailable, "no answer within {} ms", limit / 1ms);
   co_return unwrap(std::move(*result));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/pieces.h"
 #include "base/probe.h"
 
 namespace millpond::logstore {
@@ -164,10 +165,7 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
 Task<> Reclaimer::audit_all(meta::Client meta) {
   std::vector<DiskId> disks;
   for (const auto& [id, disk] : index_.disks()) disks.push_back(id);
-  for (size_t at = 0; at < disks.size(); at += meta::kMaxOperations) {
-    const size_t count = std::min<size_t>(meta::kMaxOperations, disks.size() - at);
-    co_await audit(meta, std::span(disks).subspan(at, count));
-  }
+  for (const auto piece : in_pieces(disks, meta::kMaxOperations)) co_await audit(meta, piece);
 }
 
 Task<> Reclaimer::audit_stragglers(meta::Client meta) {

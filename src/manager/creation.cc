@@ -1,6 +1,7 @@
 // New disks, empty or cloned.
 #include <algorithm>
 
+#include "base/pieces.h"
 #include "manager/commands.h"
 
 namespace millpond::manager {
@@ -77,9 +78,8 @@ Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> o
     mould.disk.set_origin_layer(mould.parent->id());
   }
   std::vector<Task<bool>> commits;
-  for (size_t i = 0; i < missing.size(); i += kDisksPerCommit) {
-    const size_t count = std::min(kDisksPerCommit, missing.size() - i);
-    commits.push_back(commit_disks(context.meta, mould, std::span(missing).subspan(i, count)));
+  for (const auto names : in_pieces(missing, kDisksPerCommit)) {
+    commits.push_back(commit_disks(context.meta, mould, names));
   }
   const auto applied = co_await gather(context.env(), std::move(commits), kParallelCommits);
   if (std::ranges::count(applied, true) != 0) begun = true;

@@ -123,8 +123,7 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   Condition answered;
   TaskGroup call(network_.env());
   rpc::Caller& peer = network_.peer(host.address());
-  call.spawn(
-      detail::deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
+  call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
   for (;;) {
     co_await answered.wait_until(network_.env().now() + kCheckInterval);
     if (answer) break;

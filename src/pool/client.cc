@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/pieces.h"
 #include "base/probe.h"
 #include "pool/client_state.h"
 
@@ -22,11 +23,10 @@ Task<> list_copies(Peers& peers, NodeId node, GroupId group, std::set<StoredSegm
 
 Task<> erase_copies(Peers& peers, NodeId node, std::vector<StoredSegment> segments) {
   try {
-    for (size_t done = 0; done < segments.size(); done += kEraseBatch) {
+    for (const auto piece : in_pieces(segments, kEraseBatch)) {
       pb::EraseRequest request;
       request.set_node(node);
-      request.set_segments(encode_segments(
-          std::span(segments).subspan(done, std::min(kEraseBatch, segments.size() - done))));
+      request.set_segments(encode_segments(piece));
       co_await peers.caller(node, Lane::kSmall).call(kErase, std::move(request), 3s);
     }
   } catch (const Error&) {

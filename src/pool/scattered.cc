@@ -2,6 +2,7 @@
 // every block. Whatever goes wrong with those is left to ordinary reads, which know what to do.
 #include <algorithm>
 
+#include "base/pieces.h"
 #include "base/probe.h"
 #include "pool/client_state.h"
 #include "pool/steps.h"
@@ -70,9 +71,8 @@ Task<Rope> Client::read_scattered(std::vector<Short> reads) {
 
   std::vector<Task<>> requests;
   for (const auto& [node, errands] : by_node) {
-    for (size_t done = 0; done < errands.size(); done += kMostStepsAtOnce) {
-      const size_t count = std::min(kMostStepsAtOnce, errands.size() - done);
-      requests.push_back(run_errands(state_->peers, node, std::span(errands).subspan(done, count)));
+    for (const auto piece : in_pieces(errands, kMostStepsAtOnce)) {
+      requests.push_back(run_errands(state_->peers, node, piece));
     }
   }
   co_await run_all(state_->peers.env(), std::move(requests));

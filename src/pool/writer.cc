@@ -47,7 +47,7 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, Transfer transfer, const R
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());
-  call.spawn(detail::deliver(caller.call(kWrite, std::move(message), 60s), result, done));
+  call.spawn(deliver(caller.call(kWrite, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
       co_await ping(peers, transfer.node);

@@ -52,12 +52,6 @@ Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   return watch(file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync));
 }
 
-Task<> Device::write_piece(uint64_t first, Bytes bytes, Semaphore::Permit /*room*/,
-                           Result<>& outcome) {
-  Result<> written = co_await attempt(write_blocks(first, std::move(bytes)));
-  if (!written) outcome = std::move(written);
-}
-
 Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
   for (const Run& run : runs) throttle_.expect(run.count * kBlockBytes);
   Semaphore::Permit turn;
@@ -75,7 +69,7 @@ Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
       Bytes piece = Bytes::allocate_aligned(count * kBlockBytes);
       lay_out(blocks, position, {piece.mutable_data(), piece.size()});
       position += piece.size();
-      pieces.spawn(write_piece(first, std::move(piece), std::move(room), outcome));
+      pieces.spawn(holding(std::move(room), write_blocks(first, std::move(piece)), outcome));
     }
   }
   turn = {};

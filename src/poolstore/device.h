@@ -44,7 +44,6 @@ class Device {
 
  private:
   Task<> watch(Task<> operation);
-  Task<> write_piece(uint64_t first, Bytes bytes, Semaphore::Permit room, Result<>& outcome);
   Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
 
   Env& env_;

@@ -48,7 +48,7 @@ Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)>
   Condition done;
   Loop thread(process_);
   TaskGroup tasks(thread);
-  tasks.spawn(detail::deliver(main(thread), result, done));
+  tasks.spawn(deliver(main(thread), result, done));
   co_await done.wait();
   unwrap(std::move(*result));
 }

@@ -56,7 +56,7 @@ class World {
     std::optional<Result<T>> result;
     Condition unheard;
     TaskGroup group(process.env());
-    group.spawn(detail::deliver(std::move(task), result, unheard));
+    group.spawn(deliver(std::move(task), result, unheard));
     run_until([&] { return result.has_value(); }, limit);
     return unwrap(std::move(*result));
   }

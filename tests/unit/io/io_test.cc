@@ -159,6 +159,24 @@ TEST_F(IoTest, ACancelledWaiterLetsThoseBehindItThrough) {
   EXPECT_THAT(events, ElementsAre(2));
 }
 
+TEST_F(IoTest, HoldingKeepsTheFirstErrorAndGivesThePermitBack) {
+  Semaphore semaphore(3);
+  Result<> outcome;
+  const std::array<Promise<>, 3> ends;
+  for (const Promise<>& end : ends) {
+    const auto wait = [](Promise<> promise) -> Task<> { co_await promise.get(); };
+    group.spawn(holding(run(semaphore.acquire()).value(), wait(end), outcome));
+  }
+  ends[1].fail(Error(Code::kIo, "first"));
+  world.run_for(1s);
+  EXPECT_EQ(semaphore.held(), 2);
+  ends[0].fail(Error(Code::kBusy, "second"));
+  ends[2].set();
+  world.run_for(1s);
+  EXPECT_EQ(semaphore.held(), 0);
+  EXPECT_EQ(outcome.error().code(), Code::kIo);
+}
+
 TEST_F(IoTest, ComputeGivesAResultOrAnError) {
   EXPECT_EQ(run(compute(env, [] { return 7; })).value(), 7);
   EXPECT_EQ(run(compute(env, []() -> int { throw Error(Code::kIo, "broken"); })).error().code(),
