@@ -83,7 +83,6 @@ void Index::add(const Listing& listing) {
   auto place = entry.seq > disk.last_seq ? entries.end() : entries.lower_bound(entry.seq);
   if (place != entries.end() && place->seq == entry.seq) {
     forget(disk, {listing.disk, listing.epoch, *place});
-
     place = entries.erase(place);
   }
   entries.insert(place, entry);

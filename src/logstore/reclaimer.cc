@@ -50,24 +50,23 @@ double Reclaimer::age(const Index::Disk& disk) const {
          static_cast<double>(space_.ordinary_bytes());
 }
 
-void Reclaimer::choose_overdue(Time now) {
+std::vector<std::pair<uint64_t, DiskId>> Reclaimer::choose_overdue(Time now) {
   const bool all = !writer_.failure().empty() || space_.fill() >= 1;
   auto excess = static_cast<int64_t>(space_.live_bytes()) -
                 static_cast<int64_t>(kKeptPart * static_cast<double>(space_.ordinary_bytes()));
+  std::vector<std::pair<uint64_t, DiskId>> chosen;
   const auto choose = [&](DiskId id, const Index::Disk& disk) {
+    chosen.emplace_back(disk.since, id);
     excess -= static_cast<int64_t>(disk.stored_bytes);
     Patience& patience = watch(id, disk, now).patience;
-    if (!overdue_.insert_or_assign(id, disk.since).second) return;
+    if (std::exchange(patience.overdue, true)) return;
     patience.audit_at = std::max(patience.audit_at, now + kShortestAuditGap);
   };
-  absl::erase_if(overdue_, [this](const auto& chosen) {
-    const Index::Disk* disk = index_.find(chosen.first);
-    return disk == nullptr || disk->since != chosen.second;
-  });
   std::vector<std::pair<uint64_t, DiskId>> candidates;
   for (const auto& [id, disk] : index_.disks()) {
     const double disk_age = age(disk);
-    if (all || disk.lost_records > 0 || disk_age > kGreatestAge || overdue_.contains(id)) {
+    if (all || disk.lost_records > 0 || disk_age > kGreatestAge ||
+        watch(id, disk, now).patience.overdue) {
       choose(id, disk);
     } else if (disk_age > kKeptPart / 2) {
       candidates.emplace_back(disk.since, id);
@@ -78,13 +77,13 @@ void Reclaimer::choose_overdue(Time now) {
     std::ranges::pop_heap(candidates, std::greater());
     choose(candidates.back().second, *index_.find(candidates.back().second));
   }
+  return chosen;
 }
 
 void Reclaimer::ask() {
   const Time now = env_.now();
-  choose_overdue(now);
   std::vector<std::pair<uint64_t, DiskId>> overdue;
-  for (const auto& [id, since] : overdue_) {
+  for (const auto& [since, id] : choose_overdue(now)) {
     Watch& state = watches_.at(id);
     if (!state.owner || now < state.patience.ask_at) continue;
     state.patience.ask_at = now + kAskAgainAfter;
@@ -122,7 +121,7 @@ std::vector<DiskId> Reclaimer::choose_stragglers() {
     const Watch& state = watch(id, disk, now);
     const bool active =
         state.owner && state.owner->is_open() && now < state.stored_at + kQuietAfter;
-    if (now >= state.patience.audit_at && (!active || overdue_.contains(id))) {
+    if (now >= state.patience.audit_at && (!active || state.patience.overdue)) {
       due.emplace_back(state.patience.audit_at, id);
     }
   }

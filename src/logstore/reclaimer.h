@@ -28,7 +28,8 @@ class Reclaimer {
  private:
   // Starts afresh whenever the disk's oldest records are released.
   struct Patience {
-    uint64_t since = 0;  // Index::Disk::since
+    uint64_t since = 0;    // Index::Disk::since
+    bool overdue = false;  // it is to destage
     Time ask_at;
     Time audit_at;
     Duration audit_gap{};
@@ -42,7 +43,8 @@ class Reclaimer {
   Watch& watch(DiskId id, const Index::Disk& disk, Time now);
   // How far behind the head its oldest record is, as a part of the log.
   double age(const Index::Disk& disk) const;
-  void choose_overdue(Time now);
+  // Marks them, and gives each with its Index::Disk::since.
+  std::vector<std::pair<uint64_t, DiskId>> choose_overdue(Time now);
   void ask();
   std::vector<DiskId> choose_stragglers();
   Task<> audit(meta::Client meta, std::span<const DiskId> disks);
@@ -52,8 +54,6 @@ class Reclaimer {
   Index& index_;
   const Writer& writer_;
   absl::flat_hash_map<DiskId, Watch> watches_;
-  // The disks that are to destage, until their Index::Disk::since changes.
-  absl::flat_hash_map<DiskId, uint64_t> overdue_;
 };
 
 }  // namespace millpond::logstore

@@ -9,7 +9,8 @@
 //   older than the newest      its summary is good                  the summary is believed
 //                              its batches run to a closing one     they are believed
 //                              otherwise                            damage; keep what is good
-//   the newest                 its last batch is bad                torn tail: write over it
+//   the newest                 a batch is bad, and no later one     torn: write over it, or cover
+//                                says that it was durable             it if a good one follows
 //                              another batch's table is bad         damage; keep what is good
 //                              another batch's data is bad          those records are marked lost
 //                              its last batch closes it             its summary is written again

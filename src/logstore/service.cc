@@ -3,12 +3,13 @@
 #include "admission/governor.h"
 #include "base/probe.h"
 #include "cluster/figures.h"
-#include "io/sync.h"
 #include "logstore/compactor.h"
+#include "logstore/debt.h"
 #include "logstore/fences.h"
+#include "logstore/fetcher.h"
 #include "logstore/peers.h"
-#include "logstore/reader.h"
 #include "logstore/reclaimer.h"
+#include "logstore/sessions.h"
 #include "logstore/suspects.h"
 
 namespace millpond::logstore {
@@ -16,19 +17,6 @@ namespace {
 
 using log::Verdict;
 using ConnectionPtr = std::shared_ptr<rpc::Connection>;
-
-constexpr uint64_t kFetchMemoryBytes = 128 * kMiB;
-// A session that is not reported has been silent for at least this long, or since the start.
-constexpr Duration kSessionMemory = 10min;
-
-// The pool's reports are not in step with the log's, so a debt is reported for this long after it
-// is paid: what has moved from the log to the pool must never be missing from both.
-constexpr Duration kDebtMemory = 500ms;
-
-struct Renewal {
-  Time time;
-  uint64_t weight = 0;
-};
 
 // The log as recovery found it.
 struct Storage {
@@ -55,10 +43,8 @@ class Service::State {
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   admission::Grant grant(Time now);
-  uint64_t debt_to_report(Time now);
   Task<pb::RenewReply> renew(pb::RenewRequest request);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
-  Task<Rope> fetch(pb::FetchRequest request);
 
   rpc::Network& network_;
   Env& env_;
@@ -66,10 +52,10 @@ class Service::State {
   std::unique_ptr<Storage> storage_;
   Index& index_;
   Fences fences_;
-  absl::btree_map<SessionId, Renewal> renewals_;
+  Sessions sessions_;
   admission::Governor governor_;
-  std::deque<std::pair<Time, uint64_t>> debts_;  // as reported lately, highest and oldest first
-  Semaphore fetch_memory_{kFetchMemoryBytes};
+  Debt debt_;
+  Fetcher fetcher_;
   Peers peers_;
   Writer writer_;
   Reclaimer reclaimer_;
@@ -87,6 +73,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       index_(storage_->index),
       fences_(env_.now()),
       governor_(env_.now()),
+      debt_(storage_->space, index_),
+      fetcher_(env_, storage_->device, index_),
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
               std::bind_front(&State::answer, this)),
@@ -96,7 +84,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kAppend, std::bind_front(&State::append, this));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
-  router_.on(log::kFetch, std::bind_front(&State::fetch, this));
+  router_.on(log::kFetch, std::bind_front(&Fetcher::fetch, &fetcher_));
   router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_log() = report();
@@ -156,24 +144,17 @@ admission::Grant Service::State::grant(Time now) {
   if (!writer_.failure().empty()) return {};
   if (governor_.is_due(now)) {
     const Space& space = storage_->space;
-    admission::LogState log{.fill = space.fill(),
-                            .room_bytes = space.ordinary_bytes(),
-                            .live_credits = space.live_credits()};
-    for (const auto& [session, renewal] : renewals_) {
-      if (now < renewal.time + log::kLease) log.weight += renewal.weight;
-    }
-    governor_.update(now, log);
+    governor_.update(now, {.fill = space.fill(),
+                           .room_bytes = space.ordinary_bytes(),
+                           .live_credits = space.live_credits(),
+                           .weight = sessions_.weight(now)});
   }
   return governor_.grant();
 }
 
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
-  if (renewals_.insert_or_assign(request.session(), Renewal{now, request.weight()}).second) {
-    absl::erase_if(renewals_, [now](const auto& renewal) {
-      return renewal.second.time + kSessionMemory < now;
-    });
-  }
+  sessions_.note_renewal(request.session(), request.weight(), now);
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
@@ -203,38 +184,6 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   co_return reply;
 }
 
-Task<Rope> Service::State::fetch(pb::FetchRequest request) {
-  std::vector<Listing> wanted;
-  uint64_t data_bytes = 0;
-  for (const pb::RecordName& name : request.records()) {
-    const Entry* entry = index_.find(request.disk(), name.epoch(), name.seq());
-    if (entry == nullptr) continue;
-    wanted.push_back({request.disk(), name.epoch(), *entry});
-    data_bytes += entry->data_bytes();
-  }
-  if (data_bytes > log::kMaxFetchBytes ||
-      wanted.size() > log::kMaxFetchBytes / sizeof(log::RecordHeader)) {
-    throw Error(Code::kInvalid, "a fetch may ask for {} MiB at most", log::kMaxFetchBytes / kMiB);
-  }
-  const Semaphore::Permit memory = co_await fetch_memory_.acquire(data_bytes);
-  Rope reply;
-  for (Stored& record : co_await read_records(env_, storage_->device, index_, std::move(wanted))) {
-    if (record.listing.entry.lost) continue;
-    reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
-    if (!record.data.empty()) reply.push_back(std::move(record.data));
-  }
-  co_return reply;
-}
-
-uint64_t Service::State::debt_to_report(Time now) {
-  const uint64_t debt =
-      storage_->space.live_pool_bytes() + index_.disks().size() * admission::kPoolBytesPerDestage;
-  while (!debts_.empty() && debts_.back().second <= debt) debts_.pop_back();
-  debts_.emplace_back(now, debt);
-  while (debts_.front().first + kDebtMemory < now) debts_.pop_front();
-  return debts_.front().second;
-}
-
 pb::LogReport Service::State::report() {
   pb::LogReport report;
   report.set_node(options_.node);
@@ -245,14 +194,9 @@ pb::LogReport Service::State::report() {
   report.set_failure(writer_.failure());
   report.set_damaged(writer_.damaged());
   const Time now = env_.now();
-  report.set_debt_bytes(debt_to_report(now));
+  report.set_debt_bytes(debt_.bytes_to_report(now));
   report.set_share(grant(now).share);
-  for (const auto& [session, renewed] : renewals_) {
-    if (renewed.time + kSessionMemory < now) continue;
-    pb::Renewal& renewal = *report.add_renewals();
-    renewal.set_session(session);
-    renewal.set_age_ms(static_cast<uint32_t>((now - renewed.time) / 1ms));
-  }
+  sessions_.describe(report, now);
   return report;
 }
 
