@@ -4,6 +4,7 @@
 
 #include "bench/histogram.h"
 #include "pool/client.h"
+#include "pool/writer.h"
 #include "poolstore/service.h"
 #include "poolstore/store.h"
 #include "sim/world/open_handshake.h"

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "io/task_group.h"
 #include "meta/catalog.h"
+#include "pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {

@@ -10,6 +10,7 @@
 
 #include "disk/batch.h"
 #include "disk/stack.h"
+#include "pool/writer.h"
 
 namespace millpond::disk {
 

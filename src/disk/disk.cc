@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cleaner/rewrite.h"
 #include "meta/catalog.h"
+#include "pool/writer.h"
 
 namespace millpond::disk {
 

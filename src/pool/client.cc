@@ -35,13 +35,7 @@ Task<> erase_copies(Peers& peers, NodeId node, std::vector<StoredSegment> segmen
 }
 
 Task<> greet(Peers& peers, NodeId node) {
-  pb::PoolPingRequest request;
-  request.set_node(node);
-  try {
-    co_await peers.caller(node, Lane::kSmall).call(kPing, std::move(request), 2s);
-  } catch (const Error&) {
-    probe("pool.greeting_lost");
-  }
+  if (!co_await attempt(peers.ping(node, 2s))) probe("pool.greeting_lost");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// What a Client and its Writers share.
+// What a Client, its Writers and its Prefetchers share. Private to src/pool.
 #pragma once
 
 #include <set>

@@ -20,6 +20,12 @@ rpc::Caller& Peers::caller(NodeId node, Lane lane) {
                        lane == Lane::kBackground ? background_pace_ : 0);
 }
 
+Task<pb::PoolPingReply> Peers::ping(NodeId node, Duration timeout) {
+  pb::PoolPingRequest request;
+  request.set_node(node);
+  co_return co_await caller(node, Lane::kSmall).call(kPing, std::move(request), timeout);
+}
+
 Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit) {
   pb::InventoryRequest request;
   request.set_node(node);

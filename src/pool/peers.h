@@ -56,6 +56,7 @@ class Peers {
   // Throws kUnavailable if the directory has no such node.
   rpc::Caller& caller(NodeId node, Lane lane);
 
+  Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);
   Task<Inventory> inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit);
 
  private:

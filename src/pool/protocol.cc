@@ -19,7 +19,7 @@ std::string encode_list(std::span<const T> items) {
 
 template <Fixed T>
 std::vector<T> decode_list(const std::string& bytes) {
-  const ByteSpan all(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  const ByteSpan all = bytes_in(bytes);
   std::vector<T> items;
   for (size_t at = 0; at < all.size(); at += sizeof(T)) items.push_back(load<T>(all, at));
   return items;

@@ -1,3 +1,5 @@
+#include "pool/writer.h"
+
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
@@ -29,14 +31,10 @@ Rope seal_and_encode(Address address, const std::vector<Block>& blocks) {
   return body;
 }
 
-// Whether the node is backlogged. Throws if it is in no state to finish a write.
-Task<bool> ping(Peers& peers, NodeId node) {
+// Throws if the node is in no state to finish a write.
+Task<bool> is_backlogged(Peers& peers, NodeId node) {
   if (!peers.is_up(node)) throw Error(Code::kUnavailable, "the node is down");
-  pb::PoolPingRequest request;
-  request.set_node(node);
-  const pb::PoolPingReply reply =
-      co_await peers.caller(node, Lane::kSmall).call(kPing, std::move(request), kPingTimeout);
-  co_return reply.backlogged();
+  co_return (co_await peers.ping(node, kPingTimeout)).backlogged();
 }
 
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
@@ -50,7 +48,7 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, Transfer transfer, const R
   call.spawn(deliver(caller.call(kWrite, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
-      co_await ping(peers, transfer.node);
+      co_await is_backlogged(peers, transfer.node);
     }
   }
   co_return std::move(*result);
@@ -67,7 +65,7 @@ Task<> send_copy(Peers& peers, Transfer transfer, const Rope& body) {
       probe("pool.write_backlogged");
       do {
         co_await env.sleep(100ms + 1ms * (env.random() % 400));
-      } while (co_await ping(peers, transfer.node));
+      } while (co_await is_backlogged(peers, transfer.node));
     }
     health.writes.succeeded();
   } catch (const Error& error) {

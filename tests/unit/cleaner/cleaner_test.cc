@@ -1,4 +1,5 @@
 #include "cleaner/census.h"
+#include "pool/writer.h"
 #include "site.h"
 
 namespace millpond::cleaner {

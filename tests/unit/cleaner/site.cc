@@ -1,6 +1,7 @@
 #include "site.h"
 
 #include "cleaner/census.h"
+#include "pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {

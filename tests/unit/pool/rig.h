@@ -8,6 +8,7 @@
 
 #include "pool/client.h"
 #include "pool/copy_reader.h"
+#include "pool/writer.h"
 #include "poolstore/service.h"
 #include "repair/check.h"
 #include "repair/repair.h"

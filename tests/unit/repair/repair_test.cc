@@ -1,3 +1,4 @@
+#include "pool/writer.h"
 #include "repair/settle.h"
 #include "unit/pool/rig.h"
 #include "unit/probe_count.h"
