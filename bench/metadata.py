@@ -16,7 +16,8 @@ import time
 from contextlib import contextmanager
 from typing import Iterator
 
-from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, usage_of, wait_until
+from procfs import task
+from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, wait_until
 
 IMAGES = 30
 NAMES_PER_COMMAND = 20000
@@ -38,8 +39,8 @@ class Site:
         self.pids = {role: [] for role in self.pids}
 
     def usage(self, role: str) -> tuple[float, int]:
-        usages = [usage_of(pid) for pid in self.pids[role]]
-        return sum(seconds for seconds, _ in usages), sum(size for _, size in usages)
+        tasks = [task(pid) for pid in self.pids[role]]
+        return sum(t.cpu_seconds for t in tasks), sum(t.resident_bytes for t in tasks)
 
     @contextmanager
     def timed(self, what: str) -> Iterator[None]:
@@ -126,7 +127,7 @@ def main() -> None:
             time.sleep(30)
         measure_commands(site, names)
         for rate in options.commit_rates:
-            program = next(BUILD.glob("bench/**/metadata_commits/metadata_commits"))
+            program = BUILD / "bench" / "metadata_commits" / "metadata_commits"
             with site.timed(f"{rate} commits a second"):
                 subprocess.run([program, cluster.config, str(rate), "10"], check=True)
         measure_failures(site, len(names))

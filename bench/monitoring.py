@@ -8,7 +8,8 @@ import argparse
 import time
 from typing import Any
 
-from scratch_cluster import Cluster, scratch_cluster, usage_of
+from procfs import task
+from scratch_cluster import Cluster, scratch_cluster
 from watching import fetch, setting, start_browser
 
 IMAGES = 30
@@ -22,9 +23,9 @@ ACTIONS = {
 
 def print_cpu(cluster: Cluster, title: str, seconds: float) -> None:
     pids = {name: p["pid"] for name, p in cluster.processes().items() if name in SHOWN}
-    before = {name: usage_of(pid)[0] for name, pid in pids.items()}
+    before = {name: task(pid).cpu_seconds for name, pid in pids.items()}
     time.sleep(seconds)
-    shares = (f"{n} {(usage_of(p)[0] - before[n]) / seconds:.2%}" for n, p in pids.items())
+    shares = (f"{n} {(task(p).cpu_seconds - before[n]) / seconds:.2%}" for n, p in pids.items())
     print(f"{title}: {', '.join(shares)}", flush=True)
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import resource
 import sys
 import tempfile
@@ -13,17 +12,9 @@ from typing import Iterator
 sys.path.append(str(Path(__file__).parents[1] / "tests" / "cluster"))
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, wait_until  # noqa: E402
 
-__all__ = ["BUILD", "KIB", "MIB", "Cluster", "assert_same", "scratch_cluster", "usage_of",
-           "wait_until"]
+__all__ = ["BUILD", "KIB", "MIB", "Cluster", "assert_same", "scratch_cluster", "wait_until"]
 
 BUILD = Path(MILLPOND).parent
-
-
-def usage_of(pid: int) -> tuple[float, int]:
-    """A process's CPU time in seconds, and its resident bytes."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    return seconds, int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
 
 
 @contextmanager

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is e7bae3b3cd2442eedc22bc6ebc06072059ef544c. Later speed is measured against it.
+`baseline` is commit e7bae3b3cd2442eedc22bc6ebc06072059ef544c. Later speed is measured against it.
 
 The storm of 600 desktops for 20 s, on a quiet 32-core virtual machine. The first three runs were taken
 together. The last three were taken later on the same kind of machine, in turns with febe784.

@@ -15,7 +15,7 @@ from typing import Callable
 from .results import Results, Run
 from .rows import Metrics, Row, Settings, all_rows
 from .stores import Ceph, Millpond, Store
-from .tools import MIB, REPOSITORY, Failure, build, build_floor, commit_of
+from .tools import BASELINE, MIB, REPOSITORY, Failure, build, build_floor, commit_of
 
 PEERS = ["head", "baseline", "ceph", "floor", "disk"]
 
@@ -71,7 +71,7 @@ def prepare(name: str, arguments: argparse.Namespace, settings: Settings) -> Pee
         script, driver = arguments.folder / "ceph-cluster", from_head("rbd-storm")
         store = Ceph(script, driver, scratch, arguments.ceph_osds, arguments.ceph_order)
     else:
-        binary = from_head("millpond") if name == "head" else build(name, "millpond", scratch)
+        binary = from_head("millpond") if name == "head" else build(BASELINE, "millpond", scratch)
         store = Millpond(binary, scratch, arguments.written_mib * MIB)
     return lambda row: partial(row.store, settings, store)
 
@@ -84,7 +84,7 @@ def describe(arguments: argparse.Namespace) -> dict[str, str]:
         "head": f"the build in {arguments.build}" if arguments.build else commit_of("HEAD"),
     }
     if "baseline" in arguments.peers:
-        about["baseline"] = commit_of("baseline")
+        about["baseline"] = commit_of(BASELINE)
     return about
 
 

@@ -14,9 +14,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Callable, Iterator, Sequence
 
+from procfs import device_under, task
+
 from .fio import Result, fio
 from .stores import FioTarget, Store
-from .tools import GIB, MIB, Failure, cpu_seconds, device_counts, run
+from .tools import GIB, MIB, Failure, run
 
 Metrics = dict[str, float]
 
@@ -125,22 +127,25 @@ def make_image(store: Store, size: int) -> None:
 
 def with_device_speed(settings: Settings, write: Callable[[], Result]) -> tuple[Result, float]:
     """Also returns the MiB a second that reached the device meanwhile."""
-    before = device_counts(settings.scratch).written_bytes
+    before = device_under(settings.scratch).written_bytes
     result = write()
-    written = device_counts(settings.scratch).written_bytes - before
+    written = device_under(settings.scratch).written_bytes - before
     return result, written / MIB / (result.requests / result.per_second)
+
+
+def cpu_seconds(store: Store) -> float:
+    return sum(task(pid).cpu_seconds for pid in store.processes().values())
 
 
 def write_to_clones(settings: Settings, store: Store, stem: str, **shape: object) -> Metrics:
     clones = store.clone("golden", stem, DISKS)
-    pids = store.processes().values()
-    before = cpu_seconds(pids)
+    before = cpu_seconds(store)
     options = {"rw": "randwrite", "iodepth": DEPTH, **shape, **settings.timed()}
     result, device = with_device_speed(settings, partial(fio, clones, store.env, **options))
     store.finish_writes(store.clone_names(stem, DISKS))
     return {
         "writes/s": result.per_second,
-        "server CPU a write, us": (cpu_seconds(pids) - before) * 1e6 / result.requests,
+        "server CPU a write, us": (cpu_seconds(store) - before) * 1e6 / result.requests,
         DEVICE_WRITES: device,
     }
 
@@ -188,9 +193,9 @@ def read_each_block_once(
     settings: Settings, targets: Sequence[FioTarget], env: dict[str, str], depth: int = DEPTH
 ) -> Metrics:
     """With less than one device read for each, a cache has served some."""
-    before = device_counts(settings.scratch).reads
+    before = device_under(settings.scratch).reads
     result = fio(targets, env, rw="randread", bs="4k", iodepth=depth, runtime=settings.seconds)
-    reads = device_counts(settings.scratch).reads - before
+    reads = device_under(settings.scratch).reads - before
     return {"reads/s": result.per_second, "device reads for each": reads / result.requests}
 
 

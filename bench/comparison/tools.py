@@ -5,10 +5,11 @@ from __future__ import annotations
 import os
 import subprocess
 from pathlib import Path
-from typing import Iterable, Mapping, NamedTuple
+from typing import Mapping
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 MIB, GIB = 1 << 20, 1 << 30
+BASELINE = "e7bae3b"  # see journal/baseline.md
 
 
 class Failure(Exception):
@@ -30,30 +31,6 @@ def run(*command: object, env: Mapping[str, str] | None = None) -> str:
     return result.stdout
 
 
-def cpu_seconds(pids: Iterable[int]) -> float:
-    """What these processes have used so far, with all their threads."""
-    ticks = 0
-    for pid in pids:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        ticks += int(fields[11]) + int(fields[12])
-    return ticks / os.sysconf("SC_CLK_TCK")
-
-
-class DeviceCounts(NamedTuple):
-    reads: int  # before the kernel merged any
-    written_bytes: int
-
-
-def device_counts(folder: Path) -> DeviceCounts:
-    """What the folder's block device has done so far, for anyone. Zeros if it has none."""
-    device = folder.stat().st_dev
-    counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-    if not counters.exists():
-        return DeviceCounts(0, 0)
-    fields = [int(field) for field in counters.read_text().split()]
-    return DeviceCounts(fields[0] + fields[1], fields[6] * 512)
-
-
 def write_zeros(file: Path, offset: int, size: int) -> None:
     place = [f"of={file}", "bs=4M", f"seek={offset}B", f"count={size}B"]
     run("dd", "if=/dev/zero", *place, "oflag=direct", "conv=fsync,notrunc")
@@ -63,7 +40,7 @@ def commit_of(revision: str) -> str:
     try:
         return run("git", "-C", REPOSITORY, "rev-parse", "--short", f"{revision}^0").strip()
     except Failure:
-        raise Failure(f"this checkout has no {revision}: try `git fetch --tags`") from None
+        raise Failure(f"this checkout has no {revision}: try `git fetch --unshallow`") from None
 
 
 def build(revision: str, target: str, scratch: Path) -> Path:

@@ -4,40 +4,41 @@ from __future__ import annotations
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
-TICKS = os.sysconf("SC_CLK_TCK")
-SECTOR = 512
+sys.path.append(str(Path(__file__).parents[1]))
+
+from procfs import TICKS, device_under, task  # noqa: E402
 
 
-def rows(path: str | Path) -> list[list[str]]:
+def rows(path: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
 
 
 def thread_seconds(pid: int) -> dict[str, float]:
     """Threads of one name are added up."""
     seconds: dict[str, float] = {}
-    for thread in Path(f"/proc/{pid}/task").glob("*"):
+    for folder in Path(f"/proc/{pid}/task").glob("*"):
         try:
-            head, _, tail = (thread / "stat").read_text().rpartition(")")
+            thread = task(pid, int(folder.name))
         except OSError:
             continue  # it has just ended
-        name = head.partition("(")[2].rstrip("-0123456789")
-        seconds[name] = seconds.get(name, 0) + sum(map(int, tail.split()[11:13])) / TICKS
+        name = thread.name.rstrip("-0123456789")
+        seconds[name] = seconds.get(name, 0) + thread.cpu_seconds
     return seconds
 
 
 class Usage:
     def __init__(self, data: Path, processes: dict[str, subprocess.Popen[bytes]]) -> None:
-        device = data.stat().st_dev
-        self.device = [str(os.major(device)), str(os.minor(device))]
+        self.data = data
         self.processes = processes
         self.samples: list[dict[str, Any]] = []
 
     def sample(self, second: int) -> None:
         user, nice, system, _, _, irq, softirq, stolen = map(int, rows("/proc/stat")[0][1:9])
-        disk = next((row for row in rows("/proc/diskstats") if row[:2] == self.device), ["0"] * 14)
+        disk = device_under(self.data)
         links = [row for row in rows("/proc/net/dev")[2:] if row[0] != "lo"]
         self.samples.append(
             {
@@ -45,10 +46,10 @@ class Usage:
                 "cores": os.cpu_count(),
                 "busy_seconds": (user + nice + system + irq + softirq) / TICKS,
                 "stolen_seconds": stolen / TICKS,
-                "disk_read_bytes": int(disk[5]) * SECTOR,
-                "disk_written_bytes": int(disk[9]) * SECTOR,
-                "disk_writes": int(disk[7]),
-                "disk_write_seconds": int(disk[10]) / 1000,
+                "disk_read_bytes": disk.read_bytes,
+                "disk_written_bytes": disk.written_bytes,
+                "disk_writes": disk.writes,
+                "disk_write_seconds": disk.write_seconds,
                 "received_bytes": {link[0]: int(link[1]) for link in links},
                 "sent_bytes": {link[0]: int(link[9]) for link in links},
                 "threads": {
