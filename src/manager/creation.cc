@@ -76,6 +76,7 @@ Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> o
     mould.parent = (co_await read_layer(reader, mould.snapshot.record.layer())).record;
     mould.disk.set_size(mould.snapshot.record.size());
     mould.disk.set_origin_layer(mould.parent->id());
+    mould.disk.set_origin_disk(source.record.id());
   }
   std::vector<Task<bool>> commits;
   for (const auto names : in_pieces(missing, kDisksPerCommit)) {

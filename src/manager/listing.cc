@@ -109,8 +109,7 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   Usage usage;
   if (!request.brief()) usage = co_await Usage::read(reader);
   pb::DiskInfo info = describe(disk, usage);
-  const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
-  if (!paths.empty()) info.set_parent(paths.begin()->second);
+  info.set_parent(co_await present_origin(reader, disk));
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()});
     if (freed) info.set_exclusive_bytes(freed->front());
@@ -129,11 +128,14 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
   std::vector<LayerId> layers;
   layers.reserve(snapshots.size());
   for (const auto& snapshot : snapshots) layers.push_back(snapshot.record.layer());
-  const Usage usage = co_await Usage::read(reader);
-  const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
+  Usage usage;
   absl::flat_hash_map<LayerId, uint32_t> clones;
-  co_await reader.scan<pb::Disk>(meta::disks(),
-                                 [&](const pb::Disk& other) { ++clones[other.origin_layer()]; });
+  if (!request.brief()) {
+    usage = co_await Usage::read(reader);
+    co_await reader.scan<pb::Disk>(meta::disks(),
+                                   [&](const pb::Disk& other) { ++clones[other.origin_layer()]; });
+  }
+  const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
 
   pb::SnapshotList list;
   for (const auto& [snapshot, revision] : snapshots) {

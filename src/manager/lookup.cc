@@ -67,6 +67,25 @@ Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader,
   co_return paths;
 }
 
+Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk) {
+  if (disk.origin().empty()) co_return "";
+  const meta::Path path = meta::parse_path(disk.origin());
+  DiskId id = disk.origin_disk();
+  if (id == 0) {
+    const auto ref = co_await reader.get(meta::disk_names() / path.disk);
+    if (ref) id = ref->record.disk();
+  }
+  const auto snapshot = co_await reader.get(meta::snapshots(id) / path.snapshot);
+  if (snapshot && snapshot->record.layer() == disk.origin_layer()) {
+    const auto image = co_await reader.get(meta::disks() / id);
+    if (image) co_return image->record.name() + "@" + path.snapshot;
+  }
+  if (disk.origin_disk() != 0) co_return disk.origin();
+  // Only a scan tells whether the image of a clone made by 0.1.0 was renamed or removed.
+  const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
+  co_return paths.empty() ? disk.origin() : paths.begin()->second;
+}
+
 Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks) {
   std::set<LayerId> layers;
   for (const Result<pb::Disk>& disk : disks) {

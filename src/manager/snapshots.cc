@@ -128,6 +128,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   if (target.snapshot.disk() != disk.id()) {
     disk.set_origin(target.path);
     disk.set_origin_layer(parent.id());
+    disk.set_origin_disk(target.snapshot.disk());
   }
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);

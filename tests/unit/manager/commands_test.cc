@@ -185,6 +185,34 @@ TEST_F(Commands, BriefInfoNamesTheOwnerAndLeavesOutWhatTakesAScan) {
   EXPECT_EQ(brief.snapshots(), 0U);
 }
 
+// A record that cannot be decoded stops any scan that meets it.
+TEST_F(Commands, BriefReportsReadNothingOfUnrelatedDisks) {
+  desktops(2);
+  snapshot("desk-0001@now");
+  pb::Disk released = disk("desk-0002");
+  released.clear_origin_disk();
+  put(meta::disks() / released.id(), released);
+  pb::CommitRequest commit;
+  commit.add_puts()->set_key((meta::snapshots(1) / "unreadable").text);
+  store.commit_now(commit);
+  const auto briefly = [](const std::string& name) {
+    auto request = about<pb::DiskInfoRequest>(name);
+    request.set_brief(true);
+    return request;
+  };
+  EXPECT_EQ(ask(admin::kDiskInfo, briefly("desk-0002")).parent(), "golden@v1");
+  auto rename = about<pb::RenameRequest>("golden");
+  rename.set_new_name("old");
+  ask(admin::kRename, rename);
+  EXPECT_EQ(ask(admin::kDiskInfo, briefly("desk-0001")).parent(), "old@v1");
+  EXPECT_EQ(ask(admin::kListSnapshots, briefly("desk-0001")).snapshots(0).name(), "now");
+
+  commit.add_erases(commit.puts(0).key());
+  commit.clear_puts();
+  store.commit_now(commit);
+  EXPECT_EQ(ask(admin::kDiskInfo, briefly("desk-0002")).parent(), "old@v1");
+}
+
 TEST_F(Commands, AClonesParentFollowsTheRenamingOfItsImage) {
   desktops(1);
   auto rename = about<pb::RenameRequest>("golden");
