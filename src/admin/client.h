@@ -28,7 +28,11 @@ class Client {
   Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
     constexpr bool kChanges = requires { request.mutable_intent(); };
     const auto encode = [&]([[maybe_unused]] const pb::Intent& intent) {
-      if constexpr (kChanges) *request.mutable_intent() = intent;
+      if constexpr (kChanges) {
+        const uint64_t chosen = request.intent().id();
+        *request.mutable_intent() = intent;
+        if (chosen != 0) request.mutable_intent()->set_id(chosen);
+      }
       return rpc::encode(request);
     };
     const Answer answer = co_await send(method.id, kChanges, encode);

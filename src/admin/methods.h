@@ -32,6 +32,9 @@ inline constexpr rpc::Method<pb::LimitsRequest, pb::Limits> kSetLimits{0x061a};
 inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AdminDone> kAcceptLoss{0x061b};
 // Lets a host read the disks while they are in use elsewhere, and take each by writing to it.
 inline constexpr rpc::Method<pb::MigrateRequest, pb::Outcomes> kMigrate{0x061c};
+// Keeps a temporary disk or snapshot, which managers remove once this stops. Throws kNotFound if
+// there is none. See admin/renewal.h.
+inline constexpr rpc::Method<pb::RenewalRequest, pb::AdminDone> kRenew{0x061d};
 
 inline constexpr rpc::Method<pb::SnapshotRequest, pb::AdminDone> kCreateSnapshot{0x0620};
 inline constexpr rpc::Method<pb::DiskInfoRequest, pb::SnapshotList> kListSnapshots{0x0621};

@@ -1,6 +1,4 @@
 // `disk export-diff` and `disk import-diff`.
-#include <absl/cleanup/cleanup.h>
-
 #include <fstream>
 #include <iostream>
 
@@ -9,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/staging.h"
+#include "cli/temporary.h"
 #include "cli/vm_arguments.h"
 
 namespace millpond::cli {
@@ -126,20 +125,21 @@ pb::AdoptRequest plan_import(Context& context, const std::string& name,
       label.base, label.base_identity, name);
 }
 
-void create_staged(Context& context, const pb::AdoptRequest& plan, uint64_t size) {
+void create_staged(Context& context, const Temporary& staged, const pb::AdoptRequest& plan,
+                   uint64_t size) {
   if (plan.base().empty()) {
     pb::CreateDiskRequest create;
-    create.set_name(plan.staged());
+    create.set_name(staged.name);
     create.set_size(size);
-    context.call(admin::kCreateDisk, create);
+    context.call(admin::kCreateDisk, staged.creating(create));
     return;
   }
   pb::CloneRequest clone;
   clone.set_snapshot(plan.base());
-  clone.set_name(plan.staged());
-  context.call(admin::kClone, clone);
+  clone.set_name(staged.name);
+  context.call(admin::kClone, staged.creating(clone));
   pb::ResizeRequest resize;
-  resize.set_name(plan.staged());
+  resize.set_name(staged.name);
   resize.set_size(size);
   context.call(admin::kResize, resize);
 }
@@ -165,19 +165,21 @@ void import_diff(Context& context, const BackupArguments& arguments) {
     return fmt::print(stderr, "{} is that snapshot already: nothing was imported.\n", had);
   }
   pb::AdoptRequest plan = plan_import(context, arguments.name, label);
-  plan.set_staged(temporary_name("importing"));
-  const std::string uri = nbd_uri({.name = plan.staged(), .socket = local_socket(context)});
+  const Temporary staged("importing");
+  plan.set_staged(staged.name);
+  plan.set_made_by(staged.intent);
+  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
 
-  defer_interrupts();
-  absl::Cleanup undo = [&] { discard(context, plan.staged()); };
-  create_staged(context, plan, label.size);
   uint64_t bytes = 0;
-  {
+  const auto fill = [&] {
     Progress progress;
     bytes = backup::apply(reader, uri, shown_on(progress, "Importing " + plan.snapshot()));
-  }
-  context.call(admin::kAdopt, plan, "Destaging");
-  std::move(undo).Cancel();
+  };
+  const auto create = [&] { create_staged(context, staged, plan, label.size); };
+  with_temporary(context, staged, create, [&] {
+    fill();
+    context.call(admin::kAdopt, plan, "Destaging");
+  });
   fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(), human_size(bytes),
              whole.elapsed_seconds());
 }

@@ -2,13 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <random>
 #include <thread>
 
-#include "cli/output.h"
 #include "os/descriptor.h"
 #include "os/files.h"
 
@@ -16,6 +16,8 @@ namespace millpond::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kExportFolder = ".millpond-export";
 
 volatile std::sig_atomic_t interrupted = 0;
 
@@ -31,6 +33,36 @@ Task<> find_socket(Env& env, const pb::ClusterStatus& status, std::string& socke
   throw Error(Code::kUnavailable,
               "no host's socket is open to you on this machine. Run this where a host "
               "is up (`millpond host ls`), as a user who may use its socket");
+}
+
+pb::DiskInfoRequest briefly(const std::string& disk) {
+  pb::DiskInfoRequest request;
+  request.set_name(disk);
+  request.set_brief(true);
+  return request;
+}
+
+// Removes what killed exports have left in `parent`. An export locks a file in its folder, and only
+// then puts a byte in it.
+void sweep_export_folders(const fs::path& parent) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(parent, ignored)) {
+    if (!entry.path().filename().string().starts_with(kExportFolder)) continue;
+    const fs::path lock = entry.path() / entry.path().filename();
+    const os::Descriptor fd(open(lock.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (fd && lseek(fd.get(), 0, SEEK_END) == 1 && flock(fd.get(), LOCK_EX | LOCK_NB) == 0) {
+      fs::remove_all(entry.path(), ignored);
+    }
+  }
+}
+
+// Keeps sweeps away while the result is open. Where files cannot be locked, it stays empty.
+os::Descriptor claim_export_folder(const fs::path& folder) {
+  const fs::path lock = folder / folder.filename();
+  os::Descriptor fd(
+      os::must(open(lock.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "write", lock.native()));
+  if (flock(fd.get(), LOCK_EX) == 0) os::must(ftruncate(fd.get(), 1), "write", lock.native());
+  return fd;
 }
 
 }  // namespace
@@ -72,26 +104,8 @@ void call_once_idle(const std::function<pb::Outcomes()>& call) {
   }
 }
 
-void discard(Context& context, const std::string& name) {
-  const bool is_snapshot = name.contains('@');
-  pb::RemoveRequest request;
-  request.add_names(name);
-  try {
-    call_once_idle([&] {
-      return context.call(is_snapshot ? admin::kRemoveSnapshots : admin::kRemoveDisks, request,
-                          "Cleaning up");
-    });
-  } catch (const Error& error) {
-    if (error.code() == Code::kNotFound) return;
-    complain(fmt::format("{}\nOnce that is mended, run `millpond {} rm {}`", error.what(),
-                         is_snapshot ? "snapshot" : "disk", name));
-  }
-}
-
 pb::DiskInfo disk_info(Context& context, const std::string& name) {
-  pb::DiskInfoRequest request;
-  request.set_name(name);
-  return context.call(admin::kDiskInfo, request);
+  return context.call(admin::kDiskInfo, briefly(name));
 }
 
 void require_free_name(Context& context, const std::string& name) {
@@ -125,9 +139,7 @@ void require_writable(const fs::path& file, bool overwrite) {
 }
 
 pb::SnapshotList snapshots_of(Context& context, const std::string& disk) {
-  pb::DiskInfoRequest request;
-  request.set_name(disk);
-  return context.call(admin::kListSnapshots, request);
+  return context.call(admin::kListSnapshots, briefly(disk));
 }
 
 pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
@@ -152,12 +164,14 @@ void write_durably(const fs::path& file, const std::function<void()>& write) {
 
 void write_whole(const fs::path& file, const std::function<void(const fs::path&)>& write) {
   // A VMDK records its own name, so the unfinished file has the final one, in another folder.
-  const fs::path folder = file.parent_path() / temporary_name(".millpond-export");
+  const fs::path folder = file.parent_path() / temporary_name(kExportFolder);
+  sweep_export_folders(file.parent_path());
   fs::create_directory(folder);
   const absl::Cleanup tidy = [&] {
     std::error_code ignored;
     fs::remove_all(folder, ignored);
   };
+  const os::Descriptor claim = claim_export_folder(folder);
   const fs::path unfinished = folder / file.filename();
   write_durably(unfinished, [&] {
     write(unfinished);

@@ -17,10 +17,8 @@ std::string temporary_name(std::string_view purpose);
 std::string local_socket(Context& context);
 // A client that has just left may count as present for a moment.
 void call_once_idle(const std::function<pb::Outcomes()>& call);
-// Removes a disk or a snapshot. It is for cleaning up, so it does not throw.
-void discard(Context& context, const std::string& name);
 
-// These throw kNotFound.
+// These leave out what takes a scan of the site, and throw kNotFound.
 pb::DiskInfo disk_info(Context& context, const std::string& name);
 pb::SnapshotList snapshots_of(Context& context, const std::string& disk);
 pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);

@@ -1,11 +1,10 @@
 #include "cli/transfer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/wording.h"
 #include "cli/output.h"
 #include "cli/progress.h"
 #include "cli/staging.h"
+#include "cli/temporary.h"
 #include "cli/vm_arguments.h"
 #include "meta/catalog.h"
 
@@ -42,25 +41,26 @@ void import_disk(Context& context, const Transfer& transfer) {
   const Image image = inspect_image(transfer.file, transfer.format, transfer.trust);
   if (image.size == 0) throw Error(Code::kInvalid, "{} is empty", transfer.file);
   require_free_name(context, transfer.name);
-  const Attachment unfinished{.name = temporary_name("importing"), .socket = local_socket(context)};
-
-  defer_interrupts();
-  pb::CreateDiskRequest create;
-  create.set_name(unfinished.name);
-  create.set_size(image.size);
-  context.call(admin::kCreateDisk, create);
-  absl::Cleanup undo = [&] { discard(context, unfinished.name); };
-
-  copy("Importing " + transfer.name, image, {.location = nbd_uri(unfinished), .format = "raw"},
-       Target::kZeroedDisk);
-  pb::DetachRequest detach;
-  detach.add_names(unfinished.name);
-  call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
-  pb::RenameRequest rename;
-  rename.set_name(unfinished.name);
-  rename.set_new_name(transfer.name);
-  context.call(admin::kRename, rename);
-  std::move(undo).Cancel();
+  const Temporary staged("importing");
+  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+  const auto create = [&] {
+    pb::CreateDiskRequest request;
+    request.set_name(staged.name);
+    request.set_size(image.size);
+    context.call(admin::kCreateDisk, staged.creating(request));
+  };
+  with_temporary(context, staged, create, [&] {
+    copy("Importing " + transfer.name, image, {.location = uri, .format = "raw"},
+         Target::kZeroedDisk);
+    pb::DetachRequest detach;
+    detach.add_names(staged.name);
+    call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
+    pb::RenameRequest rename;
+    rename.set_name(staged.name);
+    rename.set_new_name(transfer.name);
+    rename.set_made_by(staged.intent);
+    context.call(admin::kRename, rename);
+  });
   fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
              human_size(image.size), image.format, whole.elapsed_seconds());
 }
@@ -71,23 +71,25 @@ void export_disk(Context& context, const Transfer& transfer) {
   const fs::path file = fs::weakly_canonical(fs::absolute(transfer.file));
   const std::string format = declared_format(transfer.file, transfer.format).value_or("raw");
   require_writable(file, transfer.overwrite);
-  Attachment source{.name = transfer.name, .socket = local_socket(context)};
-
-  defer_interrupts();
-  // A disk is read through a snapshot, so that its guest may go on writing, on any host.
+  const std::string socket = local_socket(context);
+  const auto write_from = [&](const std::string& snapshot) {
+    const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
+                      .format = "raw",
+                      .size = snapshot_info(context, meta::parse_path(snapshot)).size()};
+    write_image("Exporting " + transfer.name, image, file, format);
+  };
   if (path.snapshot.empty()) {
-    source.name += "@" + temporary_name("exporting");
+    // A disk is read through a snapshot, so that its guest may go on writing, on any host.
+    const Temporary source(path.disk + "@exporting");
     pb::SnapshotRequest request;
     request.set_snapshot(source.name);
-    context.call(admin::kCreateSnapshot, request);
+    with_temporary(
+        context, source, [&] { context.call(admin::kCreateSnapshot, source.creating(request)); },
+        [&] { write_from(source.name); });
+  } else {
+    defer_interrupts();
+    write_from(transfer.name);
   }
-  const absl::Cleanup tidy = [&] {
-    if (path.snapshot.empty()) discard(context, source.name);
-  };
-  const Image image{.location = nbd_uri(source),
-                    .format = "raw",
-                    .size = snapshot_info(context, meta::parse_path(source.name)).size()};
-  write_image("Exporting " + transfer.name, image, file, format);
   fmt::print(stderr, "Exported {}: 100% ({}) in {:.1f} s.\n", transfer.name, format,
              whole.elapsed_seconds());
 }

@@ -34,7 +34,7 @@ class Disk {
   Task<> zero(uint64_t offset, uint64_t length);
 
   // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over.
-  Task<> snapshot(std::string name, uint64_t intent, meta::Era era, Time cut_by);
+  Task<> snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era, Time cut_by);
   Task<> share_cut(SharedCut cut);
   // Throws kStale unless the order is for the layer that is filling.
   Task<pb::Cleaned> clean(pb::Cleaning order);

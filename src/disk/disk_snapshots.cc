@@ -24,7 +24,8 @@ Task<Tenure::Lock> Disk::lock_for_cut() {
   co_return lock;
 }
 
-Task<> Disk::snapshot(std::string name, uint64_t intent, meta::Era era, Time cut_by) {
+Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era,
+                      Time cut_by) {
   const Tenure::Lock lock = co_await lock_for_cut();
   pb::Layer next;
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
@@ -39,6 +40,7 @@ Task<> Disk::snapshot(std::string name, uint64_t intent, meta::Era era, Time cut
     cut.set_through(appender_->acknowledged());
     transaction.expect(meta::layers() / top.record.id(), top.revision);
     next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent);
+    if (temporary) meta::mark_temporary(transaction, intent, disk, name);
   };
   const std::optional<Revision> revision =
       co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit);

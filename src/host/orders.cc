@@ -78,7 +78,8 @@ Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   if (order.has_cut_by_ns()) {
     cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
   }
-  co_await attachment->disk->snapshot(order.name(), order.intent(), meta::era_of(order), cut_by);
+  co_await attachment->disk->snapshot(order.name(), order.intent(), order.temporary(),
+                                      meta::era_of(order), cut_by);
   co_return {};
 }
 

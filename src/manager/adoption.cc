@@ -32,6 +32,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   if (co_await has_taken(reader, intent, seen, path.snapshot)) co_return true;
   auto [disk, revision] = co_await reread(reader, seen);
   const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
+  if (staged) require_made_by(source, request.staged(), request.made_by());
   if (!disk.owner().empty() || !source.owner().empty()) {
     co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
     co_return false;
@@ -55,7 +56,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     meta::take_name(transaction, path.disk, disk.id());
     disk.set_name(path.disk);
   }
-  transaction.erase(meta::disk_names() / source.name());
+  meta::give_up_name(transaction, source);
   disk.set_size(source.size());
   if (target) shut_out_former_clients(disk);
   meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,

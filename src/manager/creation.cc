@@ -17,6 +17,7 @@ struct Mould {
   pb::Disk disk;
   std::optional<pb::Layer> parent;
   meta::Versioned<pb::Snapshot> snapshot;  // that names `parent`
+  bool temporary = false;
 };
 
 // Those of `names` that this command has not made yet. Throws kExists if another has one.
@@ -61,6 +62,7 @@ Task<bool> commit_disks(meta::Client client, const Mould& mould,
     meta::take_name(transaction, name, disk.id());
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
+    if (mould.temporary) meta::mark_temporary(transaction, disk.intent(), disk);
   }
   co_return (co_await transaction.commit()).has_value();
 }
@@ -92,7 +94,7 @@ Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> o
 Task<pb::AdminDone> create_disk(Context& context, pb::CreateDiskRequest request) {
   meta::check_name(request.name());
   meta::check_size(request.size());
-  Mould mould;
+  Mould mould{.temporary = request.temporary()};
   mould.disk.set_size(request.size());
   mould.disk.set_intent(request.intent().id());
   const std::vector names{request.name()};
@@ -106,6 +108,9 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   if (request.count() > kMaxClones) {
     throw Error(Code::kInvalid, "one command makes at most {} clones", kMaxClones);
   }
+  if (request.temporary() && request.count() != 0) {
+    throw Error(Code::kInvalid, "one command makes only one temporary disk");
+  }
   std::vector<std::string> names;
   if (request.count() == 0) names.push_back(request.name());
   for (uint32_t i = 1; i <= request.count(); ++i) {
@@ -114,7 +119,7 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   meta::check_name(request.name());
   meta::check_name(names.back());
 
-  Mould mould;
+  Mould mould{.temporary = request.temporary()};
   mould.disk.set_origin(request.snapshot());
   mould.disk.set_intent(request.intent().id());
   co_await converge(context,

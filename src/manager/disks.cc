@@ -1,5 +1,4 @@
 // Changes to a disk's own record, and its removal.
-#include "base/wording.h"
 #include "manager/commands.h"
 
 namespace millpond::manager {
@@ -48,10 +47,11 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   const Edit edit = [&](pb::Disk& present, meta::Transaction& transaction) {
     if (present.name() == request.new_name()) return false;
     if (present.name() != request.name()) refuse_overtaken(present);
+    require_made_by(present, request.name(), request.made_by());
     if (present.term() != told.term() || present.loss() != told.loss()) {
       throw Error(Code::kStale, "the disk has changed hands");
     }
-    transaction.erase(meta::disk_names() / request.name());
+    meta::give_up_name(transaction, present);
     meta::take_name(transaction, request.new_name(), present.id());
     present.set_name(request.new_name());
     return true;
@@ -59,29 +59,12 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   co_return co_await try_edit(context, disk, edit);
 }
 
-Task<bool> try_remove(Context& context, DiskId id) {
+Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by) {
   meta::Reader reader(context.meta);
-  const auto present = co_await reader.get(meta::disks() / id);
+  const auto present = co_await reader.get(meta::disks() / seen.id());
   if (!present) co_return true;
-  const pb::Disk& disk = present->record;
-  if (const auto snapshots = co_await reader.list(meta::snapshots(id)); !snapshots.empty()) {
-    throw Error(Code::kBusy,
-                "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm "
-                "{0}@{3}`",
-                disk.name(), count_text(snapshots.size(), "snapshot"),
-                snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
-  }
-  if (!disk.owner().empty()) {
-    co_await release(context, disk, Clients::kRefuse);
-    co_return false;
-  }
-  // Taking a snapshot changes the disk's record, so this also expects that it has none.
-  meta::Transaction transaction(context.meta);
-  transaction.expect(meta::disks() / id, present->revision);
-  transaction.erase(meta::disks() / id);
-  transaction.erase(meta::disk_names() / disk.name());
-  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
-  co_return (co_await transaction.commit()).has_value();
+  require_made_by(present->record, seen.name(), made_by);
+  co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta));
 }
 
 }  // namespace
@@ -90,7 +73,9 @@ Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context, [&, id = unwrap(disks[i]).id()] { return try_remove(context, id); });
+    return converge(context, [&, seen = unwrap(disks[i])] {
+      return try_remove(context, seen, request.made_by());
+    });
   });
 }
 

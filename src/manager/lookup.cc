@@ -42,6 +42,11 @@ Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
   co_return std::move(*present);
 }
 
+void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
+  if (intent == 0 || (disk.intent() == intent && disk.name() == name)) return;
+  throw Error(Code::kNotFound, "{} is no longer the disk that this command made", name);
+}
+
 Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer) {
   auto record = co_await reader.get(meta::layers() / layer);
   if (!record) throw Error(Code::kDamaged, "the record of layer {:016x} is missing", layer);

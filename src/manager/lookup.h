@@ -20,6 +20,9 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
 // The present record of a resolved disk. Throws kNotFound if it has been removed.
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
 
+// Unless `intent` is zero, throws kNotFound if `disk` is not the one that it made under `name`.
+void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
+
 Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer);
 
 // The DISK@SNAPSHOT that names each of `layers` now, for those that have one. A clone's `origin` is

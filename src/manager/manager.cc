@@ -8,6 +8,7 @@
 #include "manager/chronicle.h"
 #include "manager/commands.h"
 #include "manager/era.h"
+#include "manager/reaper.h"
 #include "manager/status.h"
 #include "repair/repair.h"
 
@@ -117,6 +118,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   };
   add_routes();
   tasks_.spawn(sweep_tickets());
+  tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
                                 {.delay = options.repair_delay,
@@ -146,6 +148,7 @@ void Manager::add_routes() {
   on(admin::kSetLimits, set_limits);
   on(admin::kAcceptLoss, accept_loss);
   on(admin::kMigrate, migrate);
+  on(admin::kRenew, renew);
   on(admin::kCreateSnapshot, create_snapshot);
   on(admin::kCreateSnapshots, create_snapshots);
   on(admin::kAdopt, adopt);

@@ -1,5 +1,7 @@
 #include "manager/release.h"
 
+#include "base/wording.h"
+#include "manager/lookup.h"
 #include "manager/orders.h"
 #include "meta/barring.h"
 
@@ -35,6 +37,27 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 void shut_out_former_clients(pb::Disk& disk) {
   if (disk.has_migration()) disk.mutable_migration()->clear_to();
   meta::bar_displaced(disk);
+}
+
+Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
+                          meta::Transaction transaction) {
+  const pb::Disk& disk = present.record;
+  if (const auto snapshots = co_await reader.list(meta::snapshots(disk.id())); !snapshots.empty()) {
+    throw Error(Code::kBusy,
+                "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm {0}@{3}`",
+                disk.name(), count_text(snapshots.size(), "snapshot"),
+                snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
+  }
+  if (!disk.owner().empty()) {
+    co_await release(context, disk, Clients::kRefuse);
+    co_return false;
+  }
+  // Taking a snapshot changes the disk's record, so this also expects that it has none.
+  transaction.expect(meta::disks() / disk.id(), present.revision);
+  transaction.erase(meta::disks() / disk.id());
+  meta::give_up_name(transaction, disk);
+  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  co_return (co_await transaction.commit()).has_value();
 }
 
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer) {

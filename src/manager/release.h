@@ -24,6 +24,11 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients);
 // reconnect may go on with them, and a host that is up again says nothing about its VMs.
 void shut_out_former_clients(pb::Disk& disk);
 
+// One step towards a disk's removal, which commits `transaction` with it. Returns whether it is
+// gone. Refuses, with kBusy, a disk that has a client or a snapshot.
+Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
+                          meta::Transaction transaction);
+
 // Marks a writable layer as one that its disk will write no more.
 void finish_layer(meta::Transaction& transaction, meta::Versioned<pb::Layer> layer);
 

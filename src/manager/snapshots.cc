@@ -55,7 +55,9 @@ Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot sna
   co_return present->revision;
 }
 
-Task<bool> try_snapshot(Context& context, pb::Disk seen, std::string name, uint64_t intent) {
+Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb::Disk seen,
+                        std::string name) {
+  const uint64_t intent = request.intent().id();
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   if (co_await has_taken(reader, intent, seen, name)) co_return true;
   auto [disk, revision] = co_await reread(reader, seen);
@@ -65,6 +67,7 @@ Task<bool> try_snapshot(Context& context, pb::Disk seen, std::string name, uint6
     order.set_disk(disk.id());
     order.set_name(name);
     order.set_intent(intent);
+    order.set_temporary(request.temporary());
     limit_cut(context, disk.owner(), order);
     const Result<> taken =
         co_await attempt(give_order(context, disk.owner(), control::kSnapshot, order));
@@ -76,6 +79,7 @@ Task<bool> try_snapshot(Context& context, pb::Disk seen, std::string name, uint6
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   meta::add_snapshot(context.env(), transaction, disk, top.record, name, intent);
+  if (request.temporary()) meta::mark_temporary(transaction, intent, disk, name);
   finish_layer(transaction, top);
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);
@@ -89,10 +93,15 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key_of(snapshot), *revision);
   transaction.erase(key_of(snapshot));
+  transaction.erase(meta::temporaries() / snapshot.intent());
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<> remove_one(Context& context, Target target, std::set<DiskId>& disks) {
+Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks) {
+  if (made_by != 0 && target.snapshot.intent() != made_by) {
+    throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
+                target.path);
+  }
   co_await converge(context, [&] { return try_remove(context, target.snapshot); });
   disks.insert(target.snapshot.disk());
 }
@@ -163,8 +172,7 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
 Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest request) {
   const meta::Path path = parse_snapshot_path(request.snapshot());
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
-  const uint64_t intent = request.intent().id();
-  co_await converge(context, [&] { return try_snapshot(context, seen, path.snapshot, intent); });
+  co_await converge(context, [&] { return try_snapshot(context, request, seen, path.snapshot); });
   co_return {};
 }
 
@@ -174,7 +182,7 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
       co_await resolve_snapshots(context, request.intent(), {names.begin(), names.end()});
   std::set<DiskId> disks;
   const auto work = [&](size_t i, pb::Outcome&) {
-    return remove_one(context, unwrap(targets.at(names[i])), disks);
+    return remove_one(context, unwrap(targets.at(names[i])), request.made_by(), disks);
   };
   pb::Outcomes outcomes = co_await for_each_name(context, names, work);
   // Any host may be exporting them.

@@ -102,6 +102,21 @@ void take_name(Transaction& transaction, std::string_view name, DiskId disk) {
   transaction.put(disk_names() / name, ref);
 }
 
+void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
+                    const std::string& snapshot) {
+  pb::Temporary mark;
+  mark.set_intent(intent);
+  mark.set_disk(disk.id());
+  mark.set_name(snapshot.empty() ? disk.name() : snapshot);
+  mark.set_snapshot(!snapshot.empty());
+  transaction.put(temporaries() / intent, mark);
+}
+
+void give_up_name(Transaction& transaction, const pb::Disk& disk) {
+  transaction.erase(disk_names() / disk.name());
+  transaction.erase(temporaries() / disk.intent());
+}
+
 void next_term(pb::Layer& layer) {
   layer.set_term(layer.term() + 1);
   layer.set_floor(0);

@@ -44,6 +44,14 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 // Has `transaction` give `name`, which it expects to be free, to `disk`.
 void take_name(Transaction& transaction, std::string_view name, DiskId disk);
 
+// Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
+void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
+                    const std::string& snapshot = {});
+
+// Has `transaction` free the name of `disk`, whose record it expects. A temporary disk stops being
+// one.
+void give_up_name(Transaction& transaction, const pb::Disk& disk);
+
 // Ends the term of the layer's writer: its uncommitted segments become garbage.
 void next_term(pb::Layer& layer);
 

@@ -35,6 +35,8 @@ inline Prefix<pb::Layer> layers() { return {"layer/"}; }       // by id
 
 inline Prefix<pb::Ticket> tickets() { return {"ticket/"}; }  // by commit
 
+inline Prefix<pb::Temporary> temporaries() { return {"temporary/"}; }  // by intent
+
 // A disk's snapshots, by name.
 inline Prefix<pb::Snapshot> all_snapshots() { return {"snapshot/"}; }
 inline Prefix<pb::Snapshot> snapshots(DiskId disk) { return {(all_snapshots() / disk).text + "/"}; }

@@ -11,11 +11,12 @@ namespace {
 
 constexpr Duration kPatience = 3min;
 constexpr Duration kGuestPatience = 30s;
+constexpr Duration kReapingPromise = 40s;
 constexpr Duration kRecheckInterval = 300ms;
 
 // Repeats `check` until it stops throwing.
-Task<> eventually(Stage& stage, std::function<Task<>()> check) {
-  const Time deadline = stage.env.now() + kPatience;
+Task<> eventually(Stage& stage, std::function<Task<>()> check, Duration patience = kPatience) {
+  const Time deadline = stage.env.now() + patience;
   for (;;) {
     const Result<> result = co_await attempt(with_timeout(stage.env, kPatience, check()));
     if (result) co_return;
@@ -114,6 +115,11 @@ Task<> require_empty(Stage& stage) {
 
 Task<> await_health(Stage& stage) {
   return eventually(stage, [&] { return require_health(stage); });
+}
+
+Task<> await_reaping(Stage& stage, const Transfers& transfers) {
+  co_await eventually(stage, [&] { return transfers.require_tidy(); }, kReapingPromise);
+  transfers.require_finished_kept();
 }
 
 Task<> read_everything(Stage& stage, Operator& people) {

@@ -2,11 +2,12 @@
 // did not, after a generous wait.
 #pragma once
 
-#include "sim/cluster/operator.h"
+#include "sim/cluster/transfers.h"
 
 namespace millpond::sim {
 
 Task<> await_health(Stage& stage);
+Task<> await_reaping(Stage& stage, const Transfers& transfers);
 // Reads all that could have been written to every disk and snapshot, and writes to every disk.
 Task<> read_everything(Stage& stage, Operator& people);
 // `millpond check` finds nothing that it cannot mend.

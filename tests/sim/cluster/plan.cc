@@ -49,6 +49,7 @@ Plan Plan::draw(Random& random) {
   plan.drill = random.chance(0.05) && !plan.pool_may_fill && plan.destage_limit == 0;
   // The times hold for logs that are sized as the design says, for about a minute of writes.
   if (plan.drill) plan.log_bytes = 32 * kMiB;
+  plan.transfers = random.chance(0.15) ? random.between(1, 6) : 0;
   return plan;
 }
 

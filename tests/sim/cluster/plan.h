@@ -33,6 +33,7 @@ struct Plan {
 
   size_t max_disks;
   size_t max_snapshots;
+  uint64_t transfers;     // imports and exports
   uint64_t window_bytes;  // guests use a few ranges of this size on each disk
   Duration command_gap;
   Duration burst_gap;

@@ -6,6 +6,7 @@
 #include "sim/cluster/audit.h"
 #include "sim/cluster/drill.h"
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/transfers.h"
 
 namespace millpond::sim {
 
@@ -20,11 +21,12 @@ Task<> calm_down(Stage& stage) {
   stage.calm = true;
 }
 
-Task<> chaos(Stage& stage, Operator& people, Nemesis& nemesis) {
+Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& nemesis) {
   std::vector<Task<>> actors;
   actors.push_back(calm_down(stage));
   actors.push_back(nemesis.run());
   actors.push_back(people.run());
+  actors.push_back(transfers.run());
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
@@ -38,7 +40,8 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
     co_return co_await drill(stage);
   }
   begin("chaos");
-  co_await chaos(stage, people, nemesis);
+  Transfers transfers(stage, people);
+  co_await chaos(stage, people, transfers, nemesis);
   // Reading first also tests the cluster while it is still mending.
   if (stage.random.chance(0.5)) {
     begin("recovery");
@@ -48,6 +51,8 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
   co_await read_everything(stage, people);
   begin("recovery");
   co_await await_health(stage);
+  begin("reaping");
+  co_await await_reaping(stage, transfers);
   begin("check");
   co_await check_copies(stage);
   if (stage.random.chance(0.1)) {
