@@ -39,6 +39,13 @@ void discard(void* pointer) {
 class NbdLink final : public Link {
  public:
   explicit NbdLink(Env& env) : env_(env), pump_(env) { CHECK(handle_ != nullptr); }
+  ~NbdLink() override {
+    // With nothing in flight the socket has room, so this is sent at once.
+    if (handle_ && nbd_aio_is_ready(handle_.get()) == 1 && nbd_aio_in_flight(handle_.get()) == 0) {
+      pump_.cancel();
+      nbd_aio_disconnect(handle_.get(), 0);
+    }
+  }
 
   Task<> connect(std::string uri) {
     nbd_set_uri_allow_local_file(handle_.get(), true);  // for TLS keys: the URI is the user's own
@@ -50,6 +57,7 @@ class NbdLink final : public Link {
     }
     size_ = nbd_get_size(handle_.get());
     durable_ = nbd_can_fua(handle_.get()) == 1 ? LIBNBD_CMD_FLAG_FUA : 0;
+    must_flush_ = durable_ == 0 && nbd_can_flush(handle_.get()) == 1;
     pump_.spawn(pump());
   }
 
@@ -65,13 +73,13 @@ class NbdLink final : public Link {
   }
 
   Task<> write(uint64_t offset, Bytes data) override {
-    return submit(data, [&](nbd_completion_callback callback) {
+    return change(data, [&](nbd_completion_callback callback) {
       return nbd_aio_pwrite(handle_.get(), data.data(), data.size(), offset, callback, durable_);
     });
   }
 
   Task<> zero(Range range) override {
-    return submit({}, [&](nbd_completion_callback callback) {
+    return change({}, [&](nbd_completion_callback callback) {
       return nbd_aio_zero(handle_.get(), range.length, range.offset, callback, durable_);
     });
   }
@@ -82,6 +90,18 @@ class NbdLink final : public Link {
   }
 
  private:
+  Task<> change(Bytes buffer, const auto& issue) {
+    Task<> done = submit(std::move(buffer), issue);
+    return must_flush_ ? flush_after(std::move(done)) : std::move(done);
+  }
+
+  Task<> flush_after(Task<> change) {
+    co_await change;
+    co_await submit({}, [&](nbd_completion_callback callback) {
+      return nbd_aio_flush(handle_.get(), callback, 0);
+    });
+  }
+
   Task<> submit(Bytes buffer, const auto& issue) {
     if (!handle_) throw Error(Code::kUnavailable, "no connection");
     const Promise<> done;
@@ -130,6 +150,7 @@ class NbdLink final : public Link {
   std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_create(), nbd_close};
   uint64_t size_ = 0;
   uint32_t durable_ = 0;  // the flags that make a write so
+  bool must_flush_ = false;
   int awaited_ = 0;
   TaskGroup pump_;
 };

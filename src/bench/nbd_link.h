@@ -5,7 +5,8 @@
 
 namespace millpond::bench {
 
-// `env` is from os::run. Writes carry FUA wherever the server offers it.
+// `env` is from os::run. Writes carry FUA, or are followed by a flush if the server offers only
+// that. A link that is destroyed while idle tells the server.
 Task<std::unique_ptr<Link>> connect_nbd(Env& env, std::string uri);
 
 }  // namespace millpond::bench

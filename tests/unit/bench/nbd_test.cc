@@ -1,8 +1,10 @@
-// The storm's libnbd client against the real NBD server, on real sockets.
+// The storm's libnbd client on real sockets, against the real NBD server and a lesser one.
 #include <gmock/gmock.h>
 
+#include "bench/nbd_link.h"
 #include "bench/storm.h"
 #include "bench/uri_site.h"
+#include "nbd/protocol.h"
 #include "nbd/server.h"
 #include "unit/nbd/memory_exports.h"
 #include "unit/os/fixture.h"
@@ -64,6 +66,54 @@ LOOP_TEST(StormOverNbd, FailsOnAnErrorReply) {
   Rig rig(env);
   EXPECT_EQ(co_await os::error_of(rig.storm([&] { rig.disk().fault = Code::kNoSpace; })),
             Code::kIo);
+}
+
+// Serves one client in the old style, offering `flags`, and notes each command until the stream
+// ends.
+Task<> note_commands(Listener& listener, uint16_t flags, std::vector<uint16_t>& commands) {
+  struct OldGreeting {
+    nbd::Big64 magic = nbd::kGreetingMagic;
+    nbd::Big64 style = 0x420281861253;
+    nbd::Big64 size = kMiB;
+    nbd::Big32 flags;
+    std::array<uint8_t, nbd::kExportReplyPadding> padding{};
+  };
+  const std::unique_ptr<Stream> stream = co_await listener.accept();
+  stream->write(Bytes::copy(bytes_of(OldGreeting{.flags = flags})));
+  while (const Result<Bytes> header = co_await attempt(stream->read(sizeof(nbd::Request)))) {
+    const auto request = load<nbd::Request>(*header);
+    commands.push_back(request.command);
+    if (request.command == nbd::kCmdDisconnect) break;
+    if (request.command == nbd::kCmdWrite) co_await stream->read(request.length);
+    stream->write(Bytes::copy(bytes_of(nbd::SimpleReply{.cookie = request.cookie})));
+  }
+}
+
+// What a server that offers `flags` is sent for one write and one zeroing.
+Task<std::vector<uint16_t>> commands_sent_to(Env& env, uint16_t flags) {
+  const os::ScratchDirectory directory;
+  const std::unique_ptr<Listener> listener = env.listen(directory / "nbd");
+  std::vector<uint16_t> commands;
+  TaskGroup server(env);
+  server.spawn(note_commands(*listener, nbd::kHasFlags | nbd::kSendWriteZeroes | flags, commands));
+  std::unique_ptr<Link> link =
+      co_await connect_nbd(env, "nbd+unix:///?socket=" + directory / "nbd");
+  co_await link->write(0, Bytes::zeros(kBlockBytes));
+  co_await link->zero({0, kBlockBytes});
+  link.reset();
+  co_await server.join();
+  co_return commands;
+}
+
+LOOP_TEST(NbdLink, FlushesOnlyWithoutFuaAndSaysWhenItLeaves) {
+  using namespace nbd;
+  using testing::ElementsAre;
+  EXPECT_THAT(co_await commands_sent_to(env, kSendFlush),
+              ElementsAre(kCmdWrite, kCmdFlush, kCmdWriteZeroes, kCmdFlush, kCmdDisconnect));
+  EXPECT_THAT(co_await commands_sent_to(env, kSendFlush | kSendFua),
+              ElementsAre(kCmdWrite, kCmdWriteZeroes, kCmdDisconnect));
+  EXPECT_THAT(co_await commands_sent_to(env, 0),
+              ElementsAre(kCmdWrite, kCmdWriteZeroes, kCmdDisconnect));
 }
 
 }  // namespace
