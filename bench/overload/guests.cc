@@ -5,7 +5,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/histogram.h"
+#include "base/histogram.h"
 #include "bench/nbd_link.h"
 #include "io/task_group.h"
 #include "os/os.h"

@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 #include <type_traits>
+#include <vector>
 
 #include "base/error.h"
 
@@ -81,6 +82,15 @@ T load(ByteSpan from, size_t offset = 0) {
   T value;
   std::memcpy(&value, from.data() + offset, sizeof value);
   return value;
+}
+
+// Throws kDamaged unless `from` is a whole number of them.
+template <Fixed T>
+std::vector<T> load_all(ByteSpan from) {
+  std::vector<T> items;
+  items.reserve(from.size() / sizeof(T));
+  for (size_t at = 0; at < from.size(); at += sizeof(T)) items.push_back(load<T>(from, at));
+  return items;
 }
 
 }  // namespace millpond

@@ -29,5 +29,8 @@ inline double in_ms(Duration time) {
   return std::chrono::duration<double, std::milli>(time).count();
 }
 inline double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+inline Duration from_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 }  // namespace millpond

@@ -14,10 +14,6 @@ void from_json(const nlohmann::ordered_json& json, Histogram& histogram);
 
 namespace millpond::bench {
 
-inline Duration from_seconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-}
-
 // The two kinds of request, side by side.
 struct Latencies {
   Histogram writes;

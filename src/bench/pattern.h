@@ -3,9 +3,9 @@
 #pragma once
 
 #include <cmath>
-#include <span>
 
 #include "base/bytes.h"
+#include "base/mix.h"
 #include "base/units.h"
 
 namespace millpond::bench {
@@ -20,12 +20,7 @@ struct Range {
 };
 
 // A seed for one use of `seed`. This is the SplitMix64 generator's `use`th output.
-constexpr uint64_t derive(uint64_t seed, uint64_t use) {
-  uint64_t x = seed + (use + 1) * 0x9e3779b97f4a7c15;
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
+constexpr uint64_t derive(uint64_t seed, uint64_t use) { return mix(use + 1, seed); }
 
 // A UniformRandomBitGenerator small enough to give every desktop its own.
 class Dice {

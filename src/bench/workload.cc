@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "bench/histogram.h"
-
 namespace millpond::bench {
 namespace {
 

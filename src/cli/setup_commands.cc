@@ -11,6 +11,7 @@
 
 #include "base/address.h"
 #include "etcd/roll_call.h"
+#include "os/files.h"
 #include "setup/backup.h"
 #include "setup/setup.h"
 
@@ -151,7 +152,7 @@ void add_invite(CLI::App& app, Context& context) {
 }
 
 std::string read_invitation(const std::string& file) {
-  if (file != "-") return config::read_text(file);
+  if (file != "-") return os::read_file(file);
   if (isatty(STDIN_FILENO) == 1) {
     throw CLI::RequiredError("An invitation from `millpond invite`, in FILE or on standard input,");
   }

@@ -6,12 +6,11 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
-#include <fstream>
 #include <map>
 
 #include "config/section.h"
 #include "meta/catalog.h"
-#include "os/descriptor.h"
+#include "os/files.h"
 
 namespace millpond::config {
 namespace {
@@ -167,7 +166,7 @@ class Loader {
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
-    host.socket = section.path("socket", "/run/millpond/nbd.sock");
+    host.socket = section.path("socket", kUsualSocket);
     if (host.socket.size() > kMaxSocketPath) {
       section.refuse("socket",
                      fmt::format("{} is longer than the {} bytes that a unix socket allows",
@@ -210,7 +209,7 @@ fs::path locate(const std::string& flag) {
 Config load(const fs::path& file) {
   std::string text;
   try {
-    text = read_text(file);
+    text = os::read_file(file);
   } catch (const Error& error) {
     if (error.code() == Code::kDenied) throw Error(error.code(), "{}. Try sudo", error.what());
     throw Error(error.code(),
@@ -240,13 +239,6 @@ void require_no_missing_device(const fs::path& path) {
   if (text.starts_with("/dev/") && !text.starts_with("/dev/shm/") && !fs::exists(path)) {
     throw Error(Code::kNotFound, "there is no device {}", text);
   }
-}
-
-std::string read_text(const fs::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) throw os::failure(errno, "read", file.string());
-  if (fs::is_directory(file)) throw os::failure(EISDIR, "read", file.string());
-  return {std::istreambuf_iterator<char>(stream), {}};
 }
 
 }  // namespace millpond::config

@@ -17,6 +17,7 @@ namespace millpond::config {
 inline constexpr int kMinCopies = 2;
 inline constexpr int kMaxCopies = 3;
 inline constexpr size_t kMaxSocketPath = 107;
+inline constexpr const char* kUsualSocket = "/run/millpond/nbd.sock";
 
 struct Manager {
   std::string name;
@@ -73,8 +74,5 @@ std::string machine_name();
 // Throws kNotFound for a path under /dev where there is nothing, and a file would be made in
 // memory.
 void require_no_missing_device(const std::filesystem::path& path);
-
-// The whole of a small file. Throws kNotFound, kDenied or kIo.
-std::string read_text(const std::filesystem::path& file);
 
 }  // namespace millpond::config

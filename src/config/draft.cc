@@ -87,7 +87,7 @@ void Draft::set(const std::string& role, const std::string& name, const Setting&
 
 void Draft::save() const {
   parse();
-  if (fs::exists(file_) && read_text(file_) == text()) return;
+  if (fs::exists(file_) && os::read_file(file_) == text()) return;
   const fs::path next = file_.string() + ".new";
   fs::remove(next);
   os::write_private_file(next, text());

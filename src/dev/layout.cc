@@ -5,6 +5,7 @@
 #include "config/secrets.h"
 #include "dev/ports.h"
 #include "dev/processes.h"
+#include "os/files.h"
 
 namespace millpond::dev {
 namespace {
@@ -25,7 +26,7 @@ class Planner {
         old_(old),
         layout_(layout),
         ports_(dir),
-        draft_(dir / kFileName, is_new() ? kPreamble : config::read_text(old.file)) {}
+        draft_(dir / kFileName, is_new() ? kPreamble : os::read_file(old.file)) {}
 
   void save() {
     for (const Process& process : processes(old_)) {

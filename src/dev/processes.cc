@@ -98,7 +98,7 @@ void launch(const config::Config& config, Process& process) {
   }
   for (const fs::path& dir :
        {process.dir, process.log.parent_path(), process.pid_file.parent_path()}) {
-    if (os::create_directories(dir)) fs::permissions(dir, fs::perms::owner_all);
+    os::create_private_directories(dir);
   }
   std::ofstream(process.log, std::ios::app) << kStartMark << '\n';
   process.pid = process::start_detached({fs::read_symlink("/proc/self/exe"), process.role, "--name",

@@ -17,10 +17,7 @@ std::vector<Ack> decode_acks(const Bytes& message) {
   if (load<uint32_t>(message, body.size()) != checksum(body)) {
     throw Error(Code::kDamaged, "acknowledgements fail their checksum");
   }
-  std::vector<Ack> acks;
-  acks.reserve(body.size() / sizeof(Ack));
-  for (size_t at = 0; at < body.size(); at += sizeof(Ack)) acks.push_back(load<Ack>(body, at));
-  return acks;
+  return load_all<Ack>(body);
 }
 
 pb::Release release_for(const pb::Disk& disk) {

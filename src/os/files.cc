@@ -31,6 +31,15 @@ void create(const std::filesystem::path& path, std::string_view contents, uint64
   sync_parent(path);
 }
 
+std::string read_rest(const Descriptor& fd, const std::string& name) {
+  std::string contents;
+  std::array<char, 4096> piece{};
+  while (const ssize_t size = must(::read(fd.get(), piece.data(), piece.size()), "read", name)) {
+    contents.append(piece.data(), size);
+  }
+  return contents;
+}
+
 }  // namespace
 
 void write_private_file(const std::filesystem::path& path, std::string_view contents) {
@@ -53,6 +62,16 @@ bool create_directories(const std::filesystem::path& path) {
   return true;
 }
 
+void create_private_directories(const std::filesystem::path& path) {
+  if (os::create_directories(path)) must(::chmod(path.c_str(), S_IRWXU), "protect", path.native());
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const std::string& name = path.native();
+  return read_rest(Descriptor(must(::open(name.c_str(), O_RDONLY | O_CLOEXEC), "read", name)),
+                   name);
+}
+
 std::string read_private_file(const std::filesystem::path& path) {
   const std::string& name = path.native();
   const Descriptor fd(must(::open(name.c_str(), O_RDONLY | O_CLOEXEC), "open", name));
@@ -61,12 +80,7 @@ std::string read_private_file(const std::filesystem::path& path) {
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     throw Error(Code::kDenied, "{0} is open to other users: run `chmod 600 {0}`", name);
   }
-  std::string contents;
-  std::array<char, 4096> piece{};
-  while (const ssize_t size = must(::read(fd.get(), piece.data(), piece.size()), "read", name)) {
-    contents.append(piece.data(), size);
-  }
-  return contents;
+  return read_rest(fd, name);
 }
 
 void sync_file(const std::filesystem::path& path) {

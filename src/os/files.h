@@ -17,6 +17,12 @@ void create_sparse_file(const std::filesystem::path& path, uint64_t size);
 // Creates `path` and any missing parents, durably. False if it was there. Throws kIo.
 bool create_directories(const std::filesystem::path& path);
 
+// Likewise, and a new `path` is for its owner alone.
+void create_private_directories(const std::filesystem::path& path);
+
+// Throws kNotFound, kDenied or kIo.
+std::string read_file(const std::filesystem::path& path);
+
 // Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
 std::string read_private_file(const std::filesystem::path& path);
 

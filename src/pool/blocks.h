@@ -30,6 +30,10 @@ struct Address {
     return {segment, group, slot + static_cast<uint32_t>(slots)};
   }
   auto operator<=>(const Address&) const = default;
+  // Whether a segment can have a run of `count` blocks from here.
+  bool can_start(uint32_t count) const {
+    return count > 0 && uint64_t{slot} + count <= kMaxSegmentBlocks;
+  }
 };
 
 struct StoredSegment {

@@ -69,7 +69,7 @@ void Client::connect_ahead() {
 }
 
 Task<Rope> Client::read(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
-  if (count == 0 || uint64_t{address.slot} + count > kMaxSegmentBlocks) {
+  if (!address.can_start(count)) {
     throw Error(Code::kDamaged, "{} cannot have {} blocks from slot {}", describe(address.segment),
                 count, address.slot);
   }

@@ -17,14 +17,6 @@ std::string encode_list(std::span<const T> items) {
   return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
 }
 
-template <Fixed T>
-std::vector<T> decode_list(const std::string& bytes) {
-  const ByteSpan all = bytes_in(bytes);
-  std::vector<T> items;
-  for (size_t at = 0; at < all.size(); at += sizeof(T)) items.push_back(load<T>(all, at));
-  return items;
-}
-
 }  // namespace
 
 Bytes encode_transfer(Transfer transfer) {
@@ -35,7 +27,7 @@ Bytes encode_transfer(Transfer transfer) {
 Transfer decode_transfer(const Bytes& message) {
   const auto transfer = load<Transfer>(message);
   if (transfer.checksum != checksum_of(transfer) || transfer.purpose > Purpose::kUpkeep ||
-      transfer.count == 0 || uint64_t{transfer.address.slot} + transfer.count > kMaxSegmentBlocks) {
+      !transfer.address.can_start(transfer.count)) {
     throw Error(Code::kDamaged, "a request to the pool is malformed");
   }
   return transfer;
@@ -70,7 +62,7 @@ std::string encode_segments(std::span<const StoredSegment> segments) {
 }
 
 std::vector<StoredSegment> decode_segments(const std::string& bytes) {
-  std::vector<StoredSegment> segments = decode_list<StoredSegment>(bytes);
+  std::vector<StoredSegment> segments = load_all<StoredSegment>(bytes_in(bytes));
   for (const StoredSegment& segment : segments) {
     if (segment.blocks > kMaxSegmentBlocks) {
       throw Error(Code::kDamaged, "a list of segments is malformed");
@@ -82,7 +74,7 @@ std::vector<StoredSegment> decode_segments(const std::string& bytes) {
 std::string encode_steps(std::span<const Step> steps) { return encode_list(steps); }
 
 std::vector<Step> decode_steps(const std::string& bytes) {
-  std::vector<Step> steps = decode_list<Step>(bytes);
+  std::vector<Step> steps = load_all<Step>(bytes_in(bytes));
   if (steps.size() > kMostStepsAtOnce || !std::ranges::all_of(steps, &Step::is_valid)) {
     throw Error(Code::kDamaged, "a list of reads is malformed");
   }

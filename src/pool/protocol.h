@@ -50,9 +50,7 @@ struct Step {
   uint32_t count = 0;
   uint32_t unused = 0;
 
-  bool is_valid() const {
-    return count > 0 && count <= 32 && uint64_t{address.slot} + count <= kMaxSegmentBlocks;
-  }
+  bool is_valid() const { return count <= 32 && address.can_start(count); }
   bool operator==(const Step&) const = default;
 };
 static_assert(sizeof(Step) == 32);

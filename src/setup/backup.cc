@@ -105,7 +105,7 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
   const auto& self = *std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
   os::run([&](Env& env) { return require_stopped(env, self); });
   const fs::path directory = member.directory;
-  if (os::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+  os::create_private_directories(directory);
   const fs::path unfinished = directory / ("restoring-" + config::random_word());
   const absl::Cleanup tidy = [&] {
     std::error_code ignored;

@@ -37,7 +37,7 @@ struct Machine {
   std::optional<uint64_t> log_bytes;
   std::optional<uint64_t> pool_bytes;
   std::string domain;
-  std::filesystem::path socket = "/run/millpond/nbd.sock";
+  std::filesystem::path socket = config::kUsualSocket;
   std::string socket_group;
 };
 

@@ -88,11 +88,10 @@ Place own_place(const config::Config& shared, const std::string& name, const std
 
 void write_secret(const fs::path& path, const std::string& contents) {
   if (fs::exists(path)) {
-    if (config::read_text(path) == contents) return;
+    if (os::read_file(path) == contents) return;
     throw Error(Code::kExists, "{} belongs to another cluster: move it away first", path.string());
   }
-  if (os::create_directories(path.parent_path()))
-    fs::permissions(path.parent_path(), fs::perms::owner_all);
+  os::create_private_directories(path.parent_path());
   os::write_private_file(path, contents);
 }
 
@@ -142,14 +141,14 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
 
 std::string invite(const config::Config& config, const std::string& name) {
   meta::check_name(name);
-  config::Draft shared(config.file, config::read_text(config.file));
+  config::Draft shared(config.file, os::read_file(config.file));
   shared.remove_all("node");
   shared.remove_all("host");
   nlohmann::json invitation{{"millpond_invitation", kInvitationVersion},
                             {"name", name},
                             {"configuration", shared.text()}};
   for (const auto& [key, path] : secrets_of(config, name))
-    invitation["secrets"][key] = config::read_text(path);
+    invitation["secrets"][key] = os::read_file(path);
   return invitation.dump(2);
 }
 
@@ -164,7 +163,7 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 place.host);
   }
   describe_machine(draft, name, place, machine);
-  if (fs::exists(file) && config::read_text(file) != draft.text()) throw already_set_up(file);
+  if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
   os::create_directories(config.file.parent_path());
