@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -38,6 +39,10 @@ Error failure(int number, std::string_view action, std::string_view subject, Cod
 
 Descriptor::~Descriptor() {
   if (fd_ >= 0) ::close(fd_);
+}
+
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
 }
 
 Doorbell::Doorbell() : fd_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create", "an eventfd")) {}

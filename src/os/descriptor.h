@@ -37,6 +37,9 @@ class Descriptor {
   int fd_;
 };
 
+// For options that a socket can do without.
+void set_option(int socket, int level, int name, int value);
+
 // A descriptor that is readable from ring() until clear(). Any thread or signal handler may ring.
 class Doorbell {
  public:

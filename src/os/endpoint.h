@@ -18,6 +18,7 @@ struct Endpoint {
   static Endpoint far_end(int socket);
 
   int family() const { return storage.ss_family; }
+  bool is_tcp() const { return family() == AF_INET || family() == AF_INET6; }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
 
   // For TCP only.

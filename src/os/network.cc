@@ -11,16 +11,13 @@
 #include <unistd.h>
 
 #include "os/endpoint.h"
+#include "os/silence.h"
 
 namespace millpond::os {
 
 namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-
-void set_option(int socket, int level, int name, int value) {
-  setsockopt(socket, level, name, &value, sizeof value);
-}
 
 // SO_REUSEADDR on both kinds of socket: a restarted server must get its port back, also from an
 // outgoing connection that happened to be given it.
@@ -31,25 +28,24 @@ Descriptor make_socket(const Endpoint& endpoint) {
 }
 
 std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
+  using enum Socket::Route;
   const Endpoint near = Endpoint::near_end(fd.get());
-  bool is_local = true;
-  if (near.family() == AF_UNIX) {
-    // It does not grow as TCP's does, and the default takes five turns for a reply of 1 MiB.
+  if (!near.is_tcp()) {
+    // It does not grow as TCP's does, and the default takes five turns for a reply of 1 MiB. The
+    // kernel grants no more than net.core.wmem_max.
     set_option(fd.get(), SOL_SOCKET, SO_SNDBUF, kMiB);
-  } else {
-    const Endpoint far = Endpoint::far_end(fd.get());
-    is_local = far.is_loopback() || far.host() == near.host();
-    set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    return Socket::stream(loop, std::move(fd), kUnix);
+  }
+  const Endpoint far = Endpoint::far_end(fd.get());
+  const bool is_local = far.is_loopback() || far.host() == near.host();
+  set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (is_local) {
     // Nothing on one machine is congested, and where BBR is the default it would pace our bursts.
     constexpr std::string_view kUnpaced = "reno";
-    if (is_local)
-      setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
-    // Frees the connections of a machine that vanished. Noticing failures is not left to this.
-    set_option(fd.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-    set_option(fd.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);
-    set_option(fd.get(), IPPROTO_TCP, TCP_KEEPINTVL, 5);
+    setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
   }
-  return Socket::stream(loop.driver(), loop.driver().adopt(std::move(fd)), is_local);
+  keep_asking(fd.get());
+  return Socket::stream(loop, std::move(fd), is_local ? kLocalTcp : kRemoteTcp);
 }
 
 // Zero, or an errno.

@@ -1,11 +1,11 @@
 #include "os/os.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <malloc.h>
 #include <poll.h>
 #include <sys/resource.h>
 
-#include <fcntl.h>
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
@@ -103,7 +103,7 @@ Task<int> wait_ready(Env& env, int fd, int events) {
 std::optional<Ends> ends_of(const Stream& stream) {
   const Endpoint near = Endpoint::near_end(Socket::fd_of(stream));
   const Endpoint far = Endpoint::far_end(Socket::fd_of(stream));
-  if (far.family() != AF_INET && far.family() != AF_INET6) return std::nullopt;
+  if (!far.is_tcp()) return std::nullopt;
   return Ends{near.host() + ":" + near.port(), far.host() + ":" + far.port()};
 }
 

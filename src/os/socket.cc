@@ -2,8 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
-#include "os/driver.h"
+#include "os/endpoint.h"
+#include "os/loop.h"
+#include "os/silence.h"
 
 namespace millpond::os {
 
@@ -18,8 +21,10 @@ bool is_transient(ssize_t result) {
 
 class Socket::Handle final : public Stream {
  public:
-  Handle(Driver& driver, std::shared_ptr<Socket> socket, bool is_local)
-      : driver_(driver), socket_(std::move(socket)), is_local_(is_local) {}
+  Handle(Loop& loop, Descriptor fd, Route route)
+      : loop_(loop), socket_(loop.driver().adopt(std::move(fd))), route_(route), watcher_(loop) {
+    if (route != Route::kUnix) watcher_.spawn(close_once_silent());
+  }
   ~Handle() override { close(); }
 
   Task<Bytes> read_some(size_t least, size_t most) override { return read(socket_, least, most); }
@@ -32,7 +37,7 @@ class Socket::Handle final : public Stream {
 
   size_t backlog() const override { return socket_->output_ended_ ? 0 : socket_->outbox_.size(); }
   Task<> drain(size_t limit) override { return drain(socket_, limit); }
-  Task<> hung_up() override { return await_hang_up(driver_, socket_); }
+  Task<> hung_up() override { return await_hang_up(loop_.driver(), socket_); }
 
   void pace(uint64_t bytes_per_second) override {
     setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, sizeof bytes_per_second);
@@ -48,7 +53,7 @@ class Socket::Handle final : public Stream {
     socket.drained_.notify_all();
   }
 
-  bool is_local() const override { return is_local_; }
+  bool is_local() const override { return route_ != Route::kRemoteTcp; }
   int fd() const { return socket_->fd(); }
 
  private:
@@ -75,14 +80,22 @@ class Socket::Handle final : public Stream {
     co_await driver.wait_ready(proxy.get(), POLLIN);
   }
 
-  Driver& driver_;
+  Task<> close_once_silent() {
+    co_await until_silent(loop_, fd());
+    const Endpoint far = Endpoint::far_end(fd());
+    if (far.is_tcp()) spdlog::warn("closing a connection: {} has fallen silent", far.host());
+    socket_->error_ = ETIMEDOUT;
+    close();
+  }
+
+  Loop& loop_;
   std::shared_ptr<Socket> socket_;
-  bool is_local_;
+  Route route_;
+  TaskGroup watcher_;
 };
 
-std::unique_ptr<Stream> Socket::stream(Driver& driver, std::shared_ptr<Socket> socket,
-                                       bool is_local) {
-  return std::make_unique<Handle>(driver, std::move(socket), is_local);
+std::unique_ptr<Stream> Socket::stream(Loop& loop, Descriptor fd, Route route) {
+  return std::make_unique<Handle>(loop, std::move(fd), route);
 }
 
 int Socket::fd_of(const Stream& stream) {

@@ -12,7 +12,7 @@
 
 namespace millpond::os {
 
-class Driver;
+class Loop;
 
 class Socket : private Link {
  public:
@@ -28,10 +28,12 @@ class Socket : private Link {
     Link sockets_;
   };
 
+  enum class Route : uint8_t { kUnix, kLocalTcp, kRemoteTcp };
+
   virtual ~Socket() = default;
 
-  static std::unique_ptr<Stream> stream(Driver& driver, std::shared_ptr<Socket> socket,
-                                        bool is_local);
+  // Takes a connected, non-blocking socket. The stream ends if its TCP peer falls silent.
+  static std::unique_ptr<Stream> stream(Loop& loop, Descriptor fd, Route route);
   // Negative for a stream of another kind.
   static int fd_of(const Stream& stream);
 

@@ -1,14 +1,22 @@
 """NBD over TCP, on loopback."""
 
+import ctypes
+import fcntl
 import os
 import socket
+import struct
+import subprocess
+import termios
+import time
 from pathlib import Path
-from signal import SIGTERM
+from signal import SIGCONT, SIGSTOP, SIGTERM
+from subprocess import PIPE, STDOUT
+from typing import Callable
 
 import nbd
 import pytest
 
-from cluster import MIB, Cluster, assert_same, run
+from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 
 
 class Port:
@@ -29,11 +37,40 @@ class Port:
     def uri(self, export: str, key: Path | None = None, user: str = "desks") -> str:
         return f"nbds://{user}@127.0.0.1:{self.number}/{export}?tls-psk-file={key or self.key}"
 
+    def qemu_io(self, export: str, *options: str) -> list[str]:
+        credentials = f"tls-creds-psk,id=tls,endpoint=client,dir={self.key.parent},username=desks"
+        disk = f"driver=nbd,host=127.0.0.1,port={self.number},export={export},tls-creds=tls"
+        return ["qemu-io", "--object", credentials, "--image-opts", ",".join([disk, *options])]
+
+    def has_unread_request(self) -> bool:
+        sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        ours = [fields for fields in sockets if fields[1].endswith(f":{self.number:04X}")]
+        return any(int(fields[4].split(":")[1], 16) > 0 for fields in ours)
+
     def open(self, uri: str) -> nbd.NBD:
         client = nbd.NBD()
         client.set_uri_allow_local_file(True)
         client.connect_uri(uri)
         return client
+
+
+def hear_only(client: nbd.NBD, longest: int) -> None:
+    """Has the client's kernel drop every TCP segment of more than `longest` bytes."""
+    length, jump_if_above, verdict, attach_filter = 0x80, 0x25, 0x06, 26
+    steps = [(length, 0, 0, 0), (jump_if_above, 0, 1, longest)]
+    steps += [(verdict, 0, 0, 0), (verdict, 0, 0, 0xFFFFFFFF)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    program = struct.pack("HP", len(steps), ctypes.addressof(code))
+    with socket.socket(fileno=os.dup(client.aio_get_fd())) as wire:
+        wire.setsockopt(socket.SOL_SOCKET, attach_filter, program)
+
+
+def vanish_before_a_reply(client: nbd.NBD) -> None:
+    hear_only(client, longest=60)  # a bare acknowledgement
+    client.aio_pread(nbd.Buffer(4096), 0)
+    wire, none = client.aio_get_fd(), bytes(4)
+    wait_until(lambda: fcntl.ioctl(wire, termios.TIOCOUTQ, none) == none, "its request to arrive")
+    hear_only(client, longest=0)
 
 
 @pytest.fixture
@@ -49,10 +86,7 @@ def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_p
     assert_same(client.pread(32 * MIB, MIB), data)
     client.shutdown()
 
-    credentials = f"tls-creds-psk,id=tls,endpoint=client,dir={cluster.dir},username=desks"
-    disk = f"driver=nbd,host=127.0.0.1,port={port.number},export=d,tls-creds=tls"
-    requests = ["-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M"]
-    run("qemu-io", "--object", credentials, "--image-opts", disk, *requests)
+    run(*port.qemu_io("d"), "-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M")
 
     cluster.cli("snapshot", "create", "d@s")
     run("nbdcopy", port.uri("d@s"), tmp_path / "copy")
@@ -85,6 +119,64 @@ def test_a_remote_connection_keeps_its_place_under_a_new_name(cluster: Cluster, 
     cluster.create("d")
     port.open(port.uri("d")).pwrite(b"a" * 512, 0)
     assert first.pread(512, 0) == bytes(512)
+
+
+def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    # Enough that neither large read waits for the other's memory, which is the next test.
+    cluster = make_cluster(host_memory="2G")
+    port = Port(cluster)
+    names = ["idle", "awaiting", "full"]
+    for name in [*names, "d"]:
+        cluster.create(name, "40M")
+    gone = {name: port.open(port.uri(name)) for name in names}
+    stopped = port.open(port.uri("d"))
+    stopped.pwrite(data := os.urandom(32 * MIB), 0)
+    cookie = stopped.aio_pread(buffer := nbd.Buffer(len(data)), 0)
+    for client in gone.values():
+        client.pwrite(b"a" * 512, 0)
+    gone["full"].aio_pread(nbd.Buffer(32 * MIB), 0)
+    time.sleep(1)
+    hear_only(gone["full"], longest=0)
+    hear_only(gone["idle"], longest=0)
+    vanish_before_a_reply(gone["awaiting"])
+
+    time.sleep(60)
+    with pytest.raises(nbd.Error):
+        port.open(port.uri("awaiting"))
+    time.sleep(20)
+    for name in names:
+        assert port.open(port.uri(name)).pread(512, 0) == b"a" * 512
+    while not stopped.aio_command_completed(cookie):
+        stopped.poll(-1)
+    assert_same(buffer.to_bytearray(), data)
+
+
+def test_a_paused_qemu_that_is_dropped_for_its_memory_sees_no_error(
+    cluster: Cluster, port: Port
+) -> None:
+    cluster.create("other", "40M")
+    cluster.write("d", 0, b"a" * (32 * MIB))
+    command = port.qemu_io("d", "reconnect-delay=300")
+    with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as qemu:
+        try:
+            assert qemu.stdin and qemu.stdout
+            print("read 0 512", file=qemu.stdin, flush=True)
+            assert "read 512/512" in qemu.stdout.readline()
+            cluster.freeze("host0")
+            print("read -P 97 0 32M", file=qemu.stdin, flush=True)
+            wait_until(port.has_unread_request, "its request to arrive")
+            qemu.send_signal(SIGSTOP)
+            cluster.thaw("host0")
+            wait_until(lambda: not port.has_unread_request(), "its request to be read")
+            assert_same(cluster.read("other", 0, 4 * MIB), bytes(4 * MIB))
+            assert "stalled on memory" in cluster.log("host0")
+            qemu.send_signal(SIGCONT)
+            output = qemu.communicate(timeout=PATIENCE)[0]
+        finally:
+            qemu.kill()
+    assert f"read {32 * MIB}/{32 * MIB}" in output and "fail" not in output
 
 
 def test_nothing_is_served_without_the_key(cluster: Cluster, port: Port, tmp_path: Path) -> None:

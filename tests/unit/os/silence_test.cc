@@ -1,0 +1,73 @@
+#include "os/silence.h"
+
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "os/socket.h"
+#include "unit/os/fixture.h"
+
+namespace millpond::os {
+namespace {
+
+constexpr Duration kShortSilence = 300ms;
+
+// Its kernel drops whatever arrives, and so answers nothing.
+void vanish(const Stream& stream) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{.len = 1, .filter = &drop};
+  CHECK(setsockopt(Socket::fd_of(stream), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) ==
+        0);
+}
+
+tcp_info info_of(const Stream& stream) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  CHECK(getsockopt(Socket::fd_of(stream), IPPROTO_TCP, TCP_INFO, &info, &size) == 0);
+  return info;
+}
+
+Task<bool> falls_silent(Env& env, const Stream& stream, Duration within) {
+  co_return !co_await error_of(
+      with_timeout(env, within, until_silent(env, Socket::fd_of(stream), kShortSilence)));
+}
+
+LOOP_TEST(Silence, IsNoticedWithDataInFlight) {
+  const auto [client, server] = co_await connect_pair(env);
+  vanish(*client);
+  server->write(Bytes::zeros(1));
+  EXPECT_TRUE(co_await falls_silent(env, *server, 60s));
+}
+
+LOOP_TEST(Silence, IsNotThatOfAPeerWhichOnlyStopsReading) {
+  const auto [client, server] = co_await connect_pair(env);
+  const Bytes bytes = noise(64 * kMiB, 1);
+  server->write(bytes);
+  EXPECT_FALSE(co_await falls_silent(env, *server, 4s));
+  EXPECT_GT(server->backlog(), 0);
+  EXPECT_TRUE(co_await client->read(bytes.size()) == bytes);
+}
+
+// The server resends in vain, and is then answered by a peer that has no room for the data.
+LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
+  const auto [client, server] = co_await connect_pair(env);
+  // More than a stream reads ahead, so that the kernel holds the rest.
+  server->write(Bytes::zeros(256 * kKiB));
+  co_await env.sleep(200ms);
+  server->write(Bytes::zeros(16 * kKiB));
+  co_await env.sleep(200ms);
+  vanish(*client);
+  server->write(Bytes::zeros(8 * kKiB));
+  while (info_of(*server).tcpi_retransmits < 3) co_await env.sleep(10ms);
+  const int resent = info_of(*server).tcpi_retransmits;
+  set_option(Socket::fd_of(*client), SOL_SOCKET, SO_RCVBUF, 0);
+  set_option(Socket::fd_of(*client), SOL_SOCKET, SO_DETACH_FILTER, 0);
+  while (info_of(*server).tcpi_retransmits == resent) co_await env.sleep(10ms);
+  // Older kernels drop such data without an answer.
+  const tcp_info info = info_of(*server);
+  const bool answered = info.tcpi_last_ack_recv < info.tcpi_last_data_sent + 1000;
+  EXPECT_EQ(co_await falls_silent(env, *server, 1500ms), !answered);
+}
+
+}  // namespace
+}  // namespace millpond::os
