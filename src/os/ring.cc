@@ -53,6 +53,7 @@ Ring::Ring() : borrowed_(kBuffers) {
     io_uring_queue_exit(&ring_);
     throw failure(-result, "give buffers to", "io_uring");
   }
+  io_uring_buf_ring_init(buffer_list());
   io_uring_register_ring_fd(&ring_);  // optional: it saves a look-up on each call
   std::iota(borrowed_.begin(), borrowed_.end(), 0);
   take_back_buffers();
@@ -60,26 +61,25 @@ Ring::Ring() : borrowed_(kBuffers) {
 
 Ring::~Ring() {
   while (in_flight_ > 0) {
-    io_uring_sqe* entry = next_entry();
-    io_uring_prep_cancel(entry, nullptr, IORING_ASYNC_CANCEL_ANY);
-    io_uring_sqe_set_data(entry, nullptr);
-    entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
+    cancel_matching(nullptr, IORING_ASYNC_CANCEL_ANY);
     enter(10ms);
   }
   io_uring_queue_exit(&ring_);
 }
 
 io_uring_sqe* Ring::next_entry() {
-  while (io_uring_sq_space_left(&ring_) == 0) check_entered(io_uring_submit(&ring_));
+  while (io_uring_sq_space_left(&ring_) == 0) submit();
   return io_uring_get_sqe(&ring_);
 }
 
 void Ring::submit() { check_entered(io_uring_submit(&ring_)); }
 
 // Entries run in order, so this cannot hit a later operation at the same address.
-void Ring::cancel(Operation& operation) {
+void Ring::cancel(Operation& operation) { cancel_matching(&operation, 0); }
+
+void Ring::cancel_matching(Operation* operation, int flags) {
   io_uring_sqe* entry = next_entry();
-  io_uring_prep_cancel(entry, &operation, 0);
+  io_uring_prep_cancel(entry, operation, flags);
   io_uring_sqe_set_data(entry, nullptr);
   entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
 }

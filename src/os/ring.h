@@ -58,6 +58,7 @@ class Ring {
   };
 
   io_uring_sqe* next_entry();
+  void cancel_matching(Operation* operation, int flags);
   io_uring_buf_ring* buffer_list() const;
   uint8_t* buffer(uint16_t id) const;
 
