@@ -115,7 +115,11 @@ class DirectFile final : public File {
   Task<> transfer(std::string_view action, FileCall call) {
     while (!call.buffer.empty()) {
       const ssize_t result = co_await loop_.driver().perform(call);
-      if (result == -EINTR) continue;
+      // io_uring passes on the EAGAIN of a busy device, where a system call would have waited.
+      if (result == -EINTR || result == -EAGAIN) {
+        co_await loop_.sleep(1ms);
+        continue;
+      }
       if (result < 0) throw failed(-result, action);
       if (result == 0) throw Error(Code::kIo, "cannot {} {}: it has shrunk", action, path_);
       call.offset += result;

@@ -93,7 +93,7 @@ class EpollSocket final : public Socket, private Watch {
       inbox_.lend(space.first(count));
       arena_.use(count);
     }
-    readable_ = count == space.size();
+    readable_ = result < 0 ? result != -EAGAIN : count == space.size();
     on_received(result);
   }
 

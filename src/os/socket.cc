@@ -14,7 +14,8 @@ namespace {
 
 // Worth another try, and no news about the connection.
 bool is_transient(ssize_t result) {
-  return result == -EAGAIN || result == -EINTR || result == -ENOBUFS || result == -ECANCELED;
+  return result == -EAGAIN || result == -EINTR || result == -ENOBUFS || result == -ENOMEM ||
+         result == -ECANCELED;
 }
 
 }  // namespace
