@@ -74,6 +74,11 @@ int reap(pid_t pid) {
 void reset_inheritance() {
   // While this is ignored, waitpid() learns no child's status.
   std::signal(SIGCHLD, SIG_DFL);
+  // A write past an inherited limit on file sizes then fails, and does not end the process.
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
   // The next file opened would take a closed one's number, and receive the messages. A result that
   // goes nowhere is still a failure, so standard output stays unwritable.
   for (const int fd : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -129,8 +134,10 @@ void become(const Command& command) {
 }
 
 std::string describe_end(int status) {
-  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
-                           : fmt::format("was ended by SIG{}", sigabbrev_np(WTERMSIG(status)));
+  if (WIFEXITED(status)) return fmt::format("exited with status {}", WEXITSTATUS(status));
+  const char* name = sigabbrev_np(WTERMSIG(status));
+  return name != nullptr ? fmt::format("was ended by SIG{}", name)
+                         : fmt::format("was ended by signal {}", WTERMSIG(status));
 }
 
 }  // namespace millpond::process

@@ -2,13 +2,14 @@
 
 import os
 import re
+import resource
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import MIB, MILLPOND, Cluster, assert_same, run
+from cluster import MIB, MILLPOND, PATIENCE, Cluster, assert_same, run
 from test_setup import Site
 
 
@@ -75,6 +76,38 @@ def test_a_failed_copy_is_noticed_with_sigchld_ignored(pond: Cluster, tmp_path: 
         status=1,
     )
     assert "no room" in result.stderr
+
+
+def test_a_copy_that_is_ended_by_a_nameless_signal_says_so(pond: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "qemu-img").write_text("#!/bin/sh\nkill -40 $$\n")
+    (tmp_path / "qemu-img").chmod(0o755)
+    env = dict(pond.env, PATH=f"{tmp_path}:{os.environ['PATH']}")
+    result = run(MILLPOND, "disk", "export", "d@s", tmp_path / "d.raw", env=env, status=1)
+    assert "ended by signal 40" in result.stderr
+
+
+def test_a_limit_on_the_size_of_files_is_an_error(pond: Cluster, tmp_path: Path) -> None:
+    result = run(
+        *[MILLPOND, "disk", "export-diff", "d@s", tmp_path / "d.diff"],
+        env=pond.env,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)),
+        status=1,
+    )
+    assert "too large" in result.stderr and not list(tmp_path.iterdir())
+
+
+def test_a_role_stops_although_its_parent_blocked_the_signal(cluster: Cluster) -> None:
+    cluster.kill("host0")
+    with subprocess.Popen(
+        [MILLPOND, "host", "--name", "host0"],
+        env=cluster.env,
+        preexec_fn=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
+    ) as host:
+        try:
+            host.terminate()
+            host.wait(PATIENCE)
+        finally:
+            host.kill()
 
 
 def test_no_file_takes_the_place_of_a_closed_stderr(pond: Cluster, tmp_path: Path) -> None:
