@@ -100,6 +100,9 @@ Task<Http::Response> Http::request(const std::string& url, const std::string* bo
   transfer.set(CURLOPT_SSLCERT, credentials_.certificate.c_str());
   transfer.set(CURLOPT_SSLKEY, credentials_.key.c_str());
   transfer.set(CURLOPT_NOSIGNAL, 1L);
+  // Otherwise a request that ends while its name is being looked up blocks the loop until the
+  // resolver's thread has finished. Left alone, that thread frees what it holds.
+  transfer.set(CURLOPT_QUICK_EXIT, 1L);
   transfer.set(CURLOPT_TCP_KEEPALIVE, 1L);
   transfer.set(CURLOPT_CONNECTTIMEOUT_MS, long{kConnectTimeout / 1ms});
   transfer.set(CURLOPT_TIMEOUT_MS, long{timeout / 1ms});
