@@ -18,12 +18,16 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description=__doc__)
     parser.add_argument("--seconds", type=float, default=60, help="how long faults go on")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--storm", type=int, default=0, metavar="DESKTOPS",
+                        help="run boot storms of that size meanwhile")
+    parser.add_argument("--empty", action="store_true",
+                        help="remove everything at the end, and wait for the space")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--dir", type=Path, help="a new folder, in which the record and logs stay")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD",
                         help="only check these records of earlier runs, and add up the results")
     parser.add_argument("--machines", type=Path, nargs="+", default=[], metavar="RECORD",
-                        help="with --judge, what a cluster's own machines recorded meanwhile")
+                        help="with --judge, what machines and storms recorded meanwhile")
     options = parser.parse_args()
     if options.judge:
         verdict = judge(map(load, options.judge),
@@ -36,7 +40,8 @@ def main() -> int:
     if not (cuts := enter_namespace()):
         print("Skipping network cuts: they need root, nft and a network namespace.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
-    run(options.program.resolve(), folder, options.seed, options.seconds, cuts)
+    run(options.program.resolve(), folder, options.seed, options.seconds, cuts,
+        options.storm, options.empty)
     verdict = judge([load(folder / "record.jsonl")])
     print(verdict.report())
     if verdict.violations:

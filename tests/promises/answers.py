@@ -4,7 +4,7 @@ import bisect
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, UNANSWERED, Shape
+from .record import DONE, ENDING, NO_SPACE, UNANSWERED, Shape, Storm
 
 
 def check_errors(history: History, findings: Findings) -> None:
@@ -25,9 +25,20 @@ def check_errors(history: History, findings: Findings) -> None:
             findings.check(Promise.NO_ERRORS, excused, export, sent)
 
 
+def check_storm(storm: Storm, findings: Findings) -> None:
+    """Faults may fail its clones and snapshots, and a full pool may end it."""
+    findings.storms.append(storm)
+    findings.checked[Promise.STORM] += storm.requests
+    for wrong in storm.wrong:
+        findings.broken(Promise.STORM, wrong)
+    for failure in storm.failures:
+        if not failure.startswith(("clone", "snapshot ")) and not failure.endswith(NO_SPACE):
+            findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.end:.3f}", failure)
+
+
 def check_copies(history: History, shape: Shape, findings: Findings) -> None:
     """No write is both sent and acknowledged while too few nodes run."""
-    writes = sorted((sent for sent in history.requests if sent.kind != "read"),
+    writes = sorted((sent for sent in history.requests if sent.changes),
                     key=lambda sent: sent.start)
     starts = [sent.start for sent in writes]
     outages = [(fault, node) for fault in history.faults

@@ -5,23 +5,24 @@ import random
 import threading
 from pathlib import Path
 
-from .record import DONE, UNANSWERED
+from .meddling import draw
+from .record import DONE, IMPORTING, REFUSED, UNANSWERED, Command
 from .site import Site, any_of
 
 
 class Archivist(threading.Thread):
     """Its commands need a host on this machine. No name of a disk or a file is used twice."""
 
-    def __init__(self, site: Site, folder: Path, seed: float) -> None:
-        super().__init__(daemon=True)
+    def __init__(self, site: Site, name: str, seed: float) -> None:
+        super().__init__(daemon=True, name=name)
         self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
-        self._files = (folder / f"backup-{number}" for number in itertools.count())
+        self._files = (site.folder / f"{name}-{number}" for number in itertools.count())
 
     def run(self) -> None:
         for number in itertools.count():
             if self._site.calm.wait(self._rng.uniform(1, 4)):
                 return
-            disk = f"restored-{number}"
+            disk = f"{self.name}-{number}"
             self._rng.choice([self._series, self._series, self._image])(disk)
             for _ in range(5):  # Its host may not yet have seen the last reader go.
                 if self._site.unmake("disk", "rm", disk) or self._site.over.wait(0.3):
@@ -31,7 +32,7 @@ class Archivist(threading.Thread):
         kind = ["--format", self._rng.choice(["raw", "qcow2"])]
         for snapshot in any_of(self._site.snapshots, self._rng):
             file = self._export("export", snapshot, *kind)
-            if file and self._import("import", disk, file, *kind) == DONE:
+            if file and self._import("import", disk, file, *kind) != REFUSED:
                 self._read(disk)
 
     def _series(self, disk: str) -> None:
@@ -45,7 +46,7 @@ class Archivist(threading.Thread):
             outcome = self._import("import-diff", disk, file)
             doubt = outcome == UNANSWERED  # It may yet happen, at any time.
             exists |= outcome == DONE
-            if outcome == DONE:
+            if outcome != REFUSED:
                 self._read(copies[-1])
             if exists and not doubt:
                 self._read(disk)
@@ -66,13 +67,17 @@ class Archivist(threading.Thread):
 
     def _export(self, verb: str, snapshot: str, *options: str) -> Path | None:
         file = next(self._files)
-        command = self._pond.command("disk", verb, snapshot, str(file), *options)
-        return file if command.outcome == DONE else None
+        command = self._command(verb, snapshot, str(file), *options)
+        return file if command.outcome == DONE or file.exists() else None
 
     def _import(self, verb: str, disk: str, file: Path, *options: str) -> str:
-        command = self._pond.command("disk", verb, disk, str(file), *options)
+        command = self._command(verb, disk, str(file), *options)
         file.unlink()
+        self._pond.command("disk", "ls", IMPORTING, "--json")
         return command.outcome
+
+    def _command(self, *words: str) -> Command:
+        return self._pond.command("disk", *words, meddling=draw(self._rng, self._site.end))
 
     def _read(self, export: str) -> None:
         self._site.read_whole(export, self._rng.choice(list(self._pond.hosts)), 5)

@@ -35,7 +35,7 @@ class Contents:
             (run, Span(-math.inf, -math.inf, run[2], life)) for run in base]
         reads: list[tuple[Run, Span]] = []
         for sent in life.requests:
-            if sent.kind == "read":
+            if not sent.changes:
                 reads += [(run, Span(sent.start, sent.end, run[2], sent)) for run in sent.runs]
             elif (end := _latest_effect(sent, fences[sent.connection])) >= sent.start:
                 writes.append(((sent.first, sent.last, sent.stamp),
@@ -45,7 +45,9 @@ class Contents:
                       for run in self._images[cut.name]]
         self._count(life)
 
-        edges = sorted({edge for run, _ in writes + reads for edge in run[:2]})
+        # Each stretch is judged by its first sector. A status adds none, to keep them few.
+        edges = sorted({edge for run, span in writes + reads if not _is_status(span)
+                        for edge in run[:2]})
         blamed: set[int] = set()
         for edge, wrote, saw in zip(edges, _spread(writes, edges), _spread(reads, edges)):
             acknowledged = [span for span in wrote
@@ -67,23 +69,29 @@ class Contents:
             if sent.kind == "read" and sent.outcome == DONE:
                 checked.update([Promise.FRESH, Promise.INTACT])
                 checked[Promise.BACKUPS if life.restored else Promise.CLONES] += bool(life.parent)
-            elif sent.kind != "read":
+            elif sent.kind == "status":
+                checked[Promise.STATUS] += sent.outcome == DONE
+            elif sent.changes:
                 checked[{DONE: Promise.DURABLE, "ENOSPC": Promise.OVERLOAD}.get(
                     sent.outcome, Promise.ONE_WRITER)] += 1
-        checked[Promise.SNAPSHOT] += sum(bool(cut.reads) for cut in life.cuts)
+        checked.update(_promise_of(cut) for cut in life.cuts if cut.reads)
 
     def _blame(self, life: Life, read: Span, write: Span | None, hider: Span | None) -> Promise:
         """Which promise a wrong read breaks most plainly."""
         origin = self._writes.get(read.stamp)
         if life.restored:
             return Promise.BACKUPS
+        if _is_status(read) or (hider and _is_status(hider)):
+            return Promise.STATUS
         if read.stamp == GARBAGE or (read.stamp != ZERO and not origin):
             return Promise.INTACT
         if origin and origin.outcome == "ENOSPC":
             return Promise.OVERLOAD
         late = write and origin and origin.outcome == UNANSWERED
-        if isinstance(read.source, Cut) or (hider and isinstance(hider.source, Cut) and not late):
-            return Promise.SNAPSHOT
+        if isinstance(read.source, Cut):
+            return _promise_of(read.source)
+        if hider and isinstance(hider.source, Cut) and not late:
+            return _promise_of(hider.source)
         if not write and not any(origin is sent for sent in life.requests):
             return Promise.CLONES
         if origin and origin.outcome != DONE:
@@ -121,8 +129,16 @@ def _spread(spans: list[tuple[Run, Span]], edges: list[int]) -> list[list[Span]]
     return stretches
 
 
+def _promise_of(cut: Cut) -> Promise:
+    return Promise.BACKUPS if cut.exported else Promise.SNAPSHOT
+
+
+def _is_status(span: Span) -> bool:
+    return isinstance(span.source, Request) and span.source.kind == "status"
+
+
 def _acknowledged(span: Span) -> bool:
-    return isinstance(span.source, Request) and span.source.kind != "read"
+    return isinstance(span.source, Request) and span.source.changes
 
 
 def _same_link(a: Span, b: Span) -> bool:

@@ -1,10 +1,11 @@
 """Waiting for what must come about once faults are healed, and recording whether it did."""
 
+import json
 import time
 from collections.abc import Callable
 
 from .pond import Pond
-from .record import DONE, REFUSED, Demand
+from .record import DONE, EMPTY, LITTER_LIFE, REFUSED, TEMPORARY, TIDY, Demand
 
 PATIENCE = 120.0
 
@@ -18,9 +19,13 @@ def patience(pond: Pond) -> float:
     return max(time.monotonic(), pond.faults_end) + PATIENCE
 
 
-def demand(pond: Pond, what: str, attempt: Callable[[], bool]) -> None:
-    start, deadline = time.monotonic(), patience(pond)
-    while not (met := attempt()) and time.monotonic() < deadline:
+def demand(pond: Pond, what: str, attempt: Callable[[], bool], deadline: float = 0.0) -> None:
+    """The last attempt begins after the deadline."""
+    start, deadline = time.monotonic(), deadline or patience(pond)
+    while True:
+        last = time.monotonic() > deadline
+        if (met := attempt()) or last:
+            break
         time.sleep(0.3)
     detail = "" if met else pond.command("status").output
     pond.recorder.add(Demand(what, start, time.monotonic(), met, detail))
@@ -46,3 +51,39 @@ def demand_clean_check(pond: Pond) -> None:
         return check.outcome == DONE
 
     demand(pond, "check mends everything", clean)
+
+
+def demand_tidy(pond: Pond, prefixes: list[str], since: float) -> None:
+    """Every command had ended, in a healthy cluster, by the time `since`."""
+    def tidy() -> bool:
+        listings = [_list(pond, prefix) for prefix in prefixes]
+        return all(names is not None and not any(map(TEMPORARY.search, names))
+                   for names in listings)
+
+    demand(pond, TIDY, tidy, since + LITTER_LIFE)
+
+
+def demand_empty(pond: Pond, prefixes: list[str]) -> None:
+    def empty() -> bool:
+        for prefix in prefixes:
+            for name in _list(pond, prefix) or []:
+                pond.command("snapshot" if "@" in name else "disk", "rm", name)
+        status = pond.command("status", "--json")
+        return status.outcome == DONE and not json.loads(status.output)["pool"]["used_bytes"]
+
+    demand(pond, EMPTY, empty)
+
+
+def _list(pond: Pond, prefix: str) -> list[str] | None:
+    """The disks whose names start so, each after its snapshots. None if a listing fails."""
+    disks = pond.command("disk", "ls", prefix, "--json")
+    if disks.outcome != DONE:
+        return None
+    names = []
+    for disk in json.loads(disks.output):
+        snapshots = pond.command("snapshot", "ls", disk["name"], "--json")
+        if snapshots.outcome != DONE:
+            return None
+        names += [f"{disk['name']}@{entry['name']}" for entry in json.loads(snapshots.output)]
+        names.append(disk["name"])
+    return names

@@ -6,6 +6,8 @@ import threading
 import time
 
 from .guest import DISK_SECTORS, Guest
+from .link import record_file
+from .meddling import draw
 from .record import DONE, UNANSWERED
 from .site import Site, any_of
 from .stamp import SECTOR
@@ -35,7 +37,7 @@ class Desk(threading.Thread):
                    self._move: 2, self._force: 2, self._start_twice: 1, self._detach: 1,
                    self._roll_back: 2, self._reset: 2, self._replace: 1, self._migrate: 3,
                    self._resize: 1, self._rename: 1, self._limit: 1, self._ask_amiss: 1,
-                   self._look: 4}
+                   self._export: 2, self._look: 4}
         with self._turn:
             self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
@@ -108,6 +110,15 @@ class Desk(threading.Thread):
             self._snapshots.remove(snapshot)
             self._site.snapshots.remove(snapshot)
             self._site.insist("snapshot", "rm", snapshot)
+
+    def _export(self) -> None:
+        """Of the running disk. A file that appears must be whole, however the command ends."""
+        file = self._site.folder / next(self._names)
+        self._pond.command("disk", "export", self._disk, str(file),
+                           meddling=draw(self._rng, self._site.end))
+        if file.exists():
+            record_file(self._pond, f"{self._disk}@{file.name}", file)
+            file.unlink()
 
     def _move(self) -> None:
         """The VM stops and starts elsewhere. Its zombies get a moment alone with the disk."""
@@ -192,7 +203,8 @@ class Desk(threading.Thread):
                 self._replace()  # It may yet come at a time when it is in order.
 
     def _look(self) -> None:
-        self._pond.command(*self._rng.choice([("disk", "ls"), ("disk", "info", self._disk),
+        self._pond.command(*self._rng.choice([("disk", "ls", self._site.prefix),
+                                              ("disk", "info", self._disk),
                                               ("snapshot", "ls", self._disk)]), "--json")
 
     def _replace(self) -> None:

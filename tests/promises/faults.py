@@ -31,15 +31,14 @@ class Faults:
         self._site, self._pond, self._network, self._copies = site, pond, network, copies
         self._rng = random.Random(seed)
         self._free: list[str] = []  # The processes that this round has not yet touched.
-        self._deadline = self._absent_since = 0.0
+        self._absent_since = 0.0
 
-    def play(self, seconds: float) -> None:
+    def play(self) -> None:
         """Heals each round before the next. They are dealt from a deck, so short runs vary too."""
-        self._deadline = time.monotonic() + seconds
         deck: list[Callable[[], None]] = []
         try:
             demand_health(self._pond)
-            while time.monotonic() < self._deadline:
+            while time.monotonic() < self._site.end:
                 if not deck:
                     deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
@@ -143,9 +142,9 @@ class Faults:
         demand_health(self._pond)
 
     def _full_pool(self) -> None:
-        hog = Hog(self._site, self._rng.choice(self._pond.names("host")), 256)
+        hog = Hog(self._site, self._rng.choice(self._pond.names("host")))
         with self._noted("hog", []):
-            filler = threading.Thread(target=hog.fill, args=[self._deadline], daemon=True)
+            filler = threading.Thread(target=hog.fill, daemon=True)
             filler.start()
             while filler.is_alive():
                 self._free = [name for name in self._pond.names() if name != hog.host]

@@ -4,21 +4,29 @@ import enum
 from collections import Counter
 from dataclasses import dataclass, field
 
+from .record import Storm
+
 
 class Promise(enum.Enum):
     DURABLE = "1  an acknowledged write survives"
     COPIES = "1a none is acknowledged by too few nodes"
     FRESH = "2  a read gives the latest write"
     INTACT = "2a and never bytes that nobody wrote there"
+    STATUS = "2b what block status calls zeros is zeros"
     ONE_WRITER = "3  an old owner's writes never appear"
     BARRED = "3a its host refuses the disk"
+    VANISHED = "3b a client that vanishes soon lets go"
     SNAPSHOT = "4  a snapshot is one instant of its call"
     CLONES = "4a clones and rollbacks start from it, apart"
     BACKUPS = "4b a backup restores its snapshot exactly"
     OVERLOAD = "5  overload refuses, and loses nothing"
     NO_ERRORS = "6  a fault never becomes a guest's error"
     COMMANDS = "7  a command's answer is true"
+    IDLE = "7a and it detaches no disk afterwards"
+    LEFTOVERS = "7b imports and exports leave nothing behind"
     PROGRESS = "8  all recovers unaided"
+    SPACE = "8a the space of what is removed comes back"
+    STORM = "9  all this holds of a storm's desktops"
 
 
 @dataclass
@@ -26,6 +34,7 @@ class Findings:
     checked: Counter[Promise] = field(default_factory=Counter)
     faults: Counter[str] = field(default_factory=Counter)
     violations: list[tuple[Promise, str]] = field(default_factory=list)
+    storms: list[Storm] = field(default_factory=list)
     seconds: float = 0.0
 
     def check(self, promise: Promise, kept: bool, *evidence: object) -> None:
@@ -45,4 +54,14 @@ class Findings:
             examples += [f"VIOLATION of {promise.name}: {text}" for text in found[:5]]
         kinds = ", ".join(f"{kind} {count}" for kind, count in sorted(self.faults.items()))
         lines.append(f"{self.faults.total()} faults in {self.seconds:.0f} s: {kinds}")
+        if self.storms:
+            lines.append(self._report_storms())
         return "\n".join(lines + examples)
+
+    def _report_storms(self) -> str:
+        whole = [storm for storm in self.storms if storm.read_back]
+        return (f"{len(whole)} storms of {sorted({storm.desktops for storm in whole})} desktops "
+                f"booted for {sum(storm.seconds for storm in whole):.0f} s, took "
+                f"{sum(storm.snapshots for storm in whole)} snapshots and read back "
+                f"{sum(storm.read_back for storm in whole) / 2**30:.1f} GiB; "
+                f"{len(self.storms) - len(whole)} more were cut short")

@@ -119,8 +119,8 @@ class Guest(threading.Thread):
 
     def _draw(self) -> Plan:
         rng, cells = self._rng, len(self._edges) - 1
-        kind = rng.choices(["read", "write", "zero", "trim"], [45, 47, 4, 4])[0]
-        kind = kind if self.writing else "read"
+        kind = rng.choices(["read", "status", "write", "zero", "trim"], [45, 3, 47, 4, 4])[0]
+        kind = kind if self.writing or kind == "status" else "read"
         first = rng.choice(self._recent) if rng.random() < 0.3 else rng.randrange(cells)
         self._recent = self._recent[-7:] + [first]
         span = rng.randint(1, rng.choices([1, 4, 30, cells], [60, 33, 6.5, 0.5])[0])

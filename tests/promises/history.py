@@ -4,18 +4,23 @@ import math
 import re
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
+from pathlib import PurePath
 
-from .record import (CALM, DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, UNANSWERED, Command, Connection,
-                     Demand, Event, Fault, Request, only)
+from .record import (CALM, DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED, Command,
+                     Connection, Demand, Event, Fault, Request, only)
 
 
 @dataclass
 class Cut:
-    """The time within which a snapshot was taken, and the whole reads of it."""
+    """The time within which a snapshot was taken, and the whole reads of it.
+
+    A disk's export counts as a snapshot, named after its file.
+    """
 
     name: str
     start: float
     end: float
+    exported: bool = False
     reads: list[Request] = field(default_factory=list)
 
 
@@ -50,8 +55,8 @@ class History:
         self.spoken = sorted(only(Command, events), key=lambda command: command.start)
         self.commands = [replace(command, words=list(map(first_name, command.words)))
                          for command in self.spoken]
-        self.calm = min((demand.end for demand in only(Demand, events) if demand.what == CALM),
-                        default=math.inf)
+        ends = {demand.what: demand.end for demand in only(Demand, events)}
+        self.calm, self.tidy = ends.get(CALM, math.inf), ends.get(TIDY, math.inf)
         self.faults = only(Fault, events)
         self.cuts: dict[str, Cut] = {}
         self.lives: dict[str, list[Life]] = defaultdict(list)
@@ -86,14 +91,18 @@ class History:
                 self.lives[disk].append(Life(disk, command.start, snapshot, command))
             case ["disk", "reset", disk, "--to", snapshot, *_] if command.outcome == DONE:
                 self.lives[disk].append(Life(disk, command.start, snapshot, command))
+            case ["disk", "export", disk, file, *_] if "@" not in disk:
+                name = f"{disk}@{PurePath(file).name}"
+                self.cuts[name] = Cut(name, command.start, command.end, exported=True)
+                self.life(disk, command.start).cuts.append(self.cuts[name])
             case ["disk", "export" | "export-diff", snapshot, file, *_]:
                 self.files[file] = snapshot
-            case ["disk", "import" | "import-diff", disk, file, *_] if command.outcome == DONE:
+            case ["disk", "import" | "import-diff", disk, file, *_] if command.outcome != REFUSED:
                 life = Life(disk, command.start, self.files[file], command, restored=True)
                 self.lives[disk].append(life)
-                if name := self.imported_snapshot(command):
-                    self.cuts[name] = Cut(name, command.end, command.end)
-                    life.cuts.append(self.cuts[name])
+                if copy := self.imported_snapshot(command):
+                    self.cuts[copy] = Cut(copy, command.end, latest_effect(command))
+                    life.cuts.append(self.cuts[copy])
             case ["snapshot", "create", *names] if (command.outcome != REFUSED
                                                     or TAKEN in command.output):
                 for name in names:

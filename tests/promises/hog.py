@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import random
 import time
 
@@ -10,33 +11,45 @@ from .guest import sweep
 from .record import DONE
 from .site import Site
 
-FILL_LIMIT = 60.0
+FILL_LIMIT = 150.0
+FULL_FOR = 15.0
+DISK_BYTES = 64 << 20
+WEIGHT = "200"  # Or in a storm it would get one desktop's share.
 
 _numbers = itertools.count()
 
 
 class Hog:
-    def __init__(self, site: Site, host: str, mebibytes: int) -> None:
+    def __init__(self, site: Site, host: str) -> None:
         self.host = host
         self._site, self._pond = site, site.pond
-        self._disk = f"{site.prefix}hog-{next(_numbers)}"
-        demand(self._pond, "a disk can be made",
-               lambda: site.make("disk", "create", self._disk, "--size", str(mebibytes << 20)))
+        self._disks: list[str] = []
 
-    def fill(self, deadline: float) -> None:
-        """Writes until it is refused."""
-        deadline = min(deadline, time.monotonic() + FILL_LIMIT)
-        while time.monotonic() < deadline and not self._sweep("write", deadline, "ENOSPC"):
-            time.sleep(0.2)
+    def fill(self) -> None:
+        """Writes one disk after another, and goes on for a while after the first refusal."""
+        deadline, outcome = min(self._site.end, time.monotonic() + FILL_LIMIT), DONE
+        while time.monotonic() < deadline:
+            if outcome == DONE:
+                disk = f"{self._site.prefix}hog-{next(_numbers)}"
+                if not self._site.make("disk", "create", disk, "--size", str(DISK_BYTES)):
+                    continue
+                self._disks.append(disk)
+                self._pond.command("disk", "limit", disk, "--weight", WEIGHT, "--iops", "0")
+            if (outcome := self._sweep(self._disks[-1], "write", deadline)) != DONE:
+                deadline = min(deadline, time.monotonic() + FULL_FOR if outcome else math.inf)
+                time.sleep(0.2)
 
     def leave(self, rng: random.Random) -> None:
-        for kind in rng.choice([["read"], ["read", "trim"]]):
-            demand(self._pond, f"a {kind} of a hog's whole disk ends",
-                   functools.partial(self._sweep, kind, patience(self._pond)))
-        demand(self._pond, "a hog's disk can be removed",
-               lambda: self._site.unmake("disk", "rm", self._disk))
+        for disk in self._disks:
+            for kind in rng.choice([["read"], ["read", "trim"]]):
+                demand(self._pond, f"a {kind} of a hog's whole disk ends",
+                       functools.partial(self._finish, disk, kind))
+            demand(self._pond, "a hog's disk can be removed",
+                   functools.partial(self._site.unmake, "disk", "rm", disk))
 
-    def _sweep(self, kind: str, deadline: float, *outcomes: str) -> bool:
-        self._pond.command("disk", "attach", self._disk, "--host", self.host)
-        return sweep(self._pond, self._disk, self.host, kind,
-                     lambda: time.monotonic() > deadline) in (DONE, *outcomes)
+    def _finish(self, disk: str, kind: str) -> bool:
+        return self._sweep(disk, kind, patience(self._pond)) == DONE
+
+    def _sweep(self, disk: str, kind: str, deadline: float) -> str:
+        self._pond.command("disk", "attach", disk, "--host", self.host)
+        return sweep(self._pond, disk, self.host, kind, lambda: time.monotonic() > deadline)

@@ -11,19 +11,18 @@ from typing import Any
 
 from .findings import Findings, Promise
 from .history import History, first_name, latest_effect
-from .record import DONE, MISSING, REFUSED, TAKEN, UNANSWERED, Command, Connection
+from .record import DONE, MISSING, REFUSED, TAKEN, TEMPORARY, UNANSWERED, Command, Connection
 from .register import Register, Span
 from .stamp import SECTOR
 
 NO_DISK = re.compile(rf"{MISSING} disk named (\S+);")
-TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-")
 
 Fact = tuple[str, str]  # What of which name.
 
 
 class Ledger:
-    def __init__(self, history: History, prefix: str) -> None:
-        self._history, self._prefix = history, prefix
+    def __init__(self, history: History) -> None:
+        self._history = history
         self._writes: dict[Fact, list[Span]] = defaultdict(list)
         self._reads: dict[Fact, list[Span]] = defaultdict(list)
         self._temporaries: dict[tuple[str, str], list[Command]] = defaultdict(list)
@@ -67,13 +66,20 @@ class Ledger:
         self._check_temporaries(findings)
 
     def _check_temporaries(self, findings: Findings) -> None:
-        """One import or export, however it ended, must span every sighting of a temporary name."""
+        """One import or export must span every sighting of a temporary name.
+
+        An import that succeeds has renamed its own. Any other's may stay until all is tidy.
+        """
+        def end(run: Command) -> float:
+            renamed = run.outcome == DONE and run.words[1] == "import"
+            return run.end if renamed else self._history.tidy
+
         for (verb, name), sightings in self._temporaries.items():
             runs = [run for word in (verb, f"{verb}-diff")
                     for run in self._history.runs_of("disk", word)]
-            spanned = any(all(run.start < seen.end and seen.start < run.end for seen in sightings)
+            spanned = any(all(run.start < seen.end and seen.start < end(run) for seen in sightings)
                           for run in runs)
-            findings.check(Promise.COMMANDS, spanned, name, "was left behind, for", sightings[-1])
+            findings.check(Promise.LEFTOVERS, spanned, name, "was left behind, for", sightings[-1])
 
     def _check_growth(self, findings: Findings) -> None:
         for command in self._history.runs_of("disk", "resize"):
@@ -133,10 +139,9 @@ class Ledger:
 
     def _note_answer(self, command: Command) -> None:
         match command.outcome, command.words:
-            case "done", ["disk", "ls", "--json"]:
-                disks = [disk for disk in json.loads(command.output)
-                         if disk["name"].startswith(self._prefix)]
-                self._note_listing(command, "", [disk["name"] for disk in disks])
+            case "done", ["disk", "ls", *prefix, "--json"]:
+                disks = json.loads(command.output)
+                self._note_listing(command, "", [disk["name"] for disk in disks], *prefix)
                 for disk in disks:
                     self._note_disk(command, disk)
             case "done", ["disk", "info", name, "--json"]:
@@ -153,9 +158,11 @@ class Ledger:
             case "refused", _ if found := NO_DISK.search(command.output):
                 self._saw(command, "existence", found[1], False)
 
-    def _note_listing(self, command: Command, disk: str, listed: list[str]) -> None:
+    def _note_listing(self, command: Command, disk: str, listed: list[str],
+                      prefix: str = "") -> None:
         """Of a disk's snapshots, or else of the disks."""
-        known = [name for name in self._names if name.rpartition("@")[0] == disk]
+        known = [name for name in self._names
+                 if name.rpartition("@")[0] == disk and name.startswith(prefix)]
         for name in {*known, *listed}:
             self._saw(command, "existence", name, name in listed)
 

@@ -1,21 +1,27 @@
 """One NBD connection that records all that passes over it, and never blocks for long."""
 
 import contextlib
+import ctypes
 import errno
+import functools
 import itertools
 import os
 import select
 import socket
+import struct
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import nbd
 
 from .pond import Pond
 from .record import DONE, Connection, Request
-from .stamp import SECTOR, identify, payload
+from .stamp import SECTOR, ZERO, identify, payload
 
 TICK_MS = 50
+SO_ATTACH_FILTER = 26
+DROP_ALL = struct.pack("HBBI", 6, 0, 0, 0)  # A socket filter: "return 0".
 
 _numbers = itertools.count(os.getpid() * 10**8)  # Loads that share a cluster share no stamp.
 
@@ -39,6 +45,7 @@ class Link:
                 self._handle.set_tls(nbd.TLS_REQUIRE)
                 self._handle.set_tls_username(self._pond.remote_key.read_text().partition(":")[0])
                 self._handle.set_tls_psk_file(str(self._pond.remote_key))
+            self._handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
             self._handle.set_export_name(self._record.export)
             self._handle.aio_connect_socket(self._socket.dup().detach())
             while self._handle.aio_is_connecting() and not give_up():
@@ -63,10 +70,12 @@ class Link:
         elif kind == "read":
             buffer = bytearray(length)
         call = {"read": self._handle.aio_pread, "write": self._handle.aio_pwrite,
-                "zero": self._handle.aio_zero, "trim": self._handle.aio_trim}[kind]
+                "zero": self._handle.aio_zero, "trim": self._handle.aio_trim,
+                "status": self._handle.aio_block_status}[kind]
+        extra = [functools.partial(_note_zeros, request)] if kind == "status" else []
         request.start = time.monotonic()
         try:
-            cookie = call(length if buffer is None else buffer, offset)
+            cookie = call(length if buffer is None else buffer, offset, *extra)
         except nbd.Error:
             cookie, self.alive = -next(_numbers), False
         self.pending[cookie], self._buffers[cookie] = request, buffer
@@ -84,9 +93,19 @@ class Link:
         answered = [cookie for cookie in self.pending if cookie > 0 and self._settle(cookie, now)]
         return [self.pending.pop(cookie) for cookie in answered]
 
+    def vanish(self) -> None:
+        """As if the client's machine had lost power: its end of TCP hears and sends no more."""
+        assert self._socket
+        time.sleep(0.5)  # For what it has sent to be acknowledged, or it would send that again.
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+        program = ctypes.create_string_buffer(DROP_ALL)
+        self._socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                                struct.pack("HP", 1, ctypes.addressof(program)))
+        self._record.end, self._record.vanished = time.monotonic(), True
+
     def close(self) -> None:
         """Hangs up without a word, as a killed client does."""
-        self._record.end = time.monotonic()
+        self._record.end = self._record.end or time.monotonic()
         self._record.dropped = self._record.opened is not None and not self.alive
         if self._socket:
             with self._socket, contextlib.suppress(OSError):
@@ -125,3 +144,21 @@ class Link:
                 self._handle.aio_notify_write()
             else:
                 self._handle.aio_notify_read()
+
+
+def _note_zeros(request: Request, _context: str, offset: int, extents: list[int],
+                _error: object) -> None:
+    at = offset // SECTOR
+    for length, flags in zip(extents[::2], extents[1::2]):
+        if flags & nbd.STATE_ZERO:
+            request.runs.append((at, at + length // SECTOR, ZERO))
+        at += length // SECTOR
+
+
+def record_file(pond: Pond, export: str, file: Path) -> None:
+    """Records a raw image's contents as one read of `export`."""
+    data, now = bytearray(file.read_bytes()), time.monotonic()
+    link = Connection(next(_numbers), export, "", now, now, now, sectors=len(data) // SECTOR)
+    pond.recorder.add(link)
+    pond.recorder.add(
+        Request(link.id, "read", 0, link.sectors, ZERO, now, now, DONE, identify(data, 0)))

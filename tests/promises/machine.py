@@ -6,6 +6,8 @@ Times are Unix time. Partitions, pauses and losses of power are for other tools 
 import argparse
 import contextlib
 import fcntl
+import json
+import random
 import signal
 import subprocess
 import sys
@@ -16,7 +18,7 @@ from pathlib import Path
 from . import damage
 from .pond import PROGRAM, Pond
 from .process import deliver
-from .record import ROLES, Demand, Fault, Recorder
+from .record import DONE, ROLES, Demand, Fault, Recorder
 
 BEAT = 0.05
 SLACK = 0.5  # For how long after its last beat a role may still have run.
@@ -33,11 +35,12 @@ class Role:
         machine = pond.tables("cluster")["machine"]
         name = next(iter(tables)) if role in ("node", "host") and tables else str(machine)
         self.table = tables.get(name)
+        self._own_name = name
         self._name = name if role == "host" else f"{role} {name}"
 
     def keep(self) -> None:
         """Runs the role, unless it runs already. The beats stop whenever the machine does."""
-        line = [str(self._pond.program), self._role, "--config", str(self._pond.config)]
+        line = self._pond.line(self._role)
         with self._lock("run", fcntl.LOCK_NB), self._pid.with_suffix(".log").open("a") as log:
             if self._pulse.exists():
                 last, _, kind = self._pulse.read_text().partition(" ")
@@ -59,49 +62,89 @@ class Role:
 
     def harm(self, kind: str, seconds: float) -> None:
         """Does nothing to a role that is down, or is being harmed."""
+        if kind == "remove drained" and not self._drain(seconds):
+            return
         with contextlib.suppress(FileNotFoundError), self._lock("harm", fcntl.LOCK_NB):
             pid = int(self._pid.read_text())
             if kind in ("kill", "stop"):
                 self._end(pid, signal.SIGKILL if kind == "kill" else signal.SIGTERM)
             elif kind in ("freeze", "copy"):
                 self._freeze(pid, seconds, kind == "copy")
-            else:
+            elif self._await_health():
                 self._lose_storage(pid, kind)
+
+    def _drain(self, seconds: float) -> bool:
+        start = time.time()
+        while time.time() < start + seconds:
+            self._pond.command("node", "drain", self._own_name)
+            listing = self._pond.command("node", "ls", "--json")
+            if listing.outcome == DONE and any(
+                    node["name"] == self._own_name and not node["groups"] and not node["log_disks"]
+                    for node in json.loads(listing.output)):
+                self._note("drain", start, time.time())
+                return True
+            time.sleep(1)
+        self._pond.command("node", "drain", self._own_name, "--cancel")
+        return False
 
     def _freeze(self, pid: int, seconds: float, copying: bool) -> None:
         deliver(signal.SIGSTOP, [pid])
         start = time.time()
         if copying:
+            if self._storage(".old").exists():
+                damage.discard(self._storage(".old"))
             damage.copy(self._storage(), self._storage(".part"))
             self._rename(self._storage(".part"), self._storage(".old"))
         time.sleep(seconds)
         self._note("freeze", start, time.time())
         deliver(signal.SIGCONT, [pid])
 
-    def _lose_storage(self, pid: int, kind: str) -> None:
-        """Only in a healthy cluster. The caller keeps two machines from doing this at once."""
+    def _await_health(self) -> bool:
         deadline = time.monotonic() + HEALTH_WAIT
         while not (self._pond.etcd_is_whole() and self._pond.is_healthy()):
             if time.monotonic() > deadline:
-                return
+                return False
             time.sleep(0.3)
-        if time.monotonic() > deadline:
+        return time.monotonic() < deadline
+
+    def _lose_storage(self, pid: int, kind: str) -> None:
+        """The caller keeps two machines from doing this at once.
+
+        After flipped bits, no other machine may until `check` has passed.
+        """
+        start, storage = time.time(), self._storage()
+        if kind == "flip bits live":
+            damage.flip_bits(storage / "pool", random.Random(), spare_index=True)
+            self._note(kind, start, time.time())
             return
         self._end(pid, signal.SIGKILL)
         with self._lock("run"):
-            start, replacement = time.time(), self._storage(".old")
-            if kind == "wipe" or not replacement.exists():
-                kind, replacement = "wipe", self._storage(".blank")
-                replacement.mkdir(mode=0o700, exist_ok=True)
-            self._rename(replacement, self._storage())
+            if kind == "flip bits":
+                for file in ("log", "pool"):
+                    damage.flip_bits(storage / file, random.Random())
+            elif kind == "old copy" and self._storage(".old").exists():
+                self._rename(self._storage(".old"), storage)
+            else:
+                self._storage(".blank").mkdir(mode=0o700, exist_ok=True)
+                self._rename(self._storage(".blank"), storage)
+                kind = kind if kind.startswith("remove") and self._remove() else "wipe"
             self._note(kind, start, time.time())
+
+    def _remove(self) -> bool:
+        """The node joins as a new one when it is next started."""
+        deadline = time.monotonic() + HEALTH_WAIT
+        while self._pond.command("node", "remove", self._own_name).outcome != DONE:
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.5)
+        return True
 
     def _end(self, pid: int, how: signal.Signals) -> None:
         self._pid.unlink()
         deliver(how, [pid])
 
     def _storage(self, suffix: str = "") -> Path:
-        """A node's log and pool must have a folder to themselves."""
+        """A node's log and pool must have a folder to themselves, and those names."""
         assert self.table
         folder = Path(self.table.get("dir") or Path(self.table["log"]).parent)
         return folder.with_name(folder.name + suffix)
@@ -132,13 +175,14 @@ class Role:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises.machine", description=__doc__)
     parser.add_argument("action", choices=["start", "keep", "kill", "stop", "freeze", "copy",
-                                           "wipe", "old copy"],
+                                           "wipe", "old copy", "flip bits", "flip bits live",
+                                           "remove dead", "remove drained"],
                         help="start: keep each role in the background. copy: save a role's storage,"
                              " for 'old copy' to put back")
     parser.add_argument("roles", nargs="+", choices=ROLES, help="those that it lacks are skipped")
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--dir", type=Path, required=True, help="for the record and the logs")
-    parser.add_argument("--seconds", type=float, default=0, help="of a freeze")
+    parser.add_argument("--seconds", type=float, default=0, help="of a freeze, or a drain")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.dir / "machine.jsonl"))

@@ -46,7 +46,7 @@ class Ownership:
             Leave(command.words[4], command.start, latest_effect(command))
             for command in history.runs_of("disk", "attach", self._disk, "--host")
             if command.outcome != REFUSED]
-        changes = sorted((sent for sent in self._requests if sent.kind != "read"),
+        changes = sorted((sent for sent in self._requests if sent.changes),
                          key=lambda sent: sent.end)
         self._done = [sent for sent in changes if sent.outcome == DONE]
         first_done = {sent.connection: sent for sent in reversed(self._done)}
@@ -84,7 +84,7 @@ class Ownership:
             ousted, rewind = self._ousted[sent.connection], self._rewinds.get(sent.connection)
             if sent.outcome == "EPERM":
                 findings.check(Promise.NO_ERRORS, self._may_have_migrated(sent), self._disk, sent)
-            elif sent.outcome == DONE and sent.kind != "read" and sent.start > ousted:
+            elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
                                 ousted, "and yet acknowledged", sent)
             elif sent.outcome == DONE and rewind and sent.start > rewind.end:

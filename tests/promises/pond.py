@@ -1,12 +1,15 @@
 """A cluster as its users reach it: the command line, and each host's NBD server."""
 
 import json
+import os
+import signal
 import socket
 import subprocess
 import time
 import tomllib
 from pathlib import Path
 
+from .meddling import Meddling
 from .record import DONE, OPEN, REFUSED, UNANSWERED, Command, Demand, Recorder
 
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
@@ -43,20 +46,27 @@ class Pond:
             stream.setsockopt(socket.IPPROTO_TCP, option, 1)
         return stream
 
-    def command(self, *words: str) -> Command:
-        line = [str(self.program), *words, "--config", str(self.config)]
+    def line(self, *words: str) -> list[str]:
+        return [str(self.program), "--config", str(self.config), *words]
+
+    def command(self, *words: str, meddling: Meddling | None = None) -> Command:
         start = time.monotonic()
-        try:
-            result = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_LIMIT)
-            output = result.stdout + (result.stderr if result.returncode else "")
-            refused = result.returncode == 1 and OPEN not in output
-            outcome = DONE if result.returncode == 0 else REFUSED if refused else UNANSWERED
-            sound = result.returncode in (0, 1)
-        except subprocess.TimeoutExpired:
-            output, outcome, sound = "it hung", UNANSWERED, False
+        with subprocess.Popen(self.line(*words), stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              text=True, process_group=0) as child:
+            if meddling and (fault := meddling.strike(child)):
+                self.recorder.add(fault)
+            try:
+                output, errors = child.communicate(timeout=COMMAND_LIMIT)
+                status: int | None = child.returncode
+            except subprocess.TimeoutExpired:
+                os.killpg(child.pid, signal.SIGKILL)
+                output, errors, status = "", "it hung", None
+        output += errors if status != 0 else ""
+        refused = status == 1 and OPEN not in output
+        outcome = DONE if status == 0 else REFUSED if refused else UNANSWERED
         command = Command(list(words), start, time.monotonic(), outcome, output)
         self.recorder.add(command)
-        if not sound:
+        if status not in (0, 1) and not (meddling and status in meddling.statuses()):
             self.recorder.add(Demand(f"{words} exits 0 or 1", start, command.end, False, output))
         return command
 

@@ -5,10 +5,11 @@ receiving, so the true instant of anything lies between them. Places are in sect
 """
 
 import json
+import re
 import threading
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 DONE = "done"
 REFUSED = "refused"
@@ -18,11 +19,21 @@ OPEN = "may have been carried out"  # What the error of an UNANSWERED command sa
 STILL_OPEN = "or may yet be"
 NO_MANAGER = "no manager can serve"
 TAKEN, MISSING = "exists", "there is no"  # What the refusal of a name says.
+IMPORTING = "importing-"
+LOOKALIKE = "importing-1@exporting-1"  # A user's disk and snapshot, which must stay.
+TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-(?!1\b)")
+IN_USE = "in use"
+NO_SPACE = "No space left on device"
+
+LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.
+HOLD = 60.0  # For how long a client that has vanished may keep its disk.
 
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
 
 CALM = "every guest writes"  # The demand after which nothing but commands moves a disk.
+TIDY = "nothing temporary is left"
+EMPTY = "the pool is empty once all is removed"
 
 Run = tuple[int, int, int]  # First sector, end sector, and the stamp that they all bear.
 
@@ -40,11 +51,15 @@ class Connection:
     error: str = ""
     dropped: bool = False  # Whether it was the host that ended it.
     sectors: int = 0  # The size that it was told.
+    vanished: bool = False  # Whether the client fell silent at `end`, and closed nothing.
 
 
 @dataclass
 class Request:
-    """A read, write, zero or trim. The outcome is DONE, UNANSWERED or an errno's name."""
+    """A read, status, write, zero or trim. The outcome is DONE, UNANSWERED or an errno's name.
+
+    The runs of a status are those that it says are zeros.
+    """
 
     connection: int
     kind: str
@@ -55,6 +70,10 @@ class Request:
     end: float = 0.0
     outcome: str = UNANSWERED
     runs: list[Run] = field(default_factory=list)
+
+    @property
+    def changes(self) -> bool:
+        return self.kind not in ("read", "status")
 
 
 @dataclass
@@ -94,18 +113,32 @@ class Demand:
 
 
 @dataclass
+class Storm:
+    """One run of `bench storm`. If it gave no report, its one failure is how it ended."""
+
+    desktops: int
+    start: float
+    end: float = 0.0
+    seconds: float = 0.0  # Of the boot.
+    requests: int = 0
+    snapshots: int = 0
+    read_back: int = 0  # Bytes.
+    wrong: list[str] = field(default_factory=list)
+    failures: list[str] = field(default_factory=list)
+
+
+@dataclass
 class Shape:
     """The cluster, and the Unix time at which this record's clock read zero."""
 
     copies: int
     nodes: int
     epoch: float = 0.0
-    prefix: str = ""  # Of the disks that are this record's, where several share a cluster.
 
 
-Event = Connection | Request | Command | Fault | Demand | Shape
+Event = Connection | Request | Command | Fault | Demand | Storm | Shape
 E = TypeVar("E", bound=Event)
-KINDS = {kind.__name__: kind for kind in (Connection, Request, Command, Fault, Demand, Shape)}
+KINDS = {kind.__name__: kind for kind in get_args(Event)}
 
 
 class Recorder:

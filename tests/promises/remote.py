@@ -1,6 +1,7 @@
 """Loads and records a cluster on other machines, from one that suffers no fault itself.
 
-Guests reach every host over TLS, so all that they see is timed by one clock.
+Guests reach every host over TLS, so all that they see is timed by one clock. Imports and
+exports need one more host, on this machine.
 """
 
 import argparse
@@ -22,7 +23,10 @@ def main() -> None:
     parser.add_argument("--record", type=Path, required=True, help="a new file")
     parser.add_argument("--seconds", type=float, required=True, help="until all faults are healed")
     parser.add_argument("--seed", type=int, default=1, help="a new one for each load of a cluster")
-    parser.add_argument("--hog", type=int, metavar="MIB", help="now and then, fill such a disk")
+    parser.add_argument("--hog", type=float, nargs="+", default=[], metavar="SECONDS",
+                        help="when to fill the pool")
+    parser.add_argument("--imports", action="store_true",
+                        help="restore backups too; only one load of a cluster may")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record))
@@ -31,7 +35,7 @@ def main() -> None:
         host, _, address = word.partition("=")
         machine, _, port = address.rpartition(":")
         pond.hosts[host] = machine, int(port)
-    load_only(pond, options.seed, options.seconds, options.nodes, options.hog)
+    load_only(pond, options.seed, options.seconds, options.nodes, options.hog, options.imports)
 
 
 if __name__ == "__main__":

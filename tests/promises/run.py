@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import random
+import tempfile
 import threading
 import time
 import tomllib
@@ -11,72 +12,91 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .archivist import Archivist
-from .demands import Stuck, demand, demand_clean_check, demand_health
+from .demands import Stuck, demand, demand_clean_check, demand_empty, demand_health, demand_tidy
 from .desk import Desk
 from .dev import DevPond
 from .faults import Faults
 from .guest import draw_edges
-from .hog import FILL_LIMIT, Hog
+from .hog import Hog
+from .idler import Idler
 from .network import Network
 from .pond import Pond
-from .record import CALM, DONE, Demand, Recorder, Shape
+from .record import CALM, DONE, IMPORTING, LOOKALIKE, Demand, Fault, Recorder, Shape
 from .site import Site
+from .storm import BYTES_A_DESKTOP, Storms
 
-DESKS = 5
+DESKS, IDLERS, ARCHIVISTS = 5, 3, 2
 
 
-def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool) -> None:
+def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
+        empty: bool) -> None:
     """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
     rng = random.Random(seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
     pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts)
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1))  # With the one that is absent.
-    site = Site(pond, draw_edges(rng))
     try:
-        pond.up(shape.nodes, _options(shape, rng))
+        pond.up(shape.nodes, _options(shape, desktops, rng))
+        site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
         faults = Faults(site, pond, Network(pond) if cuts else None, shape.copies, rng.random())
-        with _working(site, rng, Archivist(site, folder, rng.random())):
-            faults.play(seconds)
+        storms = [Storms(pond, desktops, list(pond.hosts), site.end)] if desktops else []
+        with contextlib.suppress(Stuck):  # The record says why.
+            with _working(site, rng, True, *storms):
+                faults.play()
+            if empty:
+                demand_empty(pond, [site.prefix, IMPORTING])
     finally:
         pond.demand_alive(pond.names())
         pond.down()
 
 
-def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hog_size: int | None) -> None:
+def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hogs: list[float],
+              imports: bool) -> None:
     """The same work on a cluster that runs elsewhere, and that others harm for `seconds`."""
     rng = random.Random(seed)
     copies = tomllib.loads(pond.config.read_text())["cluster"]["copies"]
-    site = Site(pond, draw_edges(rng), f"load{seed}-")
-    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic(), site.prefix))
-    pond.faults_end = time.monotonic() + seconds
-    with _working(site, rng):
-        while (left := pond.faults_end - time.monotonic()) > 0:
-            time.sleep(min(left, rng.uniform(60, 120)))
-            if hog_size and time.monotonic() + FILL_LIMIT < pond.faults_end:
-                hog = Hog(site, rng.choice(list(pond.hosts)), hog_size)
-                hog.fill(pond.faults_end)
+    start = time.monotonic()
+    pond.recorder.add(Shape(copies, nodes, time.time() - start))
+    pond.faults_end = start + seconds
+    with contextlib.suppress(Stuck), tempfile.TemporaryDirectory() as folder:
+        site = Site(pond, draw_edges(rng), f"load{seed}-", Path(folder), pond.faults_end)
+        with _working(site, rng, imports):
+            for due in hogs:
+                time.sleep(max(0, start + due - time.monotonic()))
+                hog, began = Hog(site, rng.choice(list(pond.hosts))), time.monotonic()
+                hog.fill()
+                pond.recorder.add(Fault("hog", [], began, time.monotonic()))
                 hog.leave(rng)
+            time.sleep(max(0, pond.faults_end - time.monotonic()))
 
 
 @contextlib.contextmanager
-def _working(site: Site, rng: random.Random, *others: threading.Thread) -> Iterator[None]:
+def _working(site: Site, rng: random.Random, imports: bool,
+             *others: threading.Thread) -> Iterator[None]:
     """Operators work meanwhile. Faults must have been healed by the end."""
     threading.excepthook = lambda failure: site.pond.recorder.add(Demand(
         "the test's own threads run", 0, 0, False,
         "".join(traceback.format_exception(failure.exc_value))))
+    if imports:
+        site.make("disk", "create", LOOKALIKE.partition("@")[0], "--size", "4096")
+        site.make("snapshot", "create", LOOKALIKE)
     desks: list[Desk] = []
     desks += [Desk(site, desks, f"{site.prefix}desk{n}", rng.random()) for n in range(DESKS)]
     operators = [*desks, *others]
+    operators += [Idler(site, f"{site.prefix}idle{n}", n == 0, rng.random()) for n in range(IDLERS)]
+    operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
+                  for n in range(ARCHIVISTS if imports else 0)]
     for operator in operators:
         operator.start()
     try:
-        with contextlib.suppress(Stuck):  # The record says why.
-            yield
-            site.calm.set()
-            demand_health(site.pond)
-            demand(site.pond, "every command ends",
-                   lambda: not any(operator.is_alive() for operator in operators))
-            _inspect(site, desks)
+        yield
+        site.calm.set()
+        demand_health(site.pond)
+        demand(site.pond, "every command ends",
+               lambda: not any(operator.is_alive() for operator in operators))
+        ended = time.monotonic()
+        _inspect(site, desks)
+        demand_tidy(site.pond, [site.prefix, *[IMPORTING] * imports], ended)
     finally:
         site.calm.set()
         site.over.set()
@@ -86,12 +106,14 @@ def _working(site: Site, rng: random.Random, *others: threading.Thread) -> Itera
             desk.stop()
 
 
-def _options(shape: Shape, rng: random.Random) -> list[str]:
+def _options(shape: Shape, desktops: int, rng: random.Random) -> list[str]:
     """Logs that wrap in seconds, and pools that need the cleaner within a minute."""
+    pool = shape.copies * (64 + desktops * BYTES_A_DESKTOP // shape.nodes // 2**20)
+    scale = 1 + desktops // 50
     return f"""--copies {shape.copies} --hosts 3 --managers 2 --etcd 3
-        --log-size {rng.choice(["4M", "8M", "16M"])} --pool-size {64 * shape.copies}M
-        --destage-limit {rng.choice(["0", "0", "8M"])} --node-cache {rng.choice(["1M", "32M"])}
-        --host-memory {rng.choice(["16M", "64M"])} --repair-delay {rng.choice(["3s", "75s"])}
+        --log-size {scale * rng.choice([4, 8, 16])}M --pool-size {pool}M
+        --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
+        --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}
         """.split()
 
 
@@ -106,9 +128,6 @@ def _inspect(site: Site, desks: list[Desk]) -> None:
         demand(pond, f"{export} can be read", functools.partial(_read_cold, site, export))
     demand_clean_check(pond)
     demand_health(pond)
-    pond.command("disk", "ls", "--json")
-    for disk in site.disks:
-        pond.command("snapshot", "ls", disk, "--json")
 
 
 def _read_cold(site: Site, export: str) -> bool:

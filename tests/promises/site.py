@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from .guest import sweep
 from .pond import Pond
@@ -22,7 +23,9 @@ class Site:
 
     pond: Pond
     edges: list[int]
-    prefix: str = ""
+    prefix: str  # Of its disks. Others share the cluster.
+    folder: Path  # For exported files.
+    end: float  # Of the faults.
     disks: list[str] = field(default_factory=list)
     snapshots: list[str] = field(default_factory=list)
     calm: threading.Event = field(default_factory=threading.Event)  # Start nothing new.

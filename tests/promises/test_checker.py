@@ -3,7 +3,8 @@
 import pytest
 
 from .findings import Promise
-from .record import DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, UNANSWERED, Demand, Event, Fault, Shape
+from .record import (DONE, EMPTY, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
+                     Demand, Event, Fault, Shape, Storm)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -261,10 +262,61 @@ def test_read_fails(planted: bool) -> None:
 
 
 @both
-def test_health_does_not_return(planted: bool) -> None:
+@pytest.mark.parametrize("what, promise", [("health is ok", Promise.PROGRESS),
+                                           (TIDY, Promise.LEFTOVERS), (EMPTY, Promise.SPACE)])
+def test_demand_is_not_met(planted: bool, what: str, promise: Promise) -> None:
     story = Story()
-    story.events.append(Demand("health is ok", 0, 120, met=not planted))
-    story.expect(Promise.PROGRESS, planted)
+    story.events.append(Demand(what, 0, 120, met=not planted))
+    story.expect(promise, planted)
+
+
+@both
+def test_data_is_reported_as_zeros(planted: bool) -> None:
+    story = Story()
+    sent = story.write(story.vm, 1)
+    status = story.read(story.vm, ZERO)
+    status.kind = "status"
+    if not planted:
+        sent.end = status.end
+    story.expect(Promise.STATUS, planted)
+
+
+@both
+def test_export_of_a_running_disk_is_of_two_instants(planted: bool) -> None:
+    story = Story()
+    command = story.command("disk export a /f", UNANSWERED)
+    story.write(story.vm, 1)
+    story.write(story.vm, 2, at=1)
+    command.end = story.now()
+    story.read(story.open("a@f", ""), ZERO if planted else 1, 2)
+    story.expect(Promise.BACKUPS, planted)
+
+
+@both
+def test_killed_import_leaves_half_a_disk(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.snapshot("a@s", 1)
+    story.command("disk export a@s f")
+    story.command("disk import b f", UNANSWERED)
+    story.read(story.open("b", "host0"), ZERO if planted else 1)
+    story.expect(Promise.BACKUPS, planted)
+
+
+@both
+def test_storm_reads_a_wrong_byte(planted: bool) -> None:
+    story = Story()
+    story.events.append(Storm(1, 0, wrong=["b: the sector at byte 0 holds zeros"] * planted))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("failure", ["a request to b failed: Input/output error", "it hung"])
+def test_storm_fails(planted: bool, failure: str) -> None:
+    story = Story()
+    story.events.append(
+        Storm(1, 0, failures=[failure if planted else f"a request to b failed: {NO_SPACE}"]))
+    story.expect(Promise.STORM, planted)
 
 
 @both

@@ -5,7 +5,8 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import CALM, DONE, OPEN, REFUSED, STILL_OPEN, UNANSWERED, Demand
+from .record import (CALM, DONE, HOLD, IN_USE, LOOKALIKE, OPEN, REFUSED, STILL_OPEN, TIDY,
+                     UNANSWERED, Demand)
 from .story import Story, both
 
 
@@ -87,19 +88,20 @@ def test_new_connection_sees_the_old_size(planted: bool) -> None:
 @both
 @pytest.mark.parametrize("outcome", [REFUSED, UNANSWERED])
 @pytest.mark.parametrize("line, listing, listed", [
-    ("disk import b f", "disk ls", [disk(), disk("importing-1")]),
-    ("disk import-diff b f", "disk ls", [disk(), disk("importing-1")]),
-    ("disk export a g", "snapshot ls a", [{"name": "s"}, {"name": "exporting-1"}])])
+    ("disk import b f", "disk ls", [disk(), disk("importing-a")]),
+    ("disk import-diff b f", "disk ls", [disk(), disk("importing-a")]),
+    ("disk export a g", "snapshot ls a", [{"name": "s"}, {"name": "exporting-a"}])])
 def test_temporary_name_outlives_its_command(planted: bool, outcome: str, line: str, listing: str,
                                              listed: list[object]) -> None:
     story = Story()
     story.snapshot("a@s", 0)
     story.command("disk export a@s f")
-    command = story.command(line, outcome)
+    story.command(line, outcome)
+    story.events.append(tidy := Demand(TIDY, story.now(), story.now(), met=True))
     seen = story.command(f"{listing} --json", output=json.dumps(listed))
     if not planted:
-        command.end = seen.end
-    story.expect(Promise.COMMANDS, planted)
+        tidy.end = seen.end
+    story.expect(Promise.LEFTOVERS, planted)
 
 
 @both
@@ -107,7 +109,36 @@ def test_later_import_does_not_excuse_a_leftover(planted: bool) -> None:
     story = Story()
     story.snapshot("a@s", 0)
     story.command("disk export a@s f")
-    for name in ("importing-1", "importing-1" if planted else "importing-2"):
-        command = story.command("disk import b f", REFUSED)
-        command.end = story.command("disk ls --json", output=json.dumps([disk(), disk(name)])).end
+    for made, name in (("b", "importing-a"), ("c", "importing-a" if planted else "importing-b")):
+        command = story.command(f"disk import {made} f")
+        command.end = story.command("disk ls imp --json", output=json.dumps([disk(name)])).end
+    story.expect(Promise.LEFTOVERS, planted)
+
+
+@both
+def test_users_disk_is_taken_for_a_temporary(planted: bool) -> None:
+    story, name = Story(), LOOKALIKE.partition("@")[0]
+    story.command(f"disk create {name} --size 4096")
+    story.command("disk ls imp --json", output=json.dumps([] if planted else [disk(name)]))
     story.expect(Promise.COMMANDS, planted)
+
+
+@both
+@pytest.mark.parametrize("line", ["disk attach a --host host1", "disk detach a", "disk rm a"])
+def test_refused_command_detaches_the_disk_later(planted: bool, line: str) -> None:
+    story = Story()
+    refusal = story.command(line, REFUSED)
+    story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
+    seen = story.command("disk info a --json", output=json.dumps(disk()))
+    if not planted:
+        refusal.end = seen.end
+    story.expect(Promise.IDLE, planted)
+
+
+@both
+def test_vanished_client_holds_its_disk(planted: bool) -> None:
+    story = Story()
+    story.vm.end, story.vm.vanished = story.now(), True
+    refusal = story.command("disk attach a --host host1", REFUSED, f"disk a is {IN_USE}")
+    refusal.start = refusal.end = story.vm.end + HOLD + (1 if planted else -1)
+    story.expect(Promise.VANISHED, planted)

@@ -3,15 +3,17 @@
 import dataclasses
 from collections.abc import Iterable
 
-from .answers import check_copies, check_errors
+from .answers import check_copies, check_errors, check_storm
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
 from .ledger import Ledger
 from .ownership import Ownership
-from .record import Demand, Event, Fault, Shape, only
+from .record import EMPTY, TIDY, Demand, Event, Fault, Shape, Storm, only
+from .upkeep import check_holds, check_idle_disks
 
 SKEW = 0.25  # Machines' clocks must agree within this.
+DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE}
 
 
 def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -> Findings:
@@ -30,7 +32,9 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
                 contents.check(life, fences)
         check_errors(history, findings)
         check_copies(history, shape, findings)
-        Ledger(history, shape.prefix).check(findings)
+        check_holds(history, findings)
+        check_idle_disks(history, findings)
+        Ledger(history).check(findings)
         _tally(events, findings)
         spans.append(history.commands[-1].end - history.commands[0].start)
     _tally(machines or [], findings)
@@ -46,6 +50,9 @@ def _certain(faults: list[Fault], epoch: float) -> list[Fault]:
 
 def _tally(events: list[Event], findings: Findings) -> None:
     for demand in only(Demand, events):
-        findings.check(Promise.PROGRESS, demand.met, "not met:", demand.what,
+        promise = DEMANDED_BY.get(demand.what, Promise.PROGRESS)
+        findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
+    for storm in only(Storm, events):
+        check_storm(storm, findings)
     findings.faults.update(fault.kind for fault in only(Fault, events) if fault.kind != "absent")

@@ -1,0 +1,64 @@
+"""An operator whose disks lose their client, and are then watched."""
+
+import itertools
+import random
+import threading
+import time
+
+from .guest import DISK_SECTORS, strides
+from .link import Link
+from .record import DONE, HOLD
+from .site import Site, any_of
+from .stamp import SECTOR
+
+
+class Idler(threading.Thread):
+    """Each disk serves for one try, so that nothing else can explain what becomes of it."""
+
+    def __init__(self, site: Site, name: str, vanishing: bool, seed: float) -> None:
+        super().__init__(daemon=True, name=name)
+        self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
+        self._try = self._vanish if vanishing else self._ask_amiss
+        self._hosts = [host for host, address in site.pond.hosts.items()
+                       if isinstance(address, tuple) or not vanishing]
+
+    def run(self) -> None:
+        for number in itertools.count():
+            if self._site.calm.wait(self._rng.uniform(0, 1)):
+                return
+            disk, host = f"{self.name}-{number}", self._rng.choice(self._hosts)
+            if self._site.make("disk", "create", disk, "--size", str(DISK_SECTORS * SECTOR)):
+                self._pond.command("disk", "attach", disk, "--host", host)
+                link, deadline = Link(self._pond, disk, host), time.monotonic() + 5
+                if link.open(lambda: time.monotonic() > deadline):
+                    self._try(link, disk, self._rng.choice(
+                        [other for other in self._pond.hosts if other != host]))
+                else:
+                    link.close()
+                self._site.insist("disk", "detach", disk, "--force")
+                self._site.insist("disk", "rm", disk)
+
+    def _ask_amiss(self, link: Link, disk: str, elsewhere: str) -> None:
+        """What is refused because of a client must not happen once the client has gone."""
+        resets = [("reset", disk, "--to", snapshot)
+                  for snapshot in any_of(self._site.snapshots, self._rng)]
+        attach = ("attach", disk, "--host", elsewhere)
+        self._pond.command("disk", *self._rng.choice(
+            [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
+        self._pond.command("disk", "info", disk, "--json")
+        link.close()
+        for _ in range(self._rng.choice([2, 6, 12])):
+            if self._site.calm.wait(1):
+                return
+            self._pond.command("disk", "info", disk, "--json")
+
+    def _vanish(self, link: Link, disk: str, elsewhere: str) -> None:
+        """The client is idle, or leaves the host with more replies than its socket holds."""
+        for plan in strides("read", DISK_SECTORS) * self._rng.choice([0, 4]):
+            link.send(*plan)
+        link.vanish()
+        deadline = time.monotonic() + 2 * HOLD
+        while time.monotonic() < deadline and not self._site.calm.wait(2):
+            if self._pond.command("disk", "attach", disk, "--host", elsewhere).outcome == DONE:
+                break
+        link.close()

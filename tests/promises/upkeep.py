@@ -1,0 +1,47 @@
+"""Holds listings and refusals against what may, and must, happen with no command to cause it."""
+
+import json
+import math
+from collections import defaultdict
+
+from .findings import Findings, Promise
+from .history import History, latest_effect
+from .record import DONE, HOLD, IN_USE, Command
+
+
+def check_holds(history: History, findings: Findings) -> None:
+    """A disk is refused as in use only if it had a client a short while ago."""
+    for command in history.runs_of("disk", "attach"):
+        links = [link for life in history.lives[command.words[2]] for link in life.connections]
+        if IN_USE in command.output:
+            if not any(link.start < command.end and command.start < link.end + HOLD
+                       for link in links):
+                findings.broken(Promise.VANISHED, "long after its last client", command)
+        elif command.outcome == DONE:
+            findings.checked[Promise.VANISHED] += any(link.vanished and link.end < command.start
+                                                      for link in links)
+
+
+def check_idle_disks(history: History, findings: Findings) -> None:
+    """A disk loses its owner only while a command that names it can still take effect."""
+    naming: dict[str, list[Command]] = defaultdict(list)
+    for command in history.commands:
+        if command.words[1:2] not in (["info"], ["ls"]):
+            for word in command.words:
+                naming[word.partition("@")[0]].append(command)
+    owned: dict[str, Command] = {}
+    for command in history.runs_of("disk", "info"):
+        disk = command.words[2]
+        if command.outcome != DONE:
+            continue
+        has_owner = bool(json.loads(command.output)["owner"])
+        if (before := owned.get(disk)) and before.end < command.start:
+            last = max((latest_effect(other) for other in naming[disk]
+                        if other.start < command.end), default=-math.inf)
+            if last < before.start:
+                findings.check(Promise.IDLE, has_owner, disk, "lost its owner between", before,
+                               "and", command)
+        if has_owner:
+            owned[disk] = command
+        else:
+            owned.pop(disk, None)
