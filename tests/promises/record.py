@@ -26,7 +26,7 @@ IN_USE = "in use"
 NO_SPACE = "No space left on device"
 
 LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.
-HOLD = 60.0  # For how long a client that has vanished may keep its disk.
+HOLD = 77.0  # For how long a client that has vanished may keep its disk.
 
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.

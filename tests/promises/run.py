@@ -25,7 +25,7 @@ from .record import CALM, DONE, IMPORTING, LOOKALIKE, Demand, Fault, Recorder, S
 from .site import Site
 from .storm import BYTES_A_DESKTOP, Storms
 
-DESKS, IDLERS, ARCHIVISTS = 5, 3, 2
+DESKS, IDLERS, ARCHIVISTS = 5, 6, 2
 
 
 def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
@@ -83,7 +83,8 @@ def _working(site: Site, rng: random.Random, imports: bool,
     desks: list[Desk] = []
     desks += [Desk(site, desks, f"{site.prefix}desk{n}", rng.random()) for n in range(DESKS)]
     operators = [*desks, *others]
-    operators += [Idler(site, f"{site.prefix}idle{n}", n == 0, rng.random()) for n in range(IDLERS)]
+    operators += [Idler(site, f"{site.prefix}idle{n}", n % 2 == 0, rng.random())
+                  for n in range(IDLERS)]
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
                   for n in range(ARCHIVISTS if imports else 0)]
     for operator in operators:
