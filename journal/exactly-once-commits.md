@@ -58,8 +58,7 @@ It is the one key that unrelated images share; a sharded store would have one fo
 An order that had reached a host could still be carried out late: an attach moved an idle disk, and a snapshot
 appeared after its command had failed, holding later writes. Three things close that.
 
-- An order carries its era. The host's claim, unbarring or snapshot compares it, like any commit of the command.
-  A detach is several steps that cannot be undone half way, so it reads the era just before the first.
+- An order carries its era. Every commit that the host makes for it compares that, like any commit of the command.
 - An unanswered order ends its attempt. The manager used to try again in the same era, which left the first
   order alive behind a success or a refusal.
 - The client ends the era of its last attempt too, not only of those that it repeats.
@@ -71,4 +70,18 @@ lock across two more hops. We used time instead: the manager's hello carries its
 5 s after it, and the client outwaits that before it reports failure. The limit is put on the owner's clock
 through its last heartbeat, which can only make it earlier. Only this was built.
 
-Takeovers carry no era. A late one costs a reconnection, and leaves the old host displaced but not barred.
+We first thought that a detach could not be undone half way, and only read the era before it began. But it destages
+before it commits, which can outlast its command by any time. Nothing is given up until that commit, so now the
+commit compares the era, and if it fails the host serves on in the same term. Taking the disk over again would have
+been less code, but leaves the host displaced, and so barred at the next move. The commit that accepts a loss had
+the same gap.
+
+A host that wants a disk asks its owner, and refuses after 7 s without an answer. That is a plain refusal, so no
+era ended, and the request could still detach the disk. Ending the era there was not built: an NBD client's open
+has none, and an attach of many disks would cut itself short again and again. The disk's record counts
+withdrawals instead. A request names the count, the asker raises it before it gives up, and the owner's commit
+checks it. If the asker finds the disk let go already, it takes it.
+
+Two orders carry no era. A takeover from a silent owner is what failover would do anyway: a late one costs a
+reconnection, and leaves the old host displaced but not barred. A rename's order only keeps the owner from opening
+the disk by that name while the metadata is out of reach.

@@ -1,5 +1,7 @@
 #include "disk/disk.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "cleaner/rewrite.h"
 #include "meta/catalog.h"
@@ -19,10 +21,10 @@ Disk::Disk(Context& context, Claim claim)
       reading_{context, tenure_, stack_, tail_},
       tasks_(context.env) {}
 
-Task<> Disk::open(bool accept_loss) {
+Task<> Disk::open(bool accept_loss, meta::Era era) {
   context_.pool.connect_ahead();
   Recovered recovered;
-  if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss);
+  if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss, era);
   for (const log::Record& record : recovered.records) tail_.add(record);
   co_await stack_.reload(nullptr);
   tasks_.spawn(destager_.run());
@@ -163,12 +165,15 @@ Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
   }
 }
 
-Task<> Disk::detach() {
+Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
   leaving_ = true;
+  const absl::Cleanup stay = [this] { leaving_ = tenure_.has_ended(); };
   const auto settled = [this] {
     return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
   };
-  const auto edit = [this](pb::Disk& disk, meta::Transaction& transaction) {
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    meta::check_not_withdrawn(disk, withdrawals);
+    meta::expect_era(transaction, era);
     disk.set_term(disk.term() + 1);
     disk.clear_owner();
     disk.clear_owner_session();
@@ -191,6 +196,8 @@ Task<> Disk::detach() {
       tenure_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
       co_return;
     }
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    co_await meta::check_era(reader, era);
     tenure_.end(
         Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
     tenure_.check();

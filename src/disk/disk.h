@@ -11,6 +11,7 @@
 #include "disk/reading.h"
 #include "disk/shared_cut.h"
 #include "disk/takeover.h"
+#include "meta/withdrawal.h"
 
 namespace millpond::disk {
 
@@ -19,7 +20,7 @@ class Disk {
   Disk(Context& context, Claim claim);
 
   // Recovers the log and loads the chain. Nothing else may be called before it returns.
-  Task<> open(bool accept_loss);
+  Task<> open(bool accept_loss, meta::Era era);
 
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }
@@ -44,7 +45,8 @@ class Disk {
   Task<> amend(std::function<void(pb::Disk&)> change, meta::Era era = std::nullopt);
   // Destages everything and gives up ownership. From now on writes that have no number yet are
   // refused, and the caller must start no read: another host may be writing before this returns.
-  Task<> detach();
+  // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
+  Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
 
  private:
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});

@@ -140,7 +140,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   co_return claim;
 }
 
-Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss) {
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era) {
   const pb::Disk found = tenure.record();
   uint64_t bytes_read = 0;
   Settled settled =
@@ -148,13 +148,17 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss) {
   const Seq mark = settled.recovered.mark;
   if (!settled.loss.empty()) {
     if (!accept_loss) co_await tenure.declare_loss(settled.loss);
-    const auto forget = [mark](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    const auto forget = [mark, era](pb::Disk& disk, meta::Transaction& transaction) {
+      meta::expect_era(transaction, era);
       for (pb::Epoch& epoch : *disk.mutable_epochs()) {
         if (epoch.end() > mark) epoch.set_end(mark);
       }
       for (pb::Cut& cut : *disk.mutable_cuts()) cut.set_through(std::min(cut.through(), mark));
     };
-    co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget);
+    if (!co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget)) {
+      tenure.end(Error(Code::kUndecided, "the command that accepts the loss has been interrupted"));
+      tenure.check();
+    }
     spdlog::warn("disk {} goes on, although {}", found.name(), settled.loss);
   }
   spdlog::info("taking over disk {}: {} records in its tail, {} bytes read from the logs",

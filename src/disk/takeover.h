@@ -28,8 +28,9 @@ struct Recovered {
 };
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then
-// on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`.
-Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss);
+// on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`. A loss is accepted
+// only while `era` lasts.
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era);
 
 // Gets the records past the mark into a new epoch, and commits that as the only open one. The logs
 // may be too full to take them: `on_stall` must then have them destaged, which does as well.

@@ -13,7 +13,7 @@ struct Attachment {
   std::unique_ptr<disk::Disk> disk;  // set before `opened`
   Promise<> opened;
   Promise<> revoked;   // its clients must go, and it takes no new ones
-  Promise<> removed;   // the host may attach the disk anew
+  Promise<> removed;   // the host may attach the disk anew, or it stays after all
   Promise<> unwanted;  // the visitor that asked for it has gone
   // It has given way to a migration. Its clients stay connected, and get nothing but flushes.
   bool yielded = false;
@@ -29,6 +29,12 @@ struct Attachment {
   // Whether the clients that came under `migration` may use the disk.
   bool admits(uint64_t migration) const {
     return arrived_by == migration || is_pending(disk->record(), migration);
+  }
+
+  // After a detach that was called off. It must have no client.
+  void serve_again() {
+    revoked = {};
+    std::exchange(removed, {}).set();
   }
 
   bool serving() const {

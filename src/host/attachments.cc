@@ -4,7 +4,6 @@
 
 #include "base/outcome.h"
 #include "base/probe.h"
-#include "host/handover.h"
 #include "meta/barring.h"
 
 namespace millpond::host {
@@ -20,6 +19,10 @@ Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await ca
 
 bool is_operators(const pb::AttachOrder& order) {
   return order.has_unbar_before() || order.accept_loss();
+}
+
+meta::Withdrawals withdrawals_of(const pb::DetachOrder& order) {
+  return order.has_withdrawals() ? meta::Withdrawals(order.withdrawals()) : std::nullopt;
 }
 
 }  // namespace
@@ -91,11 +94,13 @@ Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t mig
 
 // The commit decides between this and a cancellation. It also bars this host, so that the source
 // cannot reconnect and take the disk back before the destination has claimed it.
-Task<> Attachments::give_way(DiskId disk, uint64_t migration) {
-  const std::shared_ptr<Attachment> attachment = co_await visited(disk, migration);
+Task<> Attachments::give_way(pb::DetachOrder order) {
+  const uint64_t migration = order.migration();
+  const std::shared_ptr<Attachment> attachment = co_await visited(order.disk(), migration);
   ++attachment->giving_way;
   const Result<> barred = co_await attempt(attachment->disk->amend([&](pb::Disk& record) {
     if (!is_pending(record, migration)) throw migration_over(record);
+    meta::check_not_withdrawn(record, withdrawals_of(order));
     meta::bar(record, context_.host);
   }));
   --attachment->giving_way;
@@ -112,10 +117,10 @@ Task<> Attachments::give_way(DiskId disk, uint64_t migration) {
 }
 
 Task<> Attachments::detach(pb::DetachOrder order) {
-  if (order.migration() != 0) co_return co_await give_way(order.disk(), order.migration());
+  if (order.migration() != 0) co_return co_await give_way(std::move(order));
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
-  if (order.force() && order.term() != disk.record().term()) {
+  if ((order.force() || order.has_withdrawals()) && order.term() != disk.record().term()) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
   }
   const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
@@ -123,7 +128,7 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   const Time deadline = context_.env.now() + kClientGrace;
   while (refused() && co_await attachment->clients_changed.wait_until(deadline)) {
   }
-  // A detach cannot be undone half way, so this is where its command must still be under way.
+  // The commits check this again, but by then clients have been cut off.
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   co_await meta::check_era(reader, meta::era_of(order));
   if (refused()) {
@@ -138,12 +143,19 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   }
   const bool evicts = connected();
   attachment->revoked.set();
+  Result<> done;
   if (evicts) {
     const auto evict = order.bar() ? meta::bar : meta::displace;
-    co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); });
+    done = co_await attempt(
+        disk.amend([&](pb::Disk& record) { evict(record, context_.host); }, meta::era_of(order)));
   }
   while (attachment->clients > 0) co_await attachment->clients_changed.wait();
-  co_await disk.detach();
+  if (done) done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  if (!disk.has_ended()) {
+    probe("host.detach_called_off");
+    attachment->serve_again();
+  }
+  unwrap(done);
 }
 
 void Attachments::stop_asking_for(DiskId disk) {
@@ -194,7 +206,7 @@ Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder
   try {
     attachment->disk =
         std::make_unique<disk::Disk>(context_, co_await acquire(order, attachment->unwanted));
-    co_await attachment->disk->open(order.accept_loss());
+    co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
     attachment->opened.set();
     why = co_await attachment->disk->ended();
     if (why->code() != Code::kStale) spdlog::warn("{}", why->what());
@@ -209,10 +221,14 @@ Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder
 }
 
 Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted) {
+  Asking asking{.unwanted = std::move(unwanted)};
   for (bool may_have_claimed = false;;) {
-    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, unwanted));
+    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, asking));
     if (claim && *claim) co_return std::move(**claim);
     if (!claim && claim.error().code() != Code::kUndecided) {
+      if (std::exchange(asking.unanswered, 0) > 0) {
+        if (!co_await meta::withdraw_requests(context_.meta, order.disk())) continue;
+      }
       throw may_have_claimed && is_operators(order) ? left_open(claim.error()) : claim.error();
     }
     if (!claim) may_have_claimed = true;
@@ -222,7 +238,7 @@ Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted
 
 // Gives nothing if the disk's record must be read again.
 Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order,
-                                                             Promise<> unwanted) {
+                                                             Asking& asking) {
   co_await context_.links.wait_for_log_set();
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto seen = co_await reader.get(meta::disks() / order.disk());
@@ -243,7 +259,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
       throw Error(Code::kBusy, "another process has started as {}", context_.host);
     }
   } else if (!disk.owner().empty() && order.take_from() == 0) {
-    if (co_await ask_for(network_, uplink_, disk, order, unwanted) == Handover::kReleased)
+    if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
       co_return std::nullopt;
   }
   co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before(),

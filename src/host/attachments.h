@@ -6,6 +6,7 @@
 #include "cluster/uplink.h"
 #include "control/host.pb.h"
 #include "host/attachment.h"
+#include "host/handover.h"
 
 namespace millpond::host {
 
@@ -39,10 +40,10 @@ class Attachments {
   Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
 
  private:
-  Task<> give_way(DiskId disk, uint64_t migration);
+  Task<> give_way(pb::DetachOrder order);
   Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
   Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
-  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Promise<> unwanted);
+  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking);
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 

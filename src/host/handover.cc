@@ -14,7 +14,7 @@ constexpr Duration kUnreachableFor = 7s;
 constexpr Duration kPoll = 100ms;
 
 Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                    const pb::AttachOrder& wanted) {
+                    const pb::AttachOrder& wanted, Asking& asking) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   const auto owner = co_await reader.get(meta::hosts() / disk.owner());
   if (!owner) throw Error(Code::kUnavailable, "it is not registered");
@@ -22,14 +22,20 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   order.set_disk(disk.id());
   order.set_migration(wanted.migration());
   if (wanted.has_era()) order.set_era(wanted.era());
-  co_await network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout);
+  order.set_term(disk.term());
+  order.set_withdrawals(disk.withdrawals());
+  ++asking.unanswered;
+  const Result<pb::Done> answer = co_await attempt(
+      network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout));
+  if (answer || answer.error().code() != Code::kUnavailable) --asking.unanswered;
+  unwrap(answer);
 }
 
 Task<> keep_asking(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                   const pb::AttachOrder& wanted, Promise<Handover> outcome) {
+                   const pb::AttachOrder& wanted, Asking& asking, Promise<Handover> outcome) {
   const Time deadline = network.env().now() + kUnreachableFor;
   for (;;) {
-    const Result<> detached = co_await attempt(order_detach(network, meta, disk, wanted));
+    const Result<> detached = co_await attempt(order_detach(network, meta, disk, wanted, asking));
     const Code code = detached ? Code::kStale : detached.error().code();
     if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
       co_return outcome.set(Handover::kReleased);
@@ -62,11 +68,11 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
 }  // namespace
 
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                       pb::AttachOrder wanted, Promise<> unwanted) {
+                       pb::AttachOrder wanted, Asking& asking) {
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
-  if (wanted.migration() != 0) askers.spawn(give_up_when(unwanted, outcome));
-  askers.spawn(keep_asking(network, uplink.meta(), disk, wanted, outcome));
+  if (wanted.migration() != 0) askers.spawn(give_up_when(asking.unwanted, outcome));
+  askers.spawn(keep_asking(network, uplink.meta(), disk, wanted, asking, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();
 }

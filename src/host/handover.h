@@ -12,10 +12,16 @@ enum class Handover : uint8_t {
   kSilent,    // the owner may be taken over
 };
 
+// Lasts through all the attempts at getting one disk.
+struct Asking {
+  Promise<> unwanted;
+  int unanswered = 0;  // requests to withdraw on giving up: see meta/withdrawal.h
+};
+
 // Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
 // reach. Under a migration that is pending, the owner gives way in spite of its client, unless
 // `unwanted` is set first.
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                       pb::AttachOrder wanted, Promise<> unwanted);
+                       pb::AttachOrder wanted, Asking& asking);
 
 }  // namespace millpond::host

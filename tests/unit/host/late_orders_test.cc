@@ -1,4 +1,4 @@
-// Orders that lie in a frozen host's socket until their command has failed.
+// Orders that are held up, on their way or half done, until their command has failed.
 #include <gmock/gmock.h>
 
 #include "unit/host/site.h"
@@ -8,6 +8,7 @@ namespace millpond::host {
 namespace {
 
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 class LateOrders : public Site {
  protected:
@@ -36,6 +37,34 @@ class LateOrders : public Site {
     const Result<Reply> reply =
         world.run(stage.process, attempt(operator_link.call(method, std::move(request))), 1min);
     return reply ? "" : reply.error().what();
+  }
+
+  // To spawn, for a fault within microseconds of `done` coming true.
+  Task<> once(std::function<bool()> done, std::function<void()> fault) {
+    while (!done()) co_await stage.env.sleep(5us);
+    fault();
+  }
+
+  pb::AttachRequest attach_request() {
+    pb::AttachRequest request;
+    request.add_names("d");
+    request.set_host(host(1).name());
+    return request;
+  }
+  static pb::DetachRequest detach_request(bool force = false) {
+    pb::DetachRequest request;
+    request.add_names("d");
+    request.set_force(force);
+    return request;
+  }
+  // Host 0 has had the disk throughout, and still serves it.
+  void expect_undisturbed(const pb::Disk& before) {
+    world.run_for(1min);
+    EXPECT_EQ(record().owner(), before.owner());
+    EXPECT_EQ(record().term(), before.term());
+    EXPECT_THAT(record().displaced(), IsEmpty());
+    EXPECT_THAT(record().barred(), IsEmpty());
+    open(0)->write(1, 2);
   }
 
   static pb::SnapshotRequest snapshot_request() {
@@ -68,11 +97,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LateOrders, kSeeds);
 
 TEST_P(LateOrders, AnAttachMovesNoDisk) {
   const uint32_t term = record().term();
-  pb::AttachRequest request;
-  request.add_names("d");
-  request.set_host(host(1).name());
   host(1).pause();
-  EXPECT_THAT(failure_of(admin::kAttach, request), HasSubstr("may have been carried out"));
+  EXPECT_THAT(failure_of(admin::kAttach, attach_request()), HasSubstr("may have been carried out"));
   const ProbeCount dropped("host.late_order_dropped");
   host(1).resume();
   world.run_for(10s);
@@ -81,20 +107,14 @@ TEST_P(LateOrders, AnAttachMovesNoDisk) {
 }
 
 TEST_P(LateOrders, AnAttachStaysUndoneWhenItsClientGivesUpAtOnce) {
-  pb::AttachRequest request;
-  request.add_names("d");
-  request.set_host(host(1).name());
   host(1).pause();
-  ASSERT_NE(failure_of(admin::kAttach, request, 0s), "");
+  ASSERT_NE(failure_of(admin::kAttach, attach_request(), 0s), "");
   host(1).resume();
   world.run_for(10s);
   EXPECT_EQ(record().owner(), host(0).name());
 }
 
 TEST_P(LateOrders, OneThatWentUnansweredEndsItsEraThoughTheNextSucceeds) {
-  pb::AttachRequest request;
-  request.add_names("d");
-  request.set_host(host(1).name());
   pb::HelloRequest greeting;
   greeting.set_want_revision(true);
   const int64_t era = command(admin::kHello, greeting).era();
@@ -104,17 +124,103 @@ TEST_P(LateOrders, OneThatWentUnansweredEndsItsEraThoughTheNextSucceeds) {
     wires.reset_connections(host(1));
     wires.heal_all();
   }));
-  admin::require_success(command(admin::kAttach, request));
+  admin::require_success(command(admin::kAttach, attach_request()));
   EXPECT_GT(command(admin::kHello, greeting).era(), era);
 }
 
 TEST_P(LateOrders, ADetachLeavesTheDiskAttached) {
-  pb::DetachRequest request;
-  request.add_names("d");
   freeze_hosts();
-  ASSERT_NE(failure_of(admin::kDetach, request), "");
+  ASSERT_NE(failure_of(admin::kDetach, detach_request()), "");
   thaw_hosts();
   EXPECT_NE(record().owner(), "");
+}
+
+TEST_P(LateOrders, ARefusedAttachDetachesNothing) {
+  const pb::Disk before = record();
+  wires.cut(host(0), host(1));
+  EXPECT_THAT(command(admin::kAttach, attach_request()).outcomes(0).error(),
+              HasSubstr("does not answer"));
+  const ProbeCount dropped("host.withdrawn_request_dropped");
+  wires.heal_all();
+  expect_undisturbed(before);
+  EXPECT_GT(dropped(), 0);
+  attach(1);
+}
+
+TEST_P(LateOrders, NorDoesARefusedOpen) {
+  const pb::Disk before = record();
+  wires.cut(host(0), host(1));
+  EXPECT_FALSE(try_open(1));
+  world.run_for(kPatience);
+  const ProbeCount dropped("host.withdrawn_request_dropped");
+  wires.heal_all();
+  expect_undisturbed(before);
+  EXPECT_GT(dropped(), 0);
+}
+
+TEST_P(LateOrders, AnAttachSucceedsIfOnlyTheOwnersAnswerIsLost) {
+  wires.cut_one_way(host(0), host(1));
+  admin::require_success(
+      world.run(stage.process, stage.admin.call(admin::kAttach, attach_request()), 1min));
+  EXPECT_EQ(record().owner(), host(1).name());
+}
+
+TEST_P(LateOrders, ADetachThatIsStillDestagingIsCalledOff) {
+  delay_destage(15s);
+  open(0)->write(0, 2);
+  const pb::Disk before = record();
+  TaskGroup faults(stage.env);
+  faults.spawn(after(1s, [this] { wires.reset_connections(host(0)); }));
+  EXPECT_THAT(failure_of(admin::kDetach, detach_request(), 0s), testing::EndsWith("or in part"));
+  const ProbeCount called_off("host.detach_called_off");
+  delay_destage(200us);
+  expect_undisturbed(before);
+  EXPECT_GT(called_off(), 0);
+}
+
+TEST_P(LateOrders, AForcedDetachCutsNobodyOff) {
+  client = open(0);
+  freeze_hosts();
+  ASSERT_NE(failure_of(admin::kDetach, detach_request(/*force=*/true)), "");
+  thaw_hosts();
+  client->write(0, 2);
+}
+
+TEST_P(LateOrders, NorDoesItEvictTheHostLate) {
+  client = open(0);
+  const pb::Disk before = record();
+  wires.latency = {1ms, 1ms};
+  const auto hold_up = [this] {
+    wires.cut(host(0), manager());
+    freeze_hosts();
+  };
+  TaskGroup faults(stage.env);
+  faults.spawn(once([this] { return !client->is_open(); }, hold_up));
+  ASSERT_NE(failure_of(admin::kDetach, detach_request(/*force=*/true), 0s), "");
+  wires.heal_all();
+  thaw_hosts();
+  expect_undisturbed(before);
+}
+
+TEST_P(LateOrders, ALossIsNotAcceptedOnceTheCommandHasFailed) {
+  client = open(0);
+  client->write(0, 2);
+  host(0).kill();
+  for (sim::Member* node : nodes()) {
+    if (node != spare) wipe(*node);
+  }
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  world.run_for(10s);
+  pb::AcceptLossRequest request;
+  request.set_name("d");
+  TaskGroup faults(stage.env);
+  faults.spawn(once([this, term = record().term()] { return record().term() > term; },
+                    [this] { freeze_hosts(); }));
+  ASSERT_NE(failure_of(admin::kAcceptLoss, request, 0s), "");
+  thaw_hosts();
+  EXPECT_NE(record().loss(), "");
+  accept_loss();
+  EXPECT_EQ(record().loss(), "");
 }
 
 TEST_P(LateOrders, ASnapshotIsNotTakenOnceItsEraIsOver) {
@@ -142,9 +248,7 @@ TEST_P(LateOrders, NorDoesAManagerTakeOneLate) {
   pb::GroupSnapshotRequest group;
   group.add_names("d@s");
   EXPECT_FALSE(send_late(admin::kCreateSnapshots, group));
-  pb::DetachRequest detach;
-  detach.add_names("d");
-  admin::require_success(command(admin::kDetach, detach));
+  admin::require_success(command(admin::kDetach, detach_request()));
   EXPECT_FALSE(send_late(admin::kCreateSnapshot, snapshot_request()));
   EXPECT_EQ(snapshots(), 0);
 }
