@@ -20,7 +20,8 @@ def discard(folder: Path) -> None:
     """It is never seen half removed."""
     litter = folder.with_name(f"{folder.name}.litter")
     shutil.rmtree(litter, ignore_errors=True)
-    shutil.rmtree(folder.rename(litter))
+    if folder.exists():
+        shutil.rmtree(folder.rename(litter))
 
 
 def copy(source: Path, target: Path) -> None:

@@ -91,8 +91,7 @@ class Role:
         deliver(signal.SIGSTOP, [pid])
         start = time.time()
         if copying:
-            if self._storage(".old").exists():
-                damage.discard(self._storage(".old"))
+            damage.discard(self._storage(".old"))
             damage.copy(self._storage(), self._storage(".part"))
             self._rename(self._storage(".part"), self._storage(".old"))
         time.sleep(seconds)
@@ -132,6 +131,7 @@ class Role:
 
     def _remove(self) -> bool:
         """The node joins as a new one when it is next started."""
+        damage.discard(self._storage(".old"))
         deadline = time.monotonic() + HEALTH_WAIT
         while self._pond.command("node", "remove", self._own_name).outcome != DONE:
             if time.monotonic() > deadline:
@@ -152,8 +152,7 @@ class Role:
     def _rename(self, source: Path, target: Path) -> None:
         """So that a loss of power cannot leave half a copy."""
         subprocess.run(["sync", "--file-system", target.parent], check=True)
-        if target.exists():
-            damage.discard(target)
+        damage.discard(target)
         source.rename(target)
         subprocess.run(["sync", "--file-system", target.parent], check=True)
 
