@@ -40,7 +40,7 @@ std::vector<std::string> keys_written_by(const pb::CommitRequest& request) {
 
 // The gateway writes bytes in base64 and 64-bit numbers as strings, and omits what is zero or
 // empty.
-std::string bytes_in(const json& object, const char* name) {
+std::string base64_in(const json& object, const char* name) {
   std::string bytes;
   const auto field = object.find(name);
   if (field != object.end() &&
@@ -89,8 +89,8 @@ void decode_range(const json& range, size_t prefix_size, pb::RangeResult& result
   if (!range.contains("kvs")) return;
   for (const json& pair : range["kvs"]) {
     pb::Entry& entry = *result.add_entries();
-    entry.set_key(bytes_in(pair, "key").substr(prefix_size));
-    entry.set_value(bytes_in(pair, "value"));
+    entry.set_key(base64_in(pair, "key").substr(prefix_size));
+    entry.set_value(base64_in(pair, "value"));
     entry.set_revision(number_in<Revision>(pair, "mod_revision"));
   }
 }

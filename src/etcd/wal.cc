@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "etcd/start.pb.h"
+#include "os/descriptor.h"
 
 namespace millpond::etcd {
 namespace {
@@ -47,13 +48,14 @@ struct Segment {
 
 Segment read_segment(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
+  if (!file) throw os::failure(errno, "read", path.native());
   Segment segment;
   Position snapshot;
   uint64_t commit = 0;
   uint32_t crc = 0;
   while (const std::optional<pb::WalRecord> record = next_record(file)) {
     crc = record->type() == pb::WalRecord::CRC ? record->crc()
-                                               : checksum(Bytes::copy(record->data()), crc);
+                                               : checksum(bytes_in(record->data()), crc);
     if (crc != record->crc()) break;
     if (record->type() == pb::WalRecord::ENTRY) {
       const auto entry = contents_of<pb::WalEntry>(*record);
@@ -66,6 +68,7 @@ Segment read_segment(const fs::path& path) {
     }
     if (snapshot.index <= commit) segment.snapshot = snapshot;
   }
+  if (file.bad()) throw os::failure(errno, "read", path.native());
   return segment;
 }
 

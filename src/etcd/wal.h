@@ -16,6 +16,7 @@ struct Position {
 };
 
 // Reads a `wal` folder of etcd 3. As for etcd, a log ends at its first torn or damaged record.
+// Throws if a file cannot be read, since what it holds may be the last copy of a commit.
 Position last_position(const std::filesystem::path& folder);
 
 }  // namespace millpond::etcd

@@ -140,6 +140,15 @@ Task<> read_a_real_log(Env& env) {
 }
 TEST(Wal, EndsAtItsLastWholeEntry) { os::run(read_a_real_log); }
 
+TEST(Wal, ThatCannotBeReadIsNotTakenForAShortOne) {
+  const os::ScratchDirectory wal;
+  const std::string segment = wal / "0000000000000000-0000000000000000.wal";
+  std::filesystem::create_symlink(wal / "missing", segment);
+  EXPECT_EQ(os::error_of_call([&] { last_position(wal.path()); }), Code::kNotFound);
+  std::filesystem::create_directory(wal / "missing");  // it opens, and its reads fail
+  EXPECT_EQ(os::error_of_call([&] { last_position(wal.path()); }), Code::kIo);
+}
+
 // etcd admits one learner at a time.
 Task<> rejoin_past_a_dead_learner(Env& env) {
   TestCluster cluster(env, 5);
