@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "io/blank.h"
 
 namespace millpond::logstore {
 namespace {
@@ -17,8 +18,6 @@ constexpr uint64_t kMinLogBytes = 2 * kMiB;
 constexpr uint64_t kMaxLogBytes = 2 * kTiB;  // what Entry::sector can address
 constexpr int kReadAttempts = 3;
 
-// A device is blank if this much of each end is zeros, apart from the spare superblock.
-constexpr uint64_t kBlankBytes = 256 * kKiB;
 // Written first. No other format keeps its only mark here, so a torn one may be written over.
 constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
 
@@ -48,10 +47,6 @@ Task<Bytes> read_patiently(File& file, uint64_t start, uint64_t size) {
     if (bytes || attempts == kReadAttempts) co_return unwrap(std::move(bytes));
     probe("log.read_retried");
   }
-}
-
-bool all_zeros(ByteSpan bytes) {
-  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
 }
 
 Superblock superblock_in(const Bytes& front) {
@@ -104,8 +99,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
   Superblock superblock = superblock_in(front);
   if (!superblock.intact()) {
     const Bytes back = co_await read_patiently(*file, size - kBlankBytes, kBlankBytes);
-    if (!all_zeros(front.slice(0, kSpareAt)) || !all_zeros(front.slice(Layout::kFirstChunkAt)) ||
-        !all_zeros(back)) {
+    if (!is_blank(front, back, kSpareAt)) {
       throw Error(Code::kInvalid,
                   "{} holds something other than a Millpond log: choose another path, or wipe it",
                   path);

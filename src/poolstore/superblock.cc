@@ -6,13 +6,12 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "io/blank.h"
 
 namespace millpond::poolstore {
 
 namespace {
 
-// File systems, volume managers and partition tables all leave a mark this near one end.
-constexpr uint64_t kProbeBytes = 256 * kKiB;
 constexpr uint64_t kSmallPoolBlocks = 4 * kGiB / kBlockBytes;
 
 uint32_t checksum_of(Superblock superblock) {
@@ -36,14 +35,11 @@ Task<Superblock> read_copy(File& file, uint64_t home) {
   co_return superblock;
 }
 
-Task<bool> is_blank(File& file) {
-  const Bytes head = co_await file.read(0, kProbeBytes);
+Task<bool> may_format(File& file) {
+  const Bytes head = co_await file.read(0, kBlankBytes);
   const Bytes tail =
-      co_await file.read(round_down(file.size(), kBlockBytes) - kProbeBytes, kProbeBytes);
-  const auto is_zero = [](const Bytes& bytes) { return bytes == Bytes::zeros(bytes.size()); };
-  const uint64_t spare = kSuperblockHomes.front() * kBlockBytes;
-  co_return is_zero(head.slice(0, spare)) && is_zero(head.slice(spare + kBlockBytes)) &&
-      is_zero(tail);
+      co_await file.read(round_down(file.size(), kBlockBytes) - kBlankBytes, kBlankBytes);
+  co_return is_blank(head, tail, kSuperblockHomes.front() * kBlockBytes);
 }
 
 // A small pool has a slot for every block. A large one has a slot for every kRunsPerEntry blocks,
@@ -72,7 +68,7 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
   const Result<Superblock> first = co_await attempt(read_copy(file, kSuperblockHomes[0]));
   const Result<Superblock> second = co_await attempt(read_copy(file, kSuperblockHomes[1]));
   if (!first && !second) {
-    if (!co_await is_blank(file)) {
+    if (!co_await may_format(file)) {
       for (const Error& error : {first.error(), second.error()}) {
         if (error.code() == Code::kNotFound) continue;
         throw Error(error.code(), "cannot read either superblock of the pool in {}: {}", path,
