@@ -2,16 +2,12 @@
 
 #include <set>
 
-#include "io/task_group.h"
+#include "nbd/haggling.h"
 #include "nbd/protocol.h"
-#include "nbd/request.h"
 
 namespace millpond::nbd {
 namespace {
 
-// Room for an export's name and a few context names, each of the greatest length.
-constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
-constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 // A client that has just hung up may not have been noticed yet.
 constexpr Duration kSeatGrace = 2s;
 
@@ -70,91 +66,42 @@ struct Selection {
 class Handshake {
  public:
   Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
-      : scheduler_(scheduler), stream_(stream), exports_(exports), patience_(patience) {}
-
-  Task<uint32_t> demand_tls() {
-    co_await greet();
-    if ((client_flags_ & kFixedNewstyle) == 0) {
-      throw Error(Code::kDenied, "TLS needs the fixed newstyle handshake");
-    }
-    for (;;) {
-      co_await from_client(stream_.drain(kMaxUnsentBytes));
-      const std::optional<Bytes> payload = co_await from_client(read_option());
-      if (option_ == kOptAbort) {
-        reply(kRepAck);
-        co_await from_client(stream_.drain(0));
-      }
-      if (option_ == kOptExportName || option_ == kOptAbort) {
-        throw Error(Code::kDenied, "the client did not start TLS");
-      }
-      if (option_ != kOptStartTls) {
-        reply(kRepErrTlsRequired, {}, "this port requires TLS");
-      } else if (!payload || !payload->empty()) {
-        reply(kRepErrInvalid, {}, "the option is too long");
-      } else {
-        reply(kRepAck);
-        co_return client_flags_;
-      }
-    }
-  }
+      : scheduler_(scheduler),
+        stream_(stream),
+        exports_(exports),
+        haggling_(scheduler, stream, patience) {}
 
   Task<Agreement> run(std::optional<Remote> remote) {
     if (remote) {
       client_flags_ = remote->client_flags;
       seats_ = remote->seats;
     } else {
-      co_await greet();
+      client_flags_ = co_await haggling_.greet();
     }
     while (!served_) {
-      co_await from_client(stream_.drain(kMaxUnsentBytes));
       try {
-        co_await answer(co_await from_client(read_option()));
+        co_await answer(co_await haggling_.next());
       } catch (const Rejection& rejection) {
         // This option has no way to report an error.
-        if (option_ == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
-        reply(rejection.type, {}, std::string_view(rejection.why).substr(0, kMaxStringBytes));
+        if (haggling_.option() == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
+        haggling_.reply(rejection.type, {},
+                        std::string_view(rejection.why).substr(0, kMaxStringBytes));
       }
     }
     co_return Agreement{std::move(served_), terms_};
   }
 
  private:
-  template <class T>
-  Task<T> from_client(Task<T> task) {
-    return with_timeout(scheduler_, patience_, std::move(task));
-  }
-
-  Task<> greet() {
-    stream_.write(Bytes::copy(bytes_of(Greeting{.flags = kFixedNewstyle | kNoZeroes})));
-    client_flags_ = load<Big32>(co_await from_client(stream_.read(sizeof(Big32))));
-    if ((client_flags_ & ~uint32_t{kFixedNewstyle | kNoZeroes}) != 0) {
-      throw Error(Code::kInvalid, "unknown client flags {:#x}", client_flags_);
-    }
-  }
-
-  // Nothing if the payload was too large to keep.
-  Task<std::optional<Bytes>> read_option() {
-    const auto header = load<OptionHeader>(co_await stream_.read(sizeof(OptionHeader)));
-    if (header.magic != kOptionMagic || header.length > kMaxPayloadBytes) {
-      throw Error(Code::kInvalid, "not an NBD option");
-    }
-    option_ = header.option;
-    if (header.length == 0) co_return Bytes();
-    if (header.length <= kMaxOptionBytes) co_return co_await stream_.read(header.length);
-    co_await skip(stream_, header.length);
-    co_return std::nullopt;
-  }
-
   Task<> answer(std::optional<Bytes> payload) {
     const auto kept = [&] {
       if (!payload) throw Rejection{kRepErrTooBig, "the option is too large"};
       return *payload;
     };
-    switch (option_) {
+    switch (haggling_.option()) {
       case kOptExportName:
         co_return co_await export_name(kept());
       case kOptAbort:
-        reply(kRepAck);
+        haggling_.reply(kRepAck);
         throw Error(Code::kUnavailable, "the client left");
       case kOptList:
         Fields(kept()).end();
@@ -170,7 +117,7 @@ class Handshake {
         break;
       case kOptListMetaContext:
       case kOptSetMetaContext:
-        if (option_ == kOptSetMetaContext) selection_ = {};
+        if (haggling_.option() == kOptSetMetaContext) selection_ = {};
         co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
@@ -179,7 +126,7 @@ class Handshake {
       default:
         throw Rejection{kRepErrUnsup, "the option is not supported"};
     }
-    reply(kRepAck);
+    haggling_.reply(kRepAck);
   }
 
   Task<> export_name(Bytes name) {
@@ -191,7 +138,7 @@ class Handshake {
 
   Task<> list() {
     for (const std::string& name : co_await or_reject(exports_.list())) {
-      reply(kRepServer, bytes_of(Big32(name.size())), name);
+      haggling_.reply(kRepServer, bytes_of(Big32(name.size())), name);
     }
   }
 
@@ -203,16 +150,16 @@ class Handshake {
     }
     fields.end();
 
-    if (option_ == kOptGo) co_await open(name);
+    if (haggling_.option() == kOptGo) co_await open(name);
     const ExportInfo info = served_ ? terms_.info : co_await or_reject(exports_.describe(name));
-    if (wants_name) reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
+    if (wants_name) haggling_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
     // A client that did not ask is served all the same, and gets errors if it misaligns.
-    reply(kRepInfo, bytes_of(InfoBlockSize{}));
-    reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
+    haggling_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
+    haggling_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
   }
 
   Task<> meta_context(Fields fields) {
-    const bool listing = option_ == kOptListMetaContext;
+    const bool listing = haggling_.option() == kOptListMetaContext;
     if (!listing && !terms_.structured_replies) {
       throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
     }
@@ -234,7 +181,7 @@ class Handshake {
       contexts.push_back(std::string(kBitmapContext) + base);
     }
     for (const std::string& context : contexts) {
-      if (asked(context)) reply(kRepMetaContext, bytes_of(Big32(0)), context);
+      if (asked(context)) haggling_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
     }
   }
 
@@ -258,9 +205,10 @@ class Handshake {
       if (selection.bitmap) break;
     }
     if (selection.allocation) {
-      reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
     }
-    if (selection.bitmap) reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
+    if (selection.bitmap)
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
     selection_ = std::move(selection);
   }
 
@@ -292,23 +240,13 @@ class Handshake {
     return {.size = info.size, .flags = flags};
   }
 
-  void reply(uint32_t type, ByteSpan fixed = {}, std::string_view text = {}) {
-    const auto length = static_cast<uint32_t>(fixed.size() + text.size());
-    stream_.write(flatten({
-        Bytes::copy(bytes_of(OptionReply{.option = option_, .type = type, .length = length})),
-        Bytes::copy(fixed),
-        Bytes::copy(text),
-    }));
-  }
-
   Scheduler& scheduler_;
   Stream& stream_;
   Exports& exports_;
-  Duration patience_;
+  Haggling haggling_;
   Seats* seats_ = nullptr;  // for a remote client
 
   uint32_t client_flags_ = 0;
-  uint32_t option_ = 0;  // the one being answered
   Selection selection_;
   Terms terms_;
   std::unique_ptr<Export> served_;
@@ -320,12 +258,6 @@ Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& expor
                             Duration patience, std::optional<Remote> remote) {
   Handshake handshake(scheduler, stream, exports, patience);
   co_return co_await handshake.run(remote);
-}
-
-Task<uint32_t> demand_tls(Scheduler& scheduler, Stream& stream, Exports& exports,
-                          Duration patience) {
-  Handshake handshake(scheduler, stream, exports, patience);
-  co_return co_await handshake.demand_tls();
 }
 
 }  // namespace millpond::nbd

@@ -28,11 +28,6 @@ struct Remote {
   Seats* seats = nullptr;
 };
 
-// Greets the client, and refuses its options until it asks for TLS. Gives its flags. The caller
-// sets the time limit, and starts TLS.
-Task<uint32_t> demand_tls(Scheduler& scheduler, Stream& stream, Exports& exports,
-                          Duration patience);
-
 // Throws if the client gives up, breaks the protocol or is silent for `patience`. A last reply may
 // then still be queued on `stream`. Does not suspend between opening the export and returning it.
 Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,

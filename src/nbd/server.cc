@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "nbd/haggling.h"
 
 namespace millpond::nbd {
 namespace {
@@ -45,7 +46,7 @@ Task<> Server::accept_clients(std::unique_ptr<Listener> listener, bool remote) {
 
 Task<> Server::secure(std::unique_ptr<Stream> stream) {
   const uint32_t flags =
-      co_await demand_tls(commons_.scheduler, *stream, commons_.exports, commons_.limits.patience);
+      co_await demand_tls({commons_.scheduler, *stream, commons_.limits.patience});
   admit(co_await start_tls_(std::move(stream)), Remote{flags, &seats_});
 }
 
