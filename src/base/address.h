@@ -12,4 +12,12 @@ inline std::string host_of(std::string_view address) {
   return std::string(address.substr(0, address.find(':')));
 }
 
+// An IPv6 address stands in brackets before a port. Other hosts pass through these unchanged.
+inline std::string bracketed(const std::string& host) {
+  return host.contains(':') && !host.starts_with('[') ? "[" + host + "]" : host;
+}
+inline std::string unbracketed(const std::string& host) {
+  return host.starts_with('[') && host.ends_with(']') ? host_of(host) : host;
+}
+
 }  // namespace millpond

@@ -50,6 +50,7 @@ class Stream {
 class Listener {
  public:
   virtual ~Listener() = default;
+  // Never throws: it waits out a shortage of descriptors or memory.
   virtual Task<std::unique_ptr<Stream>> accept() = 0;
   // The address in use, with the port that the system chose if it was given as 0.
   virtual std::string address() const = 0;

@@ -27,14 +27,9 @@ constexpr const char* kPolicy =
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 int listen_at(const os::Endpoint& endpoint, const std::string& address) {
-  const int fd = socket(endpoint.family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  const int yes = 1;
-  if (fd >= 0 && setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) == 0 &&
-      bind(fd, endpoint.get(), endpoint.size) == 0 && listen(fd, SOMAXCONN) == 0) {
-    return fd;
-  }
-  const os::Descriptor unused(fd);
-  throw os::failure(errno, "listen on", address);
+  os::Descriptor socket = endpoint.bind(address);
+  os::must(listen(socket.get(), SOMAXCONN), "listen on", address);
+  return socket.release();
 }
 
 MHD_Result respond(MHD_Connection* connection, unsigned status, const char* type,

@@ -6,12 +6,6 @@
 #include "nbd/haggling.h"
 
 namespace millpond::nbd {
-namespace {
-
-// Accepting fails when descriptors run out, which trying again at once would not mend.
-constexpr Duration kAcceptRetryPause = 1s;
-
-}  // namespace
 
 Server::Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits)
     : commons_(env, exports, limits), serving_(env), accepting_(env) {
@@ -31,15 +25,12 @@ Task<> Server::shut_down() {
 
 Task<> Server::accept_clients(std::unique_ptr<Listener> listener, bool remote) {
   while (true) {
-    Result<std::unique_ptr<Stream>> stream = co_await attempt(listener->accept());
-    if (!stream) {
-      spdlog::warn("cannot accept an NBD client: {}", stream.error().what());
-      co_await commons_.scheduler.sleep(kAcceptRetryPause);
-    } else if (!remote) {
-      admit(std::move(*stream), std::nullopt);
+    std::unique_ptr<Stream> stream = co_await listener->accept();
+    if (!remote) {
+      admit(std::move(stream), std::nullopt);
     } else if (strangers_ < commons_.limits.strangers) {
       ++strangers_;
-      accepting_.spawn(admit_stranger(std::move(*stream)));
+      accepting_.spawn(admit_stranger(std::move(stream)));
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -39,6 +40,12 @@ Error failure(int number, std::string_view action, std::string_view subject, Cod
 
 Descriptor::~Descriptor() {
   if (fd_ >= 0) ::close(fd_);
+}
+
+bool lock_if_free(const Descriptor& fd, std::string_view path) {
+  if (flock(fd.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) throw failure(errno, "lock", path);
+  return false;
 }
 
 void set_option(int socket, int level, int name, int value) {

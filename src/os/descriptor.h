@@ -32,10 +32,16 @@ class Descriptor {
 
   int get() const { return fd_; }
   explicit operator bool() const { return fd_ >= 0; }
+  // Hands it to a library that will close it.
+  int release() { return std::exchange(fd_, -1); }
 
  private:
   int fd_;
 };
+
+// Locks the file until `fd` is closed. False if another holds it; `path` is for a failure's
+// message.
+bool lock_if_free(const Descriptor& fd, std::string_view path);
 
 // For options that a socket can do without.
 void set_option(int socket, int level, int name, int value);

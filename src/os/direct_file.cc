@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -44,8 +43,7 @@ Opened open_alone(const std::string& path, uint64_t size_if_new) {
   // O_EXCL refuses a device that is mounted or claimed.
   const int flags = O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : 0);
   Descriptor fd(must(::open(path.c_str(), flags), "open", path));
-  if (!is_device && flock(fd.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) throw failure(errno, "lock", path);
+  if (!is_device && !lock_if_free(fd, path)) {
     throw Error(Code::kBusy, "{} is in use by another process", path);
   }
   if (fcntl(fd.get(), F_SETFL, O_DIRECT) != 0) {

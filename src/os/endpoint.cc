@@ -8,7 +8,7 @@
 #include <cstring>
 #include <memory>
 
-#include "base/error.h"
+#include "base/address.h"
 
 namespace millpond::os {
 
@@ -40,14 +40,14 @@ std::vector<Endpoint> Endpoint::resolve(const std::string& address, Lookup looku
   if (colon == std::string::npos || colon == 0 || !is_port(address.substr(colon + 1))) {
     throw Error(Code::kInvalid, "'{}' is not an address: write HOST:PORT", address);
   }
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string host = unbracketed(address.substr(0, colon));
 
   const addrinfo hints{.ai_flags = AI_NUMERICSERV | (lookup == Lookup::kNames ? 0 : AI_NUMERICHOST),
                        .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), &address[colon + 1], &hints, &found)) {
     if (lookup == Lookup::kNumbersOnly) return {};
+    if (error == EAI_SYSTEM) throw failure(errno, "look up", host, Code::kUnavailable);
     throw Error(Code::kUnavailable, "cannot look up {}: {}", host, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
@@ -69,6 +69,20 @@ Endpoint Endpoint::far_end(int socket) {
   Endpoint endpoint;
   getpeername(socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size);
   return endpoint;
+}
+
+// SO_REUSEADDR on both kinds of socket: a restarted server must get its port back, also from an
+// outgoing connection that happened to be given it.
+Descriptor Endpoint::make_socket() const {
+  Descriptor fd(::socket(family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (fd) set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return fd;
+}
+
+Descriptor Endpoint::bind(std::string_view address) const {
+  Descriptor fd = make_socket();
+  must(fd ? ::bind(fd.get(), get(), size) : -1, "listen on", address);
+  return fd;
 }
 
 std::string Endpoint::host() const {

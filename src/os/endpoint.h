@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "os/descriptor.h"
+
 namespace millpond::os {
 
 struct Endpoint {
@@ -20,6 +22,11 @@ struct Endpoint {
   int family() const { return storage.ss_family; }
   bool is_tcp() const { return family() == AF_INET || family() == AF_INET6; }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+
+  // A non-blocking socket that can connect to it, or nothing, with errno set.
+  Descriptor make_socket() const;
+  // One that is bound to it. Throws kBusy if it is taken; `address` is for the message.
+  Descriptor bind(std::string_view address) const;
 
   // For TCP only.
   std::string host() const;

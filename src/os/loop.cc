@@ -43,7 +43,8 @@ Task<> until_rung(Driver& driver, const Doorbell& doorbell) {
 Loop::Loop(Backend backend)
     : backend_(backend == Backend::kEpoll ? Backend::kEpoll : Backend::kIoUring),
       background_("background", background_threads(), Workers::Priority::kBackground),
-      blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal) {
+      blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal),
+      resolvers_("resolver", kMaxBlockingThreads, Workers::Priority::kNormal) {
   try {
     if (backend != Backend::kEpoll) driver_ = make_uring_driver(*this);
   } catch (const Error& error) {
@@ -58,8 +59,9 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
   Outcome outcome;
   {
     TaskGroup tasks(*this);
-    tasks.spawn(collect_from(background_));
-    tasks.spawn(collect_from(blocking_));
+    for (Workers* workers : {&background_, &blocking_, &resolvers_}) {
+      tasks.spawn(collect_from(*workers));
+    }
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
     for (run(); !outcome.ended; run()) driver_->turn(next_deadline());

@@ -23,6 +23,8 @@ class Loop final : public Env {
   Driver& driver() { return *driver_; }
   // For system calls that wait. Unlike offloaded work, they do not queue behind computation.
   Workers& blocking() { return blocking_; }
+  // For looking up names, so that a name server that is down holds up no file.
+  Workers& resolvers() { return resolvers_; }
 
   Time now() const override;
   uint64_t random() override;
@@ -41,6 +43,7 @@ class Loop final : public Env {
   size_t entropy_left_ = 0;
   Workers background_;
   Workers blocking_;
+  Workers resolvers_;
   std::unique_ptr<Driver> driver_;
 };
 

@@ -1,31 +1,17 @@
 #include "os/network.h"
 
-#include <fcntl.h>
-#include <grp.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "os/endpoint.h"
 #include "os/silence.h"
+#include "os/socket_file.h"
 
 namespace millpond::os {
 
 namespace {
-
-constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-
-// SO_REUSEADDR on both kinds of socket: a restarted server must get its port back, also from an
-// outgoing connection that happened to be given it.
-Descriptor make_socket(const Endpoint& endpoint) {
-  Descriptor fd(::socket(endpoint.family(), SOCK_STREAM | kSocketFlags, 0));
-  if (fd) set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  return fd;
-}
 
 std::unique_ptr<Stream> make_stream(Loop& loop, Descriptor fd) {
   using enum Socket::Route;
@@ -66,63 +52,13 @@ Task<int> establish(Loop& loop, int socket, const Endpoint& endpoint) {
   co_return to_itself ? ECONNREFUSED : error;
 }
 
-// The name of a listening unix socket, held by a lock so that two starting processes cannot each
-// take the other's socket for a stale one.
-class SocketFile {
- public:
-  SocketFile(const std::string& path, const Endpoint& endpoint) : path_(path) {
-    const std::string lock = path + ".lock";
-    lock_ = Descriptor(must(::open(lock.c_str(), O_CREAT | O_RDWR | O_NOFOLLOW | O_CLOEXEC, 0600),
-                            "create", lock));
-    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) throw in_use();
-    struct stat status{};
-    if (lstat(path.c_str(), &status) != 0) return;
-    if (!S_ISSOCK(status.st_mode)) {
-      throw Error(Code::kExists, "{} exists and is not a socket: choose another path", path);
-    }
-    const Descriptor trial = make_socket(endpoint);
-    if (::connect(trial.get(), endpoint.get(), endpoint.size) == 0 || errno != ECONNREFUSED) {
-      throw in_use();
-    }
-    must(::unlink(path.c_str()), "remove the stale socket", path);
-  }
-  SocketFile(const SocketFile&) = delete;
-  SocketFile& operator=(const SocketFile&) = delete;
-  ~SocketFile() { ::unlink(path_.c_str()); }
-
-  // Nobody can connect before listen(), so there is no race between bind() and this.
-  void restrict_to(const std::string& group) const {
-    if (!group.empty()) {
-      must(lchown(path_.c_str(), -1, find_group(group)), "change the group of", path_);
-    }
-    must(chmod(path_.c_str(), group.empty() ? 0600 : 0660), "change the mode of", path_);
-  }
-
- private:
-  static gid_t find_group(const std::string& name) {
-    struct group entry{};
-    struct group* found = nullptr;
-    std::vector<char> scratch(kMiB);
-    getgrnam_r(name.c_str(), &entry, scratch.data(), scratch.size(), &found);
-    if (found == nullptr) throw Error(Code::kNotFound, "there is no group named {}", name);
-    return entry.gr_gid;
-  }
-
-  Error in_use() const { return {Code::kBusy, "another process is listening on {}", path_}; }
-
-  std::string path_;
-  Descriptor lock_;
-};
-
 class SocketListener final : public Listener {
  public:
   SocketListener(Loop& loop, const std::string& address, const std::string& group)
       : loop_(loop), address_(address) {
     const Endpoint endpoint = Endpoint::resolve(address, Endpoint::Lookup::kNames).front();
     if (endpoint.family() == AF_UNIX) file_.emplace(address, endpoint);
-    socket_ = make_socket(endpoint);
-    must(socket_.get(), "listen on", address);
-    must(bind(socket_.get(), endpoint.get(), endpoint.size), "listen on", address);
+    socket_ = endpoint.bind(address);
     if (file_) {
       file_->restrict_to(group);
     } else {
@@ -136,34 +72,33 @@ class SocketListener final : public Listener {
   Task<std::unique_ptr<Stream>> accept() override {
     // One a turn, so that the handshakes of a crowd do not hold up those who are connected.
     co_await loop_.sleep(0ns);
-    while (true) {
-      Descriptor fd(accept4(socket_.get(), nullptr, nullptr, kSocketFlags));
-      const int error = errno;
-      if (fd) {
-        starved_ = false;
-        co_return make_stream(loop_, std::move(fd));
-      }
-      if (error == EAGAIN) {
-        co_await loop_.driver().wait_ready(proxy_.get(), POLLIN);
-      } else if (error != ECONNABORTED && error != EINTR) {
-        // Out of descriptors or memory. The connection stays queued until some are freed.
-        if (!std::exchange(starved_, true)) {
-          spdlog::warn("{}", failure(error, "accept on", address_).what());
-        }
-        co_await loop_.sleep(50ms);
-      }
+    for (bool warned = false;; warned = true) {
+      Result<std::unique_ptr<Stream>> stream = co_await attempt(accept_next());
+      if (stream) co_return std::move(*stream);
+      // Out of descriptors or memory. Connections stay queued until some are freed.
+      if (!warned) spdlog::warn("{}", stream.error().what());
+      co_await loop_.sleep(50ms);
     }
   }
 
   std::string address() const override { return address_; }
 
  private:
+  Task<std::unique_ptr<Stream>> accept_next() {
+    while (true) {
+      Descriptor fd(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (fd) co_return make_stream(loop_, std::move(fd));
+      if (errno == ECONNABORTED || errno == EINTR) continue;
+      if (errno != EAGAIN) throw failure(errno, "accept on", address_);
+      co_await loop_.driver().wait_ready(proxy_.get(), POLLIN);
+    }
+  }
+
   Loop& loop_;
   std::string address_;
   std::optional<SocketFile> file_;
   Descriptor socket_;
   Descriptor proxy_;  // so that the address is free as soon as the socket is closed
-  bool starved_ = false;
 };
 
 }  // namespace
@@ -172,13 +107,13 @@ Task<std::unique_ptr<Stream>> connect(Loop& loop, std::string address) {
   const auto endpoints = std::make_shared<std::vector<Endpoint>>(
       Endpoint::resolve(address, Endpoint::Lookup::kNumbersOnly));
   if (endpoints->empty()) {
-    co_await loop.blocking().run([endpoints, address] {
+    co_await loop.resolvers().run([endpoints, address] {
       *endpoints = Endpoint::resolve(address, Endpoint::Lookup::kNames);
     });
   }
   int error = 0;
   for (const Endpoint& endpoint : *endpoints) {
-    Descriptor fd = make_socket(endpoint);
+    Descriptor fd = endpoint.make_socket();
     error = fd ? co_await establish(loop, fd.get(), endpoint) : errno;
     if (error == 0) co_return make_stream(loop, std::move(fd));
   }

@@ -3,11 +3,10 @@
 #include <absl/strings/str_split.h>
 
 #include <csignal>
-#include <cstring>
 #include <fstream>
 #include <vector>
 
-#include "base/error.h"
+#include "os/descriptor.h"
 
 namespace millpond::process {
 namespace {
@@ -66,7 +65,7 @@ std::optional<Identity> Identity::load(const std::filesystem::path& file) {
 void Identity::save(const std::filesystem::path& file) const {
   std::ofstream stream(file);
   if (!(stream << pid_ << '\n' << started_ << '\n' << boot_ << '\n' << std::flush)) {
-    throw Error(Code::kIo, "cannot write {}: {}", file.string(), std::strerror(errno));
+    throw os::failure(errno, "write", file.native());
   }
 }
 
@@ -80,7 +79,7 @@ Identity::State Identity::state() const {
 
 void Identity::signal(int number) const {
   if (state() != State::kGone && kill(pid_, number) != 0 && errno != ESRCH) {
-    throw Error(Code::kDenied, "cannot signal process {}: {}", pid_, std::strerror(errno));
+    throw os::failure(errno, "signal process", std::to_string(pid_), Code::kDenied);
   }
 }
 

@@ -4,10 +4,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <cstring>
 #include <filesystem>
 
-#include "base/error.h"
 #include "os/descriptor.h"
 
 namespace millpond::process {
@@ -15,9 +13,7 @@ namespace millpond::process {
 // Waits until no other process has locked `directory`, and holds it until the result is destroyed.
 [[nodiscard]] inline os::Descriptor lock_directory(const std::filesystem::path& directory) {
   os::Descriptor fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!fd || flock(fd.get(), LOCK_EX) != 0) {
-    throw Error(Code::kIo, "cannot lock {}: {}", directory.string(), std::strerror(errno));
-  }
+  os::must(fd ? flock(fd.get(), LOCK_EX) : -1, "lock", directory.native());
   return fd;
 }
 

@@ -10,7 +10,8 @@
 namespace millpond::rpc {
 
 // A call with an answer. Each side is a protobuf message, or Raw on the data path. The high byte of
-// an id names the module that declares it: 1 meta, 2 cluster, 3 log, 4 pool, 5 host, 6 manager.
+// an id names the module that declares it: 1 meta, 2 cluster, 3 log, 4 pool, 5 host, 6 manager,
+// 7 cleaner, 8 etcd.
 template <class Request, class Reply>
 struct Method {
   uint16_t id;

@@ -19,7 +19,6 @@ constexpr Duration kLongestBackoff = 200ms;
 // Until it has proved itself, a stranger gets a place for a short time only.
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr uint64_t kMaxHandshakes = 512;
-constexpr Duration kAcceptRetry = 100ms;
 constexpr Duration kWarningInterval = 10s;
 
 Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
@@ -124,13 +123,8 @@ struct Server::State {
   Task<> accept_all() {
     for (;;) {
       Semaphore::Permit place = co_await handshakes.acquire();
-      Result<std::unique_ptr<Stream>> stream = co_await attempt(listener->accept());
-      if (stream) {
-        tasks.spawn(serve(std::move(*stream), std::move(place)));
-      } else {
-        warn(stream.error());
-        co_await network.env().sleep(kAcceptRetry);
-      }
+      std::unique_ptr<Stream> stream = co_await listener->accept();
+      tasks.spawn(serve(std::move(stream), std::move(place)));
     }
   }
 

@@ -1,3 +1,5 @@
 millpond_test(os os)
 # For passing_errors_test.cc.
-target_link_options(os_test PRIVATE LINKER:--wrap=preadv,--wrap=pwritev2,--wrap=recv,--wrap=sendmsg)
+foreach(call preadv pwritev2 recv sendmsg epoll_ctl flock getgrnam_r getaddrinfo)
+  target_link_options(os_test PRIVATE LINKER:--wrap=${call})
+endforeach()

@@ -1,9 +1,16 @@
-// Errors that say nothing of a file or a connection. They are planted in the system calls of the
-// epoll driver, whose results take the same path as io_uring's.
+// Errors that say nothing of a file or a connection. They are planted in the calls to the C
+// library, and for transfers in those of the epoll driver, whose results take the same path as
+// io_uring's.
+#include <gmock/gmock.h>
+#include <grp.h>
+#include <netdb.h>
+#include <sys/epoll.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
 #include <atomic>
+#include <semaphore>
 
 #include "unit/os/fixture.h"
 
@@ -11,6 +18,12 @@ namespace {
 
 std::atomic<int> planted_for_reads = 0;
 std::atomic<int> planted_for_writes = 0;
+std::atomic<int> planted_for_watches = 0;
+std::atomic<int> planted_for_locks = 0;
+std::atomic<int> planted_for_names = 0;
+
+constexpr std::string_view kUnanswered = "unanswered.invalid";
+std::counting_semaphore<> name_server_returns(0);
 
 bool fails(std::atomic<int>& planted) {
   const int number = planted.exchange(0);
@@ -27,6 +40,10 @@ decltype(preadv) __real_preadv;
 decltype(pwritev2) __real_pwritev2;
 decltype(recv) __real_recv;
 decltype(sendmsg) __real_sendmsg;
+decltype(epoll_ctl) __real_epoll_ctl;
+decltype(getaddrinfo) __real_getaddrinfo;
+decltype(getgrnam_r) __real_getgrnam_r;
+int __real_flock(int fd, int operation);
 
 ssize_t __wrap_preadv(int fd, const iovec* vectors, int count, off_t offset) {
   return fails(planted_for_reads) ? -1 : __real_preadv(fd, vectors, count, offset);
@@ -39,6 +56,24 @@ ssize_t __wrap_recv(int fd, void* to, size_t size, int flags) {
 }
 ssize_t __wrap_sendmsg(int fd, const msghdr* message, int flags) {
   return fails(planted_for_writes) ? -1 : __real_sendmsg(fd, message, flags);
+}
+int __wrap_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
+  return fails(planted_for_watches) ? -1 : __real_epoll_ctl(epoll, operation, fd, event);
+}
+int __wrap_flock(int fd, int operation) {
+  return fails(planted_for_locks) ? -1 : __real_flock(fd, operation);
+}
+int __wrap_getgrnam_r(const char* name, group* entry, char* scratch, size_t size, group** found) {
+  return fails(planted_for_names) ? errno : __real_getgrnam_r(name, entry, scratch, size, found);
+}
+int __wrap_getaddrinfo(const char* name, const char* port, const addrinfo* hints,
+                       addrinfo** found) {
+  if (name != kUnanswered || (hints->ai_flags & AI_NUMERICHOST) != 0) {
+    return __real_getaddrinfo(name, port, hints, found);
+  }
+  if (fails(planted_for_names)) return EAI_SYSTEM;
+  name_server_returns.acquire();
+  return EAI_AGAIN;
 }
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
@@ -73,6 +108,47 @@ Task<> talk_despite_errors(Env& env) {
 }
 
 TEST(PassingErrors, NeitherEndNorStallAStream) { run(talk_despite_errors, Backend::kEpoll); }
+
+Task<> accept_despite_errors(Env& env) {
+  const auto listener = env.listen("127.0.0.1:0");
+  const auto dropped = co_await env.connect(listener->address());
+  const auto client = co_await env.connect(listener->address());
+  client->write(Bytes::copy("x"));
+  planted_for_watches = ENOSPC;
+  const auto server = co_await listener->accept();
+  EXPECT_EQ((co_await server->read(1)).text(), "x");
+}
+
+TEST(PassingErrors, StopNoListener) { run(accept_despite_errors, Backend::kEpoll); }
+
+LOOP_TEST(PassingErrors, AreNamed) {
+  using testing::HasSubstr;
+  using testing::ThrowsMessage;
+  const ScratchDirectory directory;
+  planted_for_locks = ENOLCK;
+  EXPECT_THAT([&] { env.listen(directory / "socket"); },
+              ThrowsMessage<Error>(HasSubstr("No locks available")));
+  planted_for_names = EIO;
+  EXPECT_THAT([&] { env.listen(directory / "socket", "root"); },
+              ThrowsMessage<Error>(HasSubstr("Input/output error")));
+  planted_for_names = EMFILE;
+  const auto stream = co_await attempt(env.connect(fmt::format("{}:1", kUnanswered)));
+  EXPECT_THAT(stream.error().what(), HasSubstr("Too many open files"));
+}
+
+Task<> look_up(Env& env) { co_await attempt(env.connect(fmt::format("{}:1", kUnanswered))); }
+
+LOOP_TEST(LookUps, HoldUpNoFile) {
+  constexpr int kLookUps = 100;
+  const ScratchDirectory directory;
+  TaskGroup look_ups(env);
+  for (int i = 0; i < kLookUps; ++i) look_ups.spawn(look_up(env));
+  co_await env.yield();
+  EXPECT_EQ(co_await error_of(with_timeout(env, 60s, env.open(directory / "file", kMiB))),
+            std::nullopt);
+  name_server_returns.release(kLookUps);
+  co_await look_ups.join();
+}
 
 }  // namespace
 }  // namespace millpond::os
