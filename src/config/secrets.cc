@@ -29,9 +29,9 @@ void create_root_secrets(const Config& config) {
 void issue_missing_certificates(const Config& config) {
   issue(config.etcd.credentials, {});
   for (const etcd::MemberOptions& member : config.etcd_members) {
-    const auto self = std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
-    std::vector hosts{host_of(self->client)};
-    if (host_of(self->peer) != hosts.front()) hosts.push_back(host_of(self->peer));
+    const etcd::MemberAddress& self = member.self();
+    std::vector hosts{host_of(self.client)};
+    if (host_of(self.peer) != hosts.front()) hosts.push_back(host_of(self.peer));
     issue(member.credentials, hosts);
   }
 }

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include "base/address.h"
 #include "base/error.h"
 #include "os/files.h"
 #include "tls/openssl.h"
@@ -90,8 +91,7 @@ Identity load(const Credentials& files) {
   return identity;
 }
 
-std::string alternative_name(std::string host) {
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+std::string alternative_name(const std::string& host) {
   if (host.contains(',')) throw Error(Code::kInvalid, "'{}' is not a host's name", host);
   const tls::Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
   return (address ? "IP:" : "DNS:") + host;
@@ -116,7 +116,7 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
       {NID_ext_key_usage, hosts.empty() ? "clientAuth" : "clientAuth,serverAuth"}};
   if (!hosts.empty()) {
     const auto append = [](std::string* to, const std::string& host) {
-      *to += alternative_name(host);
+      *to += alternative_name(unbracketed(host));
     };
     extensions.emplace_back(NID_subject_alt_name, absl::StrJoin(hosts, ",", append));
   }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <filesystem>
 
+#include "base/address.h"
 #include "etcd/membership.h"
 #include "etcd/roll_call.h"
 #include "os/endpoint.h"
@@ -27,23 +28,15 @@ constexpr Duration kLearnerPatience = 5s;
 std::string listening_url(const std::string& address) {
   const os::Endpoint endpoint =
       os::Endpoint::resolve(address, os::Endpoint::Lookup::kNames).front();
-  const std::string host = endpoint.host();
-  return fmt::format("https://{}:{}", host.contains(':') ? "[" + host + "]" : host,
-                     endpoint.port());
+  return fmt::format("https://{}:{}", bracketed(endpoint.host()), endpoint.port());
 }
 
 class Starter {
  public:
-  Starter(Env& env, MemberOptions options) : env_(env), options_(std::move(options)) {
+  Starter(Env& env, MemberOptions options)
+      : env_(env), options_(std::move(options)), self_(options_.self()) {
     for (const MemberAddress& member : options_.members) {
-      if (member.name == options_.name) {
-        self_ = member;
-      } else {
-        others_.emplace_back(env, member.client, options_.credentials);
-      }
-    }
-    if (self_.name.empty()) {
-      throw Error(Code::kInvalid, "{} is not among etcd's members", options_.name);
+      if (member.name != self_.name) others_.emplace_back(env, member.client, options_.credentials);
     }
   }
 
@@ -129,7 +122,7 @@ class Starter {
                   self_.name);
     }
     if (!roll_call_) {
-      roll_call_.emplace(network, options_, self_,
+      roll_call_.emplace(network, options_,
                          has_data ? std::optional(last_position(data() / "wal")) : std::nullopt);
     }
     co_await roll_call_->require_turn();
@@ -180,9 +173,6 @@ class Starter {
   // etcd ignores `state` and `members` if it finds data.
   std::vector<std::string> arguments(const std::string& state,
                                      const std::vector<MemberAddress>& members) const {
-    const auto describe = [](std::string* to, const MemberAddress& member) {
-      *to += member.name + "=https://" + member.peer;
-    };
     const Credentials& files = options_.credentials;
     return {
         "--name=" + self_.name,
@@ -191,7 +181,7 @@ class Starter {
         "--advertise-client-urls=https://" + self_.client,
         "--listen-peer-urls=" + listening_url(self_.peer),
         "--initial-advertise-peer-urls=https://" + self_.peer,
-        "--initial-cluster=" + absl::StrJoin(members, ",", describe),
+        "--initial-cluster=" + initial_cluster(members),
         "--initial-cluster-state=" + state,
         "--initial-cluster-token=" + options_.token,
         "--client-cert-auth",
@@ -223,6 +213,19 @@ class Starter {
 };
 
 }  // namespace
+
+std::string initial_cluster(const std::vector<MemberAddress>& members) {
+  const auto describe = [](std::string* to, const MemberAddress& member) {
+    *to += member.name + "=https://" + member.peer;
+  };
+  return absl::StrJoin(members, ",", describe);
+}
+
+const MemberAddress& MemberOptions::self() const {
+  const auto found = std::ranges::find(members, name, &MemberAddress::name);
+  if (found == members.end()) throw Error(Code::kInvalid, "{} is not among etcd's members", name);
+  return *found;
+}
 
 Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options) {
   co_return co_await Starter(network.env(), std::move(options)).prepare(network);

@@ -20,7 +20,13 @@ struct MemberAddress {
   std::string peer;    // "HOST:PORT"
 };
 
+// The value of etcd's --initial-cluster.
+std::string initial_cluster(const std::vector<MemberAddress>& members);
+
 struct MemberOptions {
+  // Throws kInvalid if it is not among `members`.
+  const MemberAddress& self() const;
+
   std::string name;
   std::string directory;               // for its data
   std::vector<MemberAddress> members;  // all of them, with this one

@@ -30,7 +30,7 @@ Task<std::unique_ptr<Stream>> RollCall::Quiet::as_server(std::unique_ptr<Stream>
   co_return std::move(*trusted);
 }
 
-RollCall::RollCall(rpc::Network& network, const MemberOptions& options, const MemberAddress& self,
+RollCall::RollCall(rpc::Network& network, const MemberOptions& options,
                    std::optional<Position> position)
     : network_(network),
       options_(options),
@@ -39,7 +39,7 @@ RollCall::RollCall(rpc::Network& network, const MemberOptions& options, const Me
       http_(network.env(), options.credentials, {}),
       quiet_(network.handshake()),
       answering_(network.env(), quiet_),
-      server_(answering_, network.env().listen(self.peer), router_) {
+      server_(answering_, network.env().listen(options.self().peer), router_) {
   router_.on(kRoll, std::bind_front(&RollCall::answer, this));
 }
 

@@ -24,8 +24,7 @@ inline constexpr rpc::Method<pb::RollQuery, pb::RollAnswer> kRoll{0x0801};
 class RollCall {
  public:
   // Answers the others until it is destroyed. `position` is empty for a member with no data.
-  RollCall(rpc::Network& network, const MemberOptions& options, const MemberAddress& self,
-           std::optional<Position> position);
+  RollCall(rpc::Network& network, const MemberOptions& options, std::optional<Position> position);
 
   // Throws kUnavailable, with the reason, unless this member may start from its disk now.
   Task<> require_turn();

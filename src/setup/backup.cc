@@ -102,7 +102,7 @@ void back_up(const etcd::Options& etcd, const fs::path& file) {
 }
 
 fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
-  const auto& self = *std::ranges::find(member.members, member.name, &etcd::MemberAddress::name);
+  const etcd::MemberAddress& self = member.self();
   os::run([&](Env& env) { return require_stopped(env, self); });
   const fs::path directory = member.directory;
   os::create_private_directories(directory);
@@ -111,13 +111,10 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
     std::error_code ignored;
     fs::remove_all(unfinished, ignored);
   };
-  const auto describe = [](std::string* to, const etcd::MemberAddress& each) {
-    *to += each.name + "=https://" + each.peer;
-  };
   etcdctl({"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
            "--data-dir=" + unfinished.string(),
            "--initial-advertise-peer-urls=https://" + self.peer,
-           "--initial-cluster=" + absl::StrJoin(member.members, ",", describe),
+           "--initial-cluster=" + etcd::initial_cluster(member.members),
            fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))});
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);
