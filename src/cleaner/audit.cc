@@ -20,7 +20,7 @@ bool may_name(const pb::Layer& layer, pool::SegmentId segment) {
 }
 
 Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
-               const std::set<pool::SegmentId>& damaged, LayerId id, Findings& findings) {
+               const Suspects& suspects, LayerId id, Findings& findings) {
   const Census::Layer& layer = *census.find(id);
   const auto report = [&](std::string_view what) {
     findings[id].insert(fmt::format("layer {:016x}: {}", id, what));
@@ -37,7 +37,7 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
   for (const auto& [segment, use] : tally->segments) {
     const auto stored =
         std::ranges::lower_bound(inventory.segments, pool::StoredSegment{segment, use.group, 1});
-    std::string_view fault;
+    std::string fault;
     if (!may_name(layer.record, segment)) {
       fault = "is not its own";
     } else if (!inventory.answered.contains(use.group)) {
@@ -45,8 +45,10 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
     } else if (stored == inventory.segments.end() || stored->id != segment ||
                stored->group != use.group) {
       fault = "is missing";
-    } else if (damaged.contains(segment)) {
+    } else if (suspects.damaged.contains(segment)) {
       fault = "has blocks that are damaged in every copy within reach";
+    } else if (suspects.doubtful.contains(segment)) {
+      fault = co_await suspects.doubtful.at(segment)();
     }
     if (fault.empty()) continue;
     report(fmt::format("segment {:016x}.{}.{} of group {} {}", segment.layer, segment.term,
@@ -54,20 +56,19 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
   }
 }
 
-// Examines the layers in use, or only the suspects among them.
+// Examines the layers in use, or only those with `earlier` findings.
 Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
-                           const std::set<pool::SegmentId>& damaged, const Findings* suspects,
-                           MapReport& report) {
+                           const Suspects& suspects, const Findings* earlier, MapReport& report) {
   // In this order, a committed segment is absent only if it has been deleted.
   const Census census = co_await take_census(tools.meta);
   const Inventory inventory = co_await take_inventory(tools, directory);
   Findings findings;
   std::vector<Task<>> tasks;
   for (const auto& [id, layer] : census.layers) {
-    if (!layer.in_use || (suspects != nullptr && !suspects->contains(id))) continue;
-    tasks.push_back(examine(tools, census, inventory, damaged, id, findings));
+    if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;
+    tasks.push_back(examine(tools, census, inventory, suspects, id, findings));
   }
-  if (suspects == nullptr) report.layers = tasks.size();
+  if (earlier == nullptr) report.layers = tasks.size();
   co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
   co_return findings;
 }
@@ -75,14 +76,14 @@ Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
 }  // namespace
 
 Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
-                           const std::set<pool::SegmentId>& damaged) {
+                           const Suspects& suspects) {
   constexpr size_t kMaxProblems = 100;
   MapReport report;
   // What a cleaner deleted after the first census, no map names by the second.
-  Findings first = co_await examine_all(tools, directory, damaged, nullptr, report);
+  Findings first = co_await examine_all(tools, directory, suspects, nullptr, report);
   if (first.empty()) co_return report;
   for (const auto& [id, problems] :
-       co_await examine_all(tools, directory, damaged, &first, report)) {
+       co_await examine_all(tools, directory, suspects, &first, report)) {
     std::ranges::set_intersection(first[id], problems, back_inserter(report.problems));
   }
   if (const size_t count = report.problems.size(); count > kMaxProblems) {

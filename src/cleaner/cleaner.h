@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -19,6 +20,13 @@ struct Options {
   // A hint: whether this manager should look after that layer now.
   std::function<bool(LayerId)> is_mine;
   uint64_t page_cache_bytes = 256 * kMiB;
+};
+
+// Segments that may be garbage, and are at fault only if a map names them.
+struct Suspects {
+  std::set<pool::SegmentId> damaged;
+  // Each is asked once its segment is known to be committed, and says what is wrong, if anything.
+  std::map<pool::SegmentId, std::function<Task<std::string>()>> doubtful;
 };
 
 struct MapReport {
@@ -42,9 +50,8 @@ class Cleaner {
   // and nothing else does. Removing it alone frees them.
   Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
 
-  // Reads the map of every layer in use, and looks for every segment that one names. It is a
-  // problem if one of those is among the `damaged`.
-  Task<MapReport> check_maps(std::set<pool::SegmentId> damaged = {});
+  // Reads the map of every layer in use, and looks for every segment that one names.
+  Task<MapReport> check_maps(Suspects suspects = {});
 
  private:
   struct State;

@@ -196,7 +196,13 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
   const pb::ClusterView before_walk = context.overview.directory().view();
-  const cleaner::MapReport maps = co_await context.cleaner.check_maps(copies.damaged);
+  cleaner::Suspects suspects{.damaged = std::move(copies.damaged)};
+  for (const auto& [segment, lack] : copies.uncopied) {
+    suspects.doubtful[segment] = [&] {
+      return repair::fault_of(context.network, context.overview.directory(), segment, lack);
+    };
+  }
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps(std::move(suspects));
   if (maps.problems.empty()) co_await repair::reuse_lost_groups(before_walk, context.meta);
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);

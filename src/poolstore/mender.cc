@@ -148,7 +148,8 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
                .accept_damage = request.accept_damage()}));
   pb::CatchUpReply& reply = slice.reply;
   if (!restored && restored.error().code() == Code::kNoSpace && request.scrub() && !had_copy) {
-    co_return reply.set_lacks_room(true);
+    *reply.add_uncopied() = name_of(segment.id);
+    co_return;
   }
   const Outcome outcome = unwrap(restored);
   // Either it has just been deleted, or a source has restarted: the next inventories will tell.

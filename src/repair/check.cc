@@ -11,29 +11,32 @@ namespace millpond::repair {
 namespace {
 
 struct Findings {
-  uint64_t& checked_bytes;
-  uint64_t& mended_segments;
-  std::set<pool::SegmentId>& damaged;
+  CheckReport& report;
   std::set<std::string> problems;
 };
 
-Task<> check_copy(pool::Peers& peers, NodeId node, const pb::Group& group, Findings& findings) {
+Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
+                  CheckReport& report) {
   pb::CatchUpRequest request;
-  request.set_node(node);
+  request.set_node(node.id());
   request.set_group(group.id());
   request.set_version(group.version());
   request.set_scrub(true);
   for (const NodeId partner : group.nodes()) {
-    if (partner != node && peers.is_up(partner)) request.add_sources(partner);
+    if (partner != node.id() && peers.is_up(partner)) request.add_sources(partner);
   }
   while (true) {
     const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
-    findings.checked_bytes += reply.checked_bytes();
-    findings.mended_segments += reply.mended_segments();
-    for (const pb::SegmentName& name : reply.damaged()) findings.damaged.insert(pool::id_of(name));
-    // A verified member holds every committed segment. What it lacks is garbage, or on its way.
-    if (reply.lacks_room() && !pool::is_verified(group, node, reply.boot())) {
+    report.checked_bytes += reply.checked_bytes();
+    report.mended_segments += reply.mended_segments();
+    for (const pb::SegmentName& name : reply.damaged()) report.damaged.insert(pool::id_of(name));
+    if (!reply.uncopied().empty() && !pool::is_verified(group, node.id(), reply.boot())) {
       throw Error(Code::kNoSpace, "its pool has no room for the copies that it lacks");
+    }
+    for (const pb::SegmentName& name : reply.uncopied()) {
+      Lack& lack = report.uncopied[pool::id_of(name)];
+      lack.group = group.id();
+      lack.nodes[node.id()] = node.name();
     }
     if (!reply.has_next()) co_return;
   }
@@ -49,7 +52,7 @@ Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
     if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
     const pb::Group group = view->group();
     const Result<> checked = peers.is_up(node.id())
-                                 ? co_await attempt(check_copy(peers, node.id(), group, findings))
+                                 ? co_await attempt(check_copy(peers, node, group, findings.report))
                                  : std::unexpected(Error(Code::kUnavailable, "it is down"));
     if (!checked) {
       findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
@@ -62,9 +65,7 @@ Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
 
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
-  Findings findings{.checked_bytes = report.checked_bytes,
-                    .mended_segments = report.mended_segments,
-                    .damaged = report.damaged};
+  Findings findings{.report = report};
   std::vector<Task<>> nodes;
   for (const pb::NodeView& view : directory.view().nodes()) {
     nodes.push_back(check_node(peers, view.node(), findings));
@@ -78,6 +79,20 @@ Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckR
     findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
   }
   report.problems.insert(report.problems.end(), findings.problems.begin(), findings.problems.end());
+}
+
+Task<std::string> fault_of(rpc::Network& network, cluster::Directory& directory,
+                           pool::SegmentId segment, Lack lack) {
+  pool::Peers peers(network, directory);
+  for (const auto& [node, name] : lack.nodes) {
+    const auto found = co_await attempt(peers.inventory(node, lack.group, segment, 1));
+    if (found && !found->segments.empty() && found->segments.front().id == segment) continue;
+    co_return fmt::format(
+        "has no copy on {}, whose pool has no room for it: delete data or add a node, and check "
+        "again",
+        name);
+  }
+  co_return "";
 }
 
 Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {

@@ -1,4 +1,7 @@
 // Nodes that lose their pool, or are given up.
+#include <gmock/gmock.h>
+
+#include "pool/protocol.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 
@@ -21,6 +24,25 @@ class LostNodes : public Site {
     pb::DetachRequest request;
     request.add_names("d");
     admin::require_success(command(admin::kDetach, request));
+  }
+
+  // As if they had vanished, with no restart. Returns whether the node had any.
+  bool erase_segments(const sim::Member& member) {
+    const std::vector<pb::Node> records = cluster.store().records(meta::nodes());
+    const pb::Node& node = *std::ranges::find(records, member.name(), &pb::Node::name);
+    rpc::Caller& peer = stage.network.peer(node.pool_address());
+    pb::EraseRequest erase;
+    erase.set_node(node.id());
+    for (const pb::Group& group : cluster.store().records(meta::groups())) {
+      pb::InventoryRequest list;
+      list.set_node(node.id());
+      list.set_group(group.id());
+      list.set_limit(pool::kInventoryPage);
+      *erase.mutable_segments() +=
+          world.run(stage.process, peer.call(pool::kInventory, list, 1s)).segments();
+    }
+    world.run(stage.process, peer.call(pool::kErase, erase, 1s));
+    return !erase.segments().empty();
   }
 
   void wipe_pool(sim::Member& node) {
@@ -98,6 +120,29 @@ TEST_P(LostNodes, BlankPoolsDoNotVouchForEachOther) {
   }
   await_health();
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(LostNodes, CheckNamesOneThatHasNoRoomForASegmentThatItLacks) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
+  write_and_detach();
+  snapshot("d@s");
+  sim::Member& loser = erase_segments(*first) ? *first : *second;
+  erase_segments(loser);
+  // Other segments take the room that has been freed.
+  loser.pool().full = true;
+  for (int round = 0; round < 40; ++round) {
+    client = open(0);
+    ASSERT_TRUE(client->succeeds(client->send_write(256 + round * 16, 2, 16)));
+    write_and_detach();
+  }
+  EXPECT_THAT(command(admin::kCheck, {}).faults(),
+              testing::Contains(testing::HasSubstr("has no copy on " + loser.name())));
+
+  loser.pool().full = false;
+  world.run_for(10s);
+  const pb::CheckReport report = command(admin::kCheck, {});
+  EXPECT_THAT(report.faults(), testing::IsEmpty());
+  EXPECT_GT(report.mended(), 0U);
 }
 
 }  // namespace

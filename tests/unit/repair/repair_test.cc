@@ -344,6 +344,14 @@ TEST_F(RepairTest, CheckNeedsNoRoomForAPartnersGarbage) {
   EXPECT_THAT(report.problems, testing::IsEmpty());
   EXPECT_EQ(report.mended_segments, 1);
   expect_all_copies();
+  // The maps decide whether it matters, and the node is then asked again.
+  Lack lack = report.uncopied.at(garbage.segment);
+  const auto fault = [&] {
+    return world.run(host, fault_of(network, directory, garbage.segment, lack));
+  };
+  EXPECT_THAT(fault(), HasSubstr("no copy on node0"));
+  lack.nodes = {{nodes[1].id, "one at which it has arrived"}};
+  EXPECT_EQ(fault(), "");
 
   // Until it has been compared, a node that has restarted may lack what matters.
   restart(nodes[0]);
