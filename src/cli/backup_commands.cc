@@ -74,7 +74,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     if (fs::is_block_file(file)) throw Error(Code::kInvalid, "a backup goes to a file, or to -");
     require_writable(file, arguments.overwrite);
     defer_interrupts();
-    write_whole(file, [&](const fs::path& unfinished) {
+    write_whole(file, arguments.overwrite, [&](const fs::path& unfinished) {
       std::ofstream out(unfinished, std::ios::binary);
       bytes = save(out);
     });

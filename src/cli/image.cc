@@ -144,10 +144,9 @@ Image inspect_image(const fs::path& file, const std::string& format, bool trust)
 
 void convert_image(const Image& from, const Image& to, Target target,
                    const std::function<void(double)>& on_progress) {
-  // If it outlived a killed command, it would go on copying and keep the temporary disk in use.
-  process::Command command{"setpriv", "--pdeathsig", "KILL"};
-  command.insert(command.end(), {"qemu-img", "convert", "-p", "-m", "16", "-t",
-                                 cache_mode(from, to, target), "-f", from.format, "-O", to.format});
+  process::Command command{
+      "qemu-img", "convert",   "-p", "-m",     "16", "-t", cache_mode(from, to, target),
+      "-f",       from.format, "-O", to.format};
   // Writes out of order would scatter the clusters of a new image.
   if (to.format == "raw") command.emplace_back("-W");
   if (target != Target::kNewFile) command.emplace_back("-n");

@@ -162,7 +162,8 @@ void write_durably(const fs::path& file, const std::function<void()>& write) {
   os::must(fsync(fd.get()), "sync", file.native());
 }
 
-void write_whole(const fs::path& file, const std::function<void(const fs::path&)>& write) {
+void write_whole(const fs::path& file, bool overwrite,
+                 const std::function<void(const fs::path&)>& write) {
   // A VMDK records its own name, so the unfinished file has the final one, in another folder.
   const fs::path folder = file.parent_path() / temporary_name(kExportFolder);
   sweep_export_folders(file.parent_path());
@@ -177,7 +178,11 @@ void write_whole(const fs::path& file, const std::function<void(const fs::path&)
     write(unfinished);
     if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
   });
-  fs::rename(unfinished, file);
+  if (renameat2(AT_FDCWD, unfinished.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) != 0) {
+    // A file may have appeared meanwhile.
+    require_writable(file, overwrite);
+    fs::rename(unfinished, file);
+  }
   os::sync_parent(file);
 }
 

@@ -27,8 +27,9 @@ void require_free_name(Context& context, const std::string& name);
 void require_writable(const std::filesystem::path& file, bool overwrite);
 // Makes durable what `write` puts in `file`, which it must not replace.
 void write_durably(const std::filesystem::path& file, const std::function<void()>& write);
-// Replaces `file`, durably, with what `write` puts at the path that it is given.
-void write_whole(const std::filesystem::path& file,
+// Replaces `file`, durably, with what `write` puts at the path that it is given, if
+// require_writable still allows it by then.
+void write_whole(const std::filesystem::path& file, bool overwrite,
                  const std::function<void(const std::filesystem::path&)>& write);
 
 }  // namespace millpond::cli

@@ -22,14 +22,14 @@ void copy(std::string_view activity, const Image& from, const Image& to, Target 
 }
 
 void write_image(std::string_view activity, const Image& from, const fs::path& file,
-                 const std::string& format) {
+                 const std::string& format, bool overwrite) {
   if (fs::is_block_file(file)) {
     return write_durably(file, [&] {
       copy(activity, from, {.location = file, .format = format},
            format == "raw" ? Target::kUsedDevice : Target::kNewFile);
     });
   }
-  write_whole(file, [&](const fs::path& unfinished) {
+  write_whole(file, overwrite, [&](const fs::path& unfinished) {
     copy(activity, from, {.location = unfinished, .format = format}, Target::kNewFile);
   });
 }
@@ -76,7 +76,7 @@ void export_disk(Context& context, const Transfer& transfer) {
     const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
                       .format = "raw",
                       .size = snapshot_info(context, meta::parse_path(snapshot)).size()};
-    write_image("Exporting " + transfer.name, image, file, format);
+    write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite);
   };
   if (path.snapshot.empty()) {
     // A disk is read through a snapshot, so that its guest may go on writing, on any host.

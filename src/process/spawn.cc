@@ -19,6 +19,7 @@ namespace millpond::process {
 namespace {
 
 constexpr int kTickMs = 100;
+constexpr int kNoSuchProgram = 127;  // setpriv's exit status
 
 std::vector<char*> argv_of(const Command& command) {
   std::vector<char*> argv;
@@ -32,7 +33,7 @@ Error cannot_run(const Command& command, int number) {
   if (number == ENOENT) {
     return {Code::kNotFound, "{} is not installed, or not in $PATH", command.front()};
   }
-  return {Code::kIo, "cannot run {}: {}", command.front(), std::strerror(number)};
+  return os::failure(number, "run", command.front());
 }
 
 pid_t start(const Command& command, int out, int err, bool detached) {
@@ -87,8 +88,8 @@ void reset_inheritance() {
 }
 
 pid_t start_detached(const Command& command, const std::filesystem::path& log) {
-  const os::Descriptor file(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!file) throw Error(Code::kIo, "cannot write {}: {}", log.string(), std::strerror(errno));
+  const os::Descriptor file(os::must(
+      open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), "write", log.native()));
   return start(command, file.get(), file.get(), true);
 }
 
@@ -97,7 +98,10 @@ void run(const Command& command, const std::function<void(std::string_view)>& on
   const os::Descriptor errors(memfd_create("stderr", MFD_CLOEXEC));
   if (!errors || pipe2(ends.data(), O_CLOEXEC) != 0) throw cannot_run(command, errno);
   const os::Descriptor output(ends[0]);
-  const pid_t pid = start(command, os::Descriptor(ends[1]).get(), errors.get(), false);
+  // posix_spawn cannot ask for this itself.
+  Command tethered{"/usr/bin/setpriv", "--pdeathsig", "KILL"};
+  tethered.insert(tethered.end(), command.begin(), command.end());
+  const pid_t pid = start(tethered, os::Descriptor(ends[1]).get(), errors.get(), false);
   absl::Cleanup abandon = [pid] {
     kill(pid, SIGKILL);
     reap(pid);
@@ -117,6 +121,9 @@ void run(const Command& command, const std::function<void(std::string_view)>& on
     const ssize_t size = pread(errors.get(), buffer.data(), buffer.size(), 0);
     std::string message(buffer.data(), std::max<ssize_t>(size, 0));
     absl::StripAsciiWhitespace(&message);
+    if (WEXITSTATUS(status) == kNoSuchProgram && message.starts_with("setpriv")) {
+      throw cannot_run(command, ENOENT);
+    }
     if (message.empty()) message = fmt::format("{} {}", command.front(), describe_end(status));
     throw Error(Code::kIo, "{}", message);
   }

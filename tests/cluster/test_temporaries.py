@@ -93,3 +93,22 @@ def test_only_what_dead_commands_made_is_removed(cluster: Cluster, tmp_path: Pat
     assert names(cluster) == [own, "slow"]
     assert_same(cluster.read("slow"), data)
     assert {path.name: path.read_bytes() for path in out.iterdir()} == {"slow": data, "next": data}
+
+
+def test_an_export_spares_a_file_that_appears_meanwhile(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create("d", "1M")
+    export = stalled(cluster, tmp_path / "bin", "export", "d", tmp_path / "d.raw")
+    (tmp_path / "d.raw").write_text("another's")
+    (tmp_path / "bin" / "go").touch()
+    assert b"--force" in export.communicate(timeout=PATIENCE)[1] and export.returncode == 1
+    assert (tmp_path / "d.raw").read_text() == "another's"
+    assert names(cluster, "snapshot", "ls", "d") == []
+
+
+def test_a_copier_that_is_killed_or_missing_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create("d", "1M")
+    export = stalled(cluster, tmp_path / "bin", "export", "d", tmp_path / "d.raw")
+    os.kill(int((tmp_path / "bin" / "pid").read_text()), signal.SIGKILL)
+    assert b"qemu-img was ended by SIGKILL" in export.communicate(timeout=PATIENCE)[1]
+    export = begin(cluster, "export", "d", tmp_path / "d.raw", PATH=str(tmp_path))
+    assert b"qemu-img is not installed" in export.communicate(timeout=PATIENCE)[1]
