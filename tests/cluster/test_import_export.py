@@ -148,3 +148,17 @@ def test_an_interrupted_import_leaves_no_disk(
         work.send_signal(signal.SIGTERM)
         assert work.wait(PATIENCE) == 1
     assert cluster.json("disk", "ls") == []
+
+
+def test_transfers_read_no_snapshots_of_other_disks(cluster: Cluster, tmp_path: Path) -> None:
+    """A record that cannot be decoded stops any scan that meets it."""
+    cluster.create("d", "1M")
+    cluster.cli("snapshot", "create", "d@s")
+    keys = cluster.etcdctl("get", "--prefix", "--keys-only", "").split()
+    root = next(key for key in keys if "snapshot/" in key).split("snapshot/")[0]
+    cluster.etcdctl("put", f"{root}snapshot/{1:016x}/unreadable", "?")
+    cluster.refused("disk", "info", "d")
+    cluster.cli("disk", "export", "d", tmp_path / "d.raw")
+    assert "exists" in cluster.refused("disk", "import", "d", tmp_path / "d.raw")
+    cluster.cli("disk", "export-diff", "d@s", tmp_path / "d.diff")
+    cluster.cli("disk", "import-diff", "copy", tmp_path / "d.diff")
