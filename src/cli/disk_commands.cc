@@ -113,7 +113,8 @@ void attach(Context& context, AttachArguments& arguments) {
   if (arguments.libvirt && libvirt_ignores_reconnect()) {
     complain(
         "warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
-        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead");
+        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead, with a "
+        "free PCI address, such as ,addr=0x10, added to each -device: see vms.md");
   }
 }
 

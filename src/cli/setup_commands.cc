@@ -103,7 +103,9 @@ void explain_start(const config::Config& config) {
   fmt::print("  sudo systemctl enable --now {}\n", fmt::join(units, " "));
 }
 
-void explain_invitations(const config::Config& config) {
+void explain_invitations(const config::Config& config, const std::string& socket_group) {
+  const std::string options =
+      socket_group.empty() ? "" : " --socket-group " + shell_word(socket_group);
   std::string here;
   std::vector<std::string> others;
   for (const config::Manager& manager : config.managers) {
@@ -116,7 +118,7 @@ void explain_invitations(const config::Config& config) {
   others.emplace_back("NAME");
   fmt::print("\nThen, on each other machine, with its name:\n");
   for (const std::string& name : others) {
-    fmt::print("  ssh {} sudo millpond invite {} | sudo millpond join\n", here, name);
+    fmt::print("  ssh {} sudo millpond invite {} | sudo millpond join{}\n", here, name, options);
   }
 }
 
@@ -138,7 +140,7 @@ void add_init(CLI::App& app, Context& context) {
     const config::Config config = setup::init(config::locate(context.config_flag), founders,
                                               copies.value_or(config::kMinCopies), machine);
     explain_start(config);
-    explain_invitations(config);
+    explain_invitations(config, machine.socket_group);
   });
 }
 

@@ -65,6 +65,13 @@ class Site:
                 process.kill()
 
 
+def test_init_passes_its_socket_group_on(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    founders = [f"{name}={site.addresses[name]}" for name in "abc"]
+    result = site.machines["a"].cli("init", *founders, *site.options("a"), "--socket-group=users")
+    assert "invite b | sudo millpond join --socket-group users\n" in result.stdout
+
+
 def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
     site = Site(tmp_path)
     assert "millpond invite b" in site.init()
