@@ -65,18 +65,31 @@ void give_to_folder_owner(const config::Config& config) {
   }
 }
 
-nlohmann::json parse_invitation(const std::string& text) {
-  nlohmann::json invitation = nlohmann::json::parse(text, nullptr, false);
-  if (!invitation.is_object() || !invitation.contains("millpond_invitation")) {
-    throw Error(Code::kInvalid,
-                "that is not an invitation: `millpond invite NAME` prints one, on the "
-                "machine where `millpond init` ran");
+struct Invitation {
+  int millpond_invitation = kInvitationVersion;
+  std::string name;
+  std::string configuration;
+  std::map<std::string, std::string> secrets;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Invitation, millpond_invitation, name, configuration, secrets)
+
+Error not_an_invitation() {
+  return {Code::kInvalid,
+          "that is not an invitation, or not all of one: `millpond invite NAME` prints one, on the "
+          "machine where `millpond init` ran"};
+}
+
+Invitation parse_invitation(const std::string& text) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(text);
+    if (json.at("millpond_invitation").get<int>() > kInvitationVersion) {
+      throw Error(Code::kInvalid,
+                  "the invitation is from a later version of millpond: upgrade this machine");
+    }
+    return json.get<Invitation>();
+  } catch (const nlohmann::json::exception&) {
+    throw not_an_invitation();
   }
-  if (invitation["millpond_invitation"] != kInvitationVersion) {
-    throw Error(Code::kInvalid,
-                "the invitation is from a later version of millpond: upgrade this machine");
-  }
-  return invitation;
 }
 
 Place own_place(const config::Config& shared, const std::string& name, const std::string& address) {
@@ -144,19 +157,18 @@ std::string invite(const config::Config& config, const std::string& name) {
   config::Draft shared(config.file, os::read_file(config.file));
   shared.remove_all("node");
   shared.remove_all("host");
-  nlohmann::json invitation{{"millpond_invitation", kInvitationVersion},
-                            {"name", name},
-                            {"configuration", shared.text()}};
-  for (const auto& [key, path] : secrets_of(config, name))
-    invitation["secrets"][key] = os::read_file(path);
-  return invitation.dump(2);
+  Invitation invitation{.name = name, .configuration = shared.text()};
+  for (const auto& [key, path] : secrets_of(config, name)) {
+    invitation.secrets[key] = os::read_file(path);
+  }
+  return nlohmann::json(invitation).dump(2);
 }
 
 config::Config join(const fs::path& file, const std::string& invitation_text,
                     const std::string& address, const Machine& machine) {
-  const nlohmann::json invitation = parse_invitation(invitation_text);
-  const std::string name = invitation.at("name");
-  config::Draft draft(file, invitation.at("configuration").get<std::string>());
+  const Invitation invitation = parse_invitation(invitation_text);
+  const std::string& name = invitation.name;
+  config::Draft draft(file, invitation.configuration);
   const Place place = own_place(draft.parse(), name, address);
   if (!place.is_this_machine()) {
     throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name,
@@ -166,9 +178,12 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
   if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
+  const std::map<std::string, fs::path> secrets = secrets_of(config, name);
+  for (const auto& [key, path] : secrets) {
+    if (!invitation.secrets.contains(key)) throw not_an_invitation();
+  }
   os::create_directories(config.file.parent_path());
-  for (const auto& [key, path] : secrets_of(config, name))
-    write_secret(path, invitation.at("secrets").at(key));
+  for (const auto& [key, path] : secrets) write_secret(path, invitation.secrets.at(key));
   draft.save();
   give_to_folder_owner(config);
   return config;

@@ -1,6 +1,7 @@
 """init, invite and join, with each machine played by a directory and a run of loopback ports."""
 
 import contextlib
+import json
 import os
 import random
 import signal
@@ -120,7 +121,10 @@ def test_set_up_never_replaces_what_is_there(tmp_path: Path) -> None:
     assert "already set up" in site.join("b", "--no-host", status=1)
     assert "/dev/no-such-disk" in site.join("c", "--pool", "/dev/no-such-disk", status=1)
     c = site.machines["c"]
-    assert "not an invitation" in run(MILLPOND, "join", input="hello", env=c.env, status=1).stderr
+    keyless = json.loads(site.machines["a"].cli("invite", "c").stdout) | {"secrets": {}}
+    for text in ("hello", '{"millpond_invitation": 1}', json.dumps(keyless)):
+        refusal = run(MILLPOND, "join", "--no-node", input=text, env=c.env, status=1).stderr
+        assert "not an invitation" in refusal
     assert "1, 3 or 5" in c.refused("init", "a=127.0.0.1:7400", "b=127.0.0.1:7500")
     assert not c.dir.exists()
 
