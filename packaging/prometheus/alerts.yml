@@ -52,7 +52,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: It is not safe to stop a node. Run `millpond status`.
+          summary: It is not safe to stop a machine. Run `millpond status`.
       - alert: MillpondNodeDown
         expr: max by (job, node) (millpond_cluster_node_up) == 0
         for: 1m
@@ -71,6 +71,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The manager at {{ $labels.manager }} is down.
+      - alert: MillpondEtcdMemberDown
+        expr: max by (job, etcd_member) (millpond_cluster_etcd_member_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The member of etcd at {{ $labels.etcd_member }} is down.
       - alert: MillpondPoolNearlyFull
         expr: >
           max by (job) (millpond_cluster_writable_bytes * millpond_cluster_copies

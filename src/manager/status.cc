@@ -92,6 +92,22 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
   }
 }
 
+// Machines are restarted one after another on the word "ok", each with its member.
+void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members) {
+  const size_t up = std::ranges::count(members, true, &meta::Store::Member::up);
+  const bool one_to_spare = up > members.size() / 2 + 1;
+  for (const auto& [address, is_up] : members) {
+    pb::EtcdMemberStatus& member = *status.add_etcd_members();
+    member.set_address(address);
+    member.set_up(is_up);
+    if (is_up) continue;
+    add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
+        fmt::format("the member of etcd at {} is down{}", address,
+                    one_to_spare ? "" : ", so no further one may stop"),
+        "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
+  }
+}
+
 void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   status.set_lost_disks(count.lost.disks);
   status.set_exposed_disks(count.exposed.disks);
@@ -121,9 +137,10 @@ Task<pb::ClusterStatus> Status::report() {
     const Result<> refreshed = co_await attempt(context_.roster.refresh(kOperatorPatience));
     if (!refreshed) outage = store_.outage().value_or(refreshed.error().what());
   }
+  pb::ClusterStatus status;
+  if (!outage) judge_etcd(status, co_await store_.members());
   co_await await_heartbeats(asked);
 
-  pb::ClusterStatus status;
   std::optional<Census::Count> count;
   try {
     if (!outage) judge_disks(status, count.emplace(co_await census_.take()));

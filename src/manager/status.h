@@ -9,7 +9,7 @@ namespace millpond::manager {
 
 class Status {
  public:
-  Status(Context& context, const WatchedStore& store, const Peers& peers, const Failover& failover)
+  Status(Context& context, WatchedStore& store, const Peers& peers, const Failover& failover)
       : context_(context), store_(store), peers_(peers), failover_(failover), census_(context) {}
 
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
@@ -24,7 +24,7 @@ class Status {
   void add_managers(pb::ClusterStatus& status) const;
 
   Context& context_;
-  const WatchedStore& store_;
+  WatchedStore& store_;
   const Peers& peers_;
   const Failover& failover_;
   Census census_;

@@ -24,6 +24,7 @@ class WatchedStore : public meta::Store {
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<std::vector<Member>> members() override { return store_.members(); }
 
   // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
   // other request is served before the first that succeeds.

@@ -2,6 +2,9 @@
 // other role reaches a manager through it, and the simulator keeps it in memory.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "io/task.h"
 #include "meta/store.pb.h"
 
@@ -19,6 +22,13 @@ class Store {
   virtual Task<pb::ReadReply> read(pb::ReadRequest request) = 0;
   // After kUnavailable the commit may have been applied, or may be applied at any later time.
   virtual Task<pb::CommitReply> commit(pb::CommitRequest request) = 0;
+
+  struct Member {
+    std::string address;
+    bool up = false;  // it votes, in a quorum
+  };
+  // Asks each of the servers behind the store, if it knows them. Throws nothing.
+  virtual Task<std::vector<Member>> members() { co_return {}; }
 };
 
 }  // namespace millpond::meta

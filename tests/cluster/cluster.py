@@ -98,8 +98,11 @@ class Cluster:
 
         wait_until(shown, f"{name} being {'up' if up else 'down'}")
 
+    def settings(self) -> dict[str, Any]:
+        return tomllib.loads(self.config.read_text())
+
     def etcdctl(self, *words: object) -> str:
-        member, certs = tomllib.loads(self.config.read_text())["etcd"]["etcd0"], self.dir / "certs"
+        member, certs = self.settings()["etcd"]["etcd0"], self.dir / "certs"
         return run(
             "etcdctl",
             *words,

@@ -3,7 +3,6 @@
 import grp
 import os
 import stat
-import tomllib
 from pathlib import Path
 
 from cluster import MILLPOND, Cluster, run
@@ -27,7 +26,7 @@ def test_another_key_is_refused(shared_cluster: Cluster, tmp_path: Path) -> None
 
 
 def test_etcd_takes_only_clients_with_certificates(shared_cluster: Cluster) -> None:
-    member = tomllib.loads(shared_cluster.config.read_text())["etcd"]["etcd0"]
+    member = shared_cluster.settings()["etcd"]["etcd0"]
     certs = shared_cluster.dir / "certs"
     curl = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", certs / "ca.crt"]
     identity = ["--cert", certs / "client.crt", "--key", certs / "client.key"]

@@ -4,7 +4,6 @@ import os
 import signal
 import socket
 import subprocess
-import tomllib
 from pathlib import Path
 from typing import Callable
 
@@ -87,9 +86,7 @@ def test_a_socket_path_that_needs_escaping(make_cluster: Callable[..., Cluster])
 
 def test_a_failure_names_the_process_and_its_cause(cluster: Cluster) -> None:
     cluster.kill("node1")
-    host, port = tomllib.loads(cluster.config.read_text())["node"]["node1"]["log_address"].split(
-        ":"
-    )
+    host, port = cluster.settings()["node"]["node1"]["log_address"].split(":")
     with socket.create_server((host, int(port))):
         message = cluster.refused("dev", "up", cluster.dir)
     assert "node1 exited with status 1" in message and port in message

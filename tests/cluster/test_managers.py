@@ -1,7 +1,6 @@
 """Managers and etcd fail; guests and operators carry on."""
 
 import os
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
@@ -131,7 +130,7 @@ def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_pa
     cluster.cli("snapshot", "create", "a@s")
     cluster.cli("disk", "detach", "a")
     backup = tmp_path / "backup.db"
-    member = tomllib.loads(cluster.config.read_text())["etcd"]["etcd0"]
+    member = cluster.settings()["etcd"]["etcd0"]
     cluster.etcdctl("snapshot", "save", backup)
     cluster.write("a", 0, os.urandom(MIB))
     cluster.cli("disk", "detach", "a")

@@ -5,7 +5,6 @@ import re
 import socket
 import subprocess
 import time
-import tomllib
 from pathlib import Path
 from signal import SIGTERM
 from typing import Any, Callable, Iterator
@@ -22,7 +21,7 @@ ROLES = ("manager", "node", "host")
 
 class Prometheus:
     def __init__(self, cluster: Cluster, directory: Path) -> None:
-        config = tomllib.loads(cluster.config.read_text())
+        config = cluster.settings()
         self.targets = [each["metrics_address"] for r in ROLES for each in config[r].values()]
         settings = {
             "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},

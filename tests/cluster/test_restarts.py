@@ -61,9 +61,37 @@ def test_etcd_starts_without_a_member_only_when_told_to(
     assert "start-without" in str(cluster.status()["problems"])
     cluster.refused("metadata", "start-without", "etcd9")
     cluster.cli("metadata", "start-without", "etcd2")
-    cluster.wait_for_health("ok")
+    absent = cluster.settings()["etcd"]["etcd2"]["address"]
+    only = [f"the member of etcd at {absent} is down, so no further one may stop"]
+    wait_until(lambda: [p["what"] for p in cluster.status()["problems"]] == only, "the others")
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
     cluster.start("etcd2")
+    cluster.wait_for_health("ok")
+
+
+def test_health_is_not_ok_while_etcd_has_no_member_to_spare(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = make_cluster(etcd=5, log_size="32M")
+    members = cluster.settings()["etcd"]
+
+    def shown(*names: str) -> bool:
+        status = cluster.status()
+        told = [problem["what"] for problem in status["problems"]]
+        return (
+            status["health"] == ("ok" if len(names) < 2 else "degraded")
+            and len(told) == len(names)
+            and all(members[name]["address"] in str(told) for name in names)
+        )
+
+    cluster.kill("etcd0")
+    wait_until(lambda: shown("etcd0"), cluster.status)
+    cluster.freeze("etcd4")
+    assert cluster.status()["health"] == "degraded"
+    wait_until(lambda: shown("etcd0", "etcd4"), cluster.status)
+    cluster.thaw("etcd4")
+    cluster.start("etcd0")
+    wait_until(shown, cluster.status)
 
 
 def test_a_member_whose_first_try_to_join_fails_tries_again(

@@ -3,7 +3,6 @@
 import os
 import shutil
 import threading
-import tomllib
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
@@ -29,7 +28,7 @@ def start_browser(profile: Path) -> Any:
 
 def setting(cluster: Cluster, role: str, key: str) -> str:
     """Of the first process of that role."""
-    return str(tomllib.loads(cluster.config.read_text())[role][f"{role}0"][key])
+    return str(cluster.settings()[role][f"{role}0"][key])
 
 
 def fetch(address: str, path: str, method: str = "GET", **headers: str) -> tuple[int, str]:
