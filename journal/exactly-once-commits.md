@@ -84,4 +84,5 @@ checks it. If the asker finds the disk let go already, it takes it.
 
 Two orders carry no era. A takeover from a silent owner is what failover would do anyway: a late one costs a
 reconnection, and leaves the old host displaced but not barred. A rename's order only keeps the owner from opening
-the disk by that name while the metadata is out of reach.
+the disk by that name while the metadata is out of reach. And a host that freezes just after reading the era can
+still close a client's connection for a forced detach that has failed. The client reconnects to the same host.
