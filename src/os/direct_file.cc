@@ -51,6 +51,8 @@ Opened open_alone(const std::string& path, uint64_t size_if_new) {
   }
   // What a killed process left in the device's cache must be durable before anyone relies on it.
   must(fdatasync(fd.get()), "sync", path);
+  // Pages that could not be written stay in the page cache, as if they had been.
+  posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
   if (!is_device) sync_parent(path);
   const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
   return {std::move(fd), round_down(size, kBlockBytes)};

@@ -1,5 +1,10 @@
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
+#include "os/descriptor.h"
 #include "os/files.h"
 #include "unit/os/fixture.h"
 
@@ -40,6 +45,39 @@ LOOP_TEST(Files, KeepWhatWasWritten) {
   EXPECT_TRUE(co_await file->read(kGiB - kMiB, kMiB) == Bytes::zeros(kMiB));
   co_await file->discard(0, bytes.size());
   EXPECT_LT(bytes_on_disk(path), kMiB);
+}
+
+// io_uring's pages allow it to refuse submissions until overflowed completions have been taken.
+LOOP_TEST(Files, TakeMoreRequestsInATurnThanTheRingHolds) {
+  constexpr size_t kReads = 5000;
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "file", kMiB);
+  std::vector<Task<Bytes>> reads;
+  reads.reserve(kReads);
+  for (size_t i = 0; i < kReads; ++i) reads.push_back(file->read(0, kBlockBytes));
+  const std::vector<Bytes> blocks = co_await gather(env, std::move(reads));
+  EXPECT_EQ(std::ranges::count(blocks, Bytes::zeros(kBlockBytes)), kReads);
+}
+
+bool is_cached(const Descriptor& fd) {
+  void* page = mmap(nullptr, kBlockBytes, PROT_READ, MAP_SHARED, fd.get(), 0);
+  uint8_t state = 0;
+  CHECK(mincore(page, kBlockBytes, &state) == 0 && munmap(page, kBlockBytes) == 0);
+  return (state & 1) != 0;
+}
+
+TEST(Files, AreNotReadFromWhatAnEarlierProcessLeftInMemory) {
+  const ScratchDirectory directory;
+  const std::string path = directory / "file";
+  write_private_file(path, std::string(kBlockBytes, 'x'));
+  const Descriptor fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct statfs system{};
+  ASSERT_EQ(fstatfs(fd.get(), &system), 0);
+  if (system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "the file is nowhere but in memory";
+  ASSERT_TRUE(is_cached(fd));
+  const auto open_it = [](Env& env, std::string name) -> Task<> { co_await env.open(name, 0); };
+  run([&](Env& env) { return open_it(env, path); });
+  EXPECT_FALSE(is_cached(fd));
 }
 
 LOOP_TEST(Files, HaveOneUser) {
