@@ -142,7 +142,7 @@ class Model {
 
 Ranking age_to_the(double power) {
   return [power](const Candidate& candidate) {
-    const double age = std::chrono::duration<double>(candidate.age + 1ms).count();
+    const double age = in_seconds(candidate.age + 1ms);
     return (1 - candidate.use()) / (candidate.use() + 0.01) * std::pow(age, power);
   };
 }
@@ -150,20 +150,19 @@ Ranking age_to_the(double power) {
 // What is best if a segment's blocks go on dying at the rate that they have so far.
 double exponential_decay(const Candidate& candidate) {
   const double use = std::clamp(candidate.use(), 0.01, 0.999);
-  const double rate = -std::log(use) / std::chrono::duration<double>(candidate.age + 1s).count();
+  const double rate = -std::log(use) / in_seconds(candidate.age + 1s);
   return (1 - use + use * std::log(use)) / (use * rate);
 }
 
 void compare(uint64_t disks, uint64_t batch) {
-  const std::vector<Policy> policies{{"as built", benefit_for_cost},
-                                     {"as built, one class of survivors", benefit_for_cost, false},
-                                     {"emptiest first", age_to_the(0)},
-                                     {"(1-u)/u * age^0.5", age_to_the(0.5)},
-                                     {"exponential decay", exponential_decay},
-                                     {"(1-u)/(1+u) * age", [](const Candidate& c) {
-                                        return (1 - c.use()) / (1 + c.use()) *
-                                               std::chrono::duration<double>(c.age + 1ms).count();
-                                      }}};
+  const std::vector<Policy> policies{
+      {"as built", benefit_for_cost},
+      {"as built, one class of survivors", benefit_for_cost, false},
+      {"emptiest first", age_to_the(0)},
+      {"(1-u)/u * age^0.5", age_to_the(0.5)},
+      {"exponential decay", exponential_decay},
+      {"(1-u)/(1+u) * age",
+       [](const Candidate& c) { return (1 - c.use()) / (1 + c.use()) * in_seconds(c.age + 1ms); }}};
   const std::vector<Skew> skews{{"uniform", 0.5, 0.5, false},
                                 {"80/20", 0.8, 0.2, false},
                                 {"80/20 nested", 0.8, 0.2, true},

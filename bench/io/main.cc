@@ -1,8 +1,6 @@
 // Measures the I/O layer alone: `io_bench streams|tls|files|etcd`. $MILLPOND_IO picks the driver,
 // and $TMPDIR the file system. CPU is that of this process, so of both ends of a stream.
-#include <algorithm>
-#include <ctime>
-
+#include "../repeat.h"
 #include "base/ids.h"
 #include "tls/context.h"
 #include "unit/etcd/cluster.h"
@@ -14,28 +12,9 @@ constexpr Duration kRunTime = 1s;
 
 // Repeats `step(worker)` in `workers` tasks, and prints a line of figures.
 Task<> measure(Env& env, std::string name, size_t workers, std::function<Task<>(size_t)> step) {
-  std::vector<Duration> times;
-  const Time start = env.now();
-  const std::clock_t cpu_at_start = std::clock();
-  const auto repeat = [](Env& env, Time end, auto& step, size_t worker, auto& times) -> Task<> {
-    for (Time began = env.now(); began < end; began = env.now()) {
-      co_await step(worker);
-      times.push_back(env.now() - began);
-    }
-  };
-  std::vector<Task<>> tasks;
-  tasks.reserve(workers);
-  for (size_t i = 0; i < workers; ++i)
-    tasks.push_back(repeat(env, start + kRunTime, step, i, times));
-  co_await run_all(env, std::move(tasks));
-
-  const auto count = static_cast<double>(times.size());
-  const double cpu_us = static_cast<double>(std::clock() - cpu_at_start) * 1e6 / CLOCKS_PER_SEC;
-  const double per_second = count / std::chrono::duration<double>(env.now() - start).count();
-  std::ranges::sort(times);
-  fmt::print("{:<34} {:>8.0f}/s  p50 {:>8.1f} us  p99 {:>8.1f} us  CPU {:>8.2f} us\n", name,
-             per_second, times[times.size() / 2] / 1.0us, times[times.size() * 99 / 100] / 1.0us,
-             cpu_us / count);
+  const auto [times, rate, cpu_us] = co_await repeat(env, workers, kRunTime, std::move(step));
+  fmt::print("{:<34} {:>8.0f}/s  p50 {:>8.0f} us  p99 {:>8.0f} us  CPU {:>8.2f} us\n", name, rate,
+             times.quantile(0.5) / 1.0us, times.quantile(0.99) / 1.0us, cpu_us);
 }
 
 // A request is a header and a body, and its reply the header alone.

@@ -1,8 +1,6 @@
 // Measures one pool on a real file in $TMPDIR: `pool_bench transfers|beside-log|restart`. The node
 // and its client share one thread, so CPU is that of both ends.
-#include <ctime>
-
-#include "bench/histogram.h"
+#include "../repeat.h"
 #include "pool/client.h"
 #include "pool/writer.h"
 #include "poolstore/service.h"
@@ -20,27 +18,13 @@ constexpr Duration kRunTime = 2s;
 
 // Repeats `step` in `workers` tasks, and prints a line of figures.
 Task<> measure(Env& env, std::string name, size_t workers, uint64_t bytes,
-               std::function<Task<>()> step, Duration length = kRunTime) {
-  Histogram times;
-  const Time start = env.now();
-  const std::clock_t cpu_at_start = std::clock();
-  const auto repeat = [](Env& env, Time end, auto& step, Histogram& times) -> Task<> {
-    for (Time began = env.now(); began < end; began = env.now()) {
-      co_await step();
-      times.record(env.now() - began);
-    }
-  };
-  std::vector<Task<>> tasks;
-  tasks.reserve(workers);
-  for (size_t i = 0; i < workers; ++i) tasks.push_back(repeat(env, start + length, step, times));
-  co_await run_all(env, std::move(tasks));
-  const auto count = static_cast<double>(times.count());
-  const double rate = count / in_seconds(env.now() - start);
+               std::function<Task<>()> step) {
+  const auto [times, rate, cpu_us] =
+      co_await repeat(env, workers, kRunTime, [&](size_t /*worker*/) { return step(); });
   fmt::print(
       "{:<38} {:>8.0f}/s {:>6.0f} MiB/s  p50 {:>6.2f} ms  p99 {:>6.2f} ms  CPU {:>7.2f} us\n", name,
-      rate, rate * static_cast<double>(bytes) / kMiB, times.quantile(0.5) / 1.0ms,
-      times.quantile(0.99) / 1.0ms,
-      static_cast<double>(std::clock() - cpu_at_start) * 1e6 / CLOCKS_PER_SEC / count);
+      rate, rate * static_cast<double>(bytes) / kMiB, in_ms(times.quantile(0.5)),
+      in_ms(times.quantile(0.99)), cpu_us);
 }
 
 class NoMetadata final : public meta::Store {

@@ -1,12 +1,12 @@
 #include "dev/ports.h"
 
-#include <netinet/in.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <random>
 
+#include "os/endpoint.h"
 #include "process/lock.h"
 
 namespace millpond::dev {
@@ -40,13 +40,12 @@ fs::path user_directory() {
 
 bool is_taken_port(const std::string& address) {
   if (!address.starts_with(kLoopback)) return false;
-  const os::Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int on = 1;
-  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  const sockaddr_in name{.sin_family = AF_INET,
-                         .sin_port = htons(std::stoi(address.substr(kLoopback.size()))),
-                         .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0;
+  try {
+    os::Endpoint::resolve(address, os::Endpoint::Lookup::kNumbersOnly).front().bind(address);
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
 }
 
 Ports::Ports(fs::path cluster_dir)

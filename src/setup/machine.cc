@@ -4,6 +4,7 @@
 
 #include <regex>
 
+#include "base/address.h"
 #include "config/config.h"
 #include "config/quantities.h"
 #include "os/descriptor.h"
@@ -84,8 +85,7 @@ Place Place::facing(const std::string& address) {
   const os::Endpoint far = resolve(address);
   const os::Descriptor probe = datagram_socket(far);
   os::must(connect(probe.get(), far.get(), far.size), "find a route to", address);
-  const std::string host = os::Endpoint::near_end(probe.get()).host();
-  return {.host = host.contains(':') && !host.starts_with('[') ? "[" + host + "]" : host};
+  return {.host = bracketed(os::Endpoint::near_end(probe.get()).host())};
 }
 
 std::string Place::address(Port port) const {
