@@ -42,7 +42,7 @@ class Faults:
                 if not deck:
                     deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
-                            self._full_pool, self._replace_node]
+                            *[self._long_outage] * 2, self._full_pool, self._replace_node]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
                 deck.pop()()
@@ -67,6 +67,15 @@ class Faults:
         if self._network:
             with self._cut("cut out", self._take("manager", 1), self._pond.names("host")):
                 time.sleep(self._rng.uniform(4, 10))
+
+    def _long_outage(self) -> None:
+        """Of the managers or etcd. Commands give up, and what they had asked for arrives later."""
+        managers, members = self._pond.names("manager"), self._pond.names("etcd")
+        harms = [self._down("kill all", self._free), self._frozen(managers), self._frozen(members)]
+        if self._network:
+            harms += [self._cut("cut out", managers, self._pond.names("host"))] * 2
+        with self._rng.choice(harms):
+            time.sleep(min(self._rng.uniform(22, 32), max(0, self._site.end - time.monotonic())))
 
     def _drain(self) -> None:
         """Groups move between nodes, under faults."""

@@ -40,6 +40,7 @@ class Idler(threading.Thread):
 
     def _ask_amiss(self, link: Link, disk: str, elsewhere: str) -> None:
         """What is refused because of a client must not happen once the client has gone."""
+        self._site.calm.wait(self._rng.uniform(0, 8))  # For a fault to begin.
         resets = [("reset", disk, "--to", snapshot)
                   for snapshot in any_of(self._site.snapshots, self._rng)]
         attach = ("attach", disk, "--host", elsewhere)
@@ -47,7 +48,7 @@ class Idler(threading.Thread):
             [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
         self._pond.command("disk", "info", disk, "--json")
         link.close()
-        for _ in range(self._rng.choice([2, 6, 12])):
+        for _ in range(self._rng.choice([2, 6, 15])):
             if self._site.calm.wait(1):
                 return
             self._pond.command("disk", "info", disk, "--json")

@@ -125,6 +125,7 @@ class Storm:
     read_back: int = 0  # Bytes.
     wrong: list[str] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
+    remarks: list[str] = field(default_factory=list)  # From its standard error.
 
 
 @dataclass

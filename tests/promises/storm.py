@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import subprocess
 import threading
 import time
@@ -39,16 +40,24 @@ class Storms(threading.Thread):
             result = subprocess.run(self._pond.line(*words), capture_output=True, text=True,
                                     timeout=seconds + OVERRUN)
             if result.stdout:
-                read_report(storm, result.stdout)
+                _read_report(storm, result.stdout)
             else:
-                storm.failures = [f"status {result.returncode}: {result.stderr[-500:].strip()}"]
+                last = result.stderr.strip().rpartition("\n")[2]
+                storm.failures = [f"status {result.returncode}: {last}"]
+            storm.remarks = _digest(result.stderr)
         except subprocess.TimeoutExpired as late:
-            storm.failures = [f"it hung: {(late.stderr or b'')[-500:]!r}"]
+            storm.failures = ["it hung"]
+            storm.remarks = _digest((late.stderr or b"").decode())
         storm.end = time.monotonic()
         return storm
 
 
-def read_report(storm: Storm, text: str) -> None:
+def _digest(errors: str) -> list[str]:
+    """The last of each kind of line."""
+    return list({re.sub(r"[\d\s]+", "", line): line for line in errors.splitlines()}.values())
+
+
+def _read_report(storm: Storm, text: str) -> None:
     report = json.loads(text)
     tally = report["tally"]
     storm.seconds = report["seconds"]
