@@ -44,8 +44,11 @@ class Idler(threading.Thread):
         resets = [("reset", disk, "--to", snapshot)
                   for snapshot in any_of(self._site.snapshots, self._rng)]
         attach = ("attach", disk, "--host", elsewhere)
-        self._pond.command("disk", *self._rng.choice(
-            [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
+        if self._rng.random() < 0.25:
+            self._site.read_whole(disk, elsewhere, 60)
+        else:
+            self._pond.command("disk", *self._rng.choice(
+                [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
         self._pond.command("disk", "info", disk, "--json")
         link.close()
         for _ in range(self._rng.choice([2, 6, 15])):

@@ -136,6 +136,17 @@ def test_refused_command_detaches_the_disk_later(planted: bool, line: str) -> No
 
 
 @both
+def test_refused_opening_detaches_the_disk_later(planted: bool) -> None:
+    story = Story()
+    link = story.open("a", "host1")
+    link.opened, link.end = None, story.now()
+    link.error = "handshake: server policy prevents NBD_OPT_GO" if planted else ""
+    story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
+    story.command("disk info a --json", output=json.dumps(disk()))
+    story.expect(Promise.IDLE, planted)
+
+
+@both
 def test_vanished_client_holds_its_disk(planted: bool) -> None:
     story = Story()
     story.vm.end, story.vm.vanished = story.now(), True

@@ -8,6 +8,8 @@ from .findings import Findings, Promise
 from .history import History, latest_effect
 from .record import DONE, HOLD, IN_USE, Command
 
+OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
+
 
 def check_holds(history: History, findings: Findings) -> None:
     """A disk is refused as in use only if it had a client a short while ago."""
@@ -23,12 +25,15 @@ def check_holds(history: History, findings: Findings) -> None:
 
 
 def check_idle_disks(history: History, findings: Findings) -> None:
-    """A disk loses its owner only while a command that names it can still take effect."""
-    naming: dict[str, list[Command]] = defaultdict(list)
+    """A disk loses its owner only while a command or an opening can still take effect on it."""
+    causes: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for link in history.connections.values():
+        refused = any(words in link.error for words in OPENING_REFUSED)
+        causes[link.export].append((link.start, link.opened or (link.end if refused else math.inf)))
     for command in history.commands:
         if command.words[1:2] not in (["info"], ["ls"]):
             for word in command.words:
-                naming[word.partition("@")[0]].append(command)
+                causes[word.partition("@")[0]].append((command.start, latest_effect(command)))
     owned: dict[str, Command] = {}
     for command in history.runs_of("disk", "info"):
         disk = command.words[2]
@@ -36,9 +41,7 @@ def check_idle_disks(history: History, findings: Findings) -> None:
             continue
         has_owner = bool(json.loads(command.output)["owner"])
         if (before := owned.get(disk)) and before.end < command.start:
-            last = max((latest_effect(other) for other in naming[disk]
-                        if other.start < command.end), default=-math.inf)
-            if last < before.start:
+            if not any(start < command.end and before.start < end for start, end in causes[disk]):
                 findings.check(Promise.IDLE, has_owner, disk, "lost its owner between", before,
                                "and", command)
         if has_owner:
