@@ -76,6 +76,10 @@ commit compares the era, and if it fails the host serves on in the same term. Ta
 been less code, but leaves the host displaced, and so barred at the next move. The commit that accepts a loss had
 the same gap.
 
+Serving on was wrong after a forced detach had committed its eviction. An attach lifts only a bar from an earlier
+term, so the owner stayed barred for good. Two simulator seeds in 20,000 found it, after 4,000 had passed. That case
+now does begin a new term.
+
 A host that wants a disk asks its owner, and refuses after 7 s without an answer. That is a plain refusal, so no
 era ended, and the request could still detach the disk. Ending the era there was not built: an NBD client's open
 has none, and an attach of many disks would cut itself short again and again. The disk's record counts

@@ -47,6 +47,10 @@ class Disk {
   // refused, and the caller must start no read: another host may be writing before this returns.
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
   Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
+  // Stops serving, if it has not yet, so that its host takes it over anew.
+  void end_term() {
+    tenure_.end(Error(Code::kUndecided, "disk {} begins a new term", record().name()));
+  }
 
  private:
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});

@@ -150,7 +150,11 @@ Task<> Attachments::detach(pb::DetachOrder order) {
         disk.amend([&](pb::Disk& record) { evict(record, context_.host); }, meta::era_of(order)));
   }
   while (attachment->clients > 0) co_await attachment->clients_changed.wait();
-  if (done) done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  if (done) {
+    done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+    // An eviction names the term that it ends. While that lasts, no command can lift its bar.
+    if (evicts) disk.end_term();
+  }
   if (!disk.has_ended()) {
     probe("host.detach_called_off");
     attachment->serve_again();

@@ -202,6 +202,26 @@ TEST_P(LateOrders, NorDoesItEvictTheHostLate) {
   expect_undisturbed(before);
 }
 
+TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
+  snapshot("d@s");
+  delay_destage(15s);
+  client = open(0);
+  client->write(0, 2);
+  pb::ResetRequest request;
+  request.add_names("d");
+  request.set_snapshot("d@s");
+  request.set_force(true);
+  TaskGroup faults(stage.env);
+  faults.spawn(after(1s, [this] { wires.reset_connections(host(0)); }));
+  ASSERT_NE(failure_of(admin::kReset, request, 0s), "");
+  delay_destage(200us);
+  world.run_for(1min);
+  ASSERT_THAT(record().barred(), testing::ElementsAre(host(0).name()));
+  EXPECT_EQ(record().owner(), host(0).name());
+  attach(0);
+  EXPECT_EQ(open(0)->read(0), 2);
+}
+
 TEST_P(LateOrders, ALossIsNotAcceptedOnceTheCommandHasFailed) {
   client = open(0);
   client->write(0, 2);
