@@ -5,11 +5,10 @@
 
 #include <deque>
 #include <list>
-#include <map>
 
 #include "base/probe.h"
+#include "etcd/attendance.h"
 #include "etcd/gateway.h"
-#include "etcd/membership.h"
 #include "etcd/transactions.h"
 
 namespace millpond::etcd {
@@ -206,11 +205,9 @@ class EtcdStore final : public meta::Store {
       : shared_{.env = env,
                 .prefix = std::move(options.prefix),
                 .gateway = {env, options.endpoints, options.credentials}},
+        attendance_(env, options),
         compactor_(env) {
     if (shared_.prefix.empty()) throw Error(Code::kInvalid, "the prefix of etcd's keys is empty");
-    for (const std::string& address : options.endpoints) {
-      members_.try_emplace(address, env, address, options.credentials);
-    }
     compactor_.spawn(keep_compacting());
   }
 
@@ -224,19 +221,9 @@ class EtcdStore final : public meta::Store {
     return lane.submit(std::move(request));
   }
 
-  Task<std::vector<Member>> members() override {
-    std::vector<Task<Member>> questions;
-    questions.reserve(members_.size());
-    for (auto& [address, member] : members_) questions.push_back(ask(address, member));
-    return gather(shared_.env, std::move(questions));
-  }
+  Task<std::vector<Member>> members() override { return attendance_.take(); }
 
  private:
-  static Task<Member> ask(std::string address, Membership& member) {
-    const bool up = (co_await attempt(member.list())).has_value();
-    co_return Member{std::move(address), up};
-  }
-
   // Every manager does this. A failure means that another was first, or is put right a round later.
   Task<> keep_compacting() {
     std::deque<Revision> samples;
@@ -258,7 +245,7 @@ class EtcdStore final : public meta::Store {
   Lane<ReadBatch> urgent_reads_{shared_, kUrgentTimeout};
   Lane<CommitBatch> commits_{shared_, kTimeout, kCommitSpacing};
   Lane<CommitBatch> urgent_commits_{shared_, kUrgentTimeout};
-  std::map<std::string, Membership> members_;  // by address
+  Attendance attendance_;
   TaskGroup compactor_;
 };
 

@@ -33,6 +33,7 @@ struct Storage {
   std::map<std::string, std::shared_ptr<Sectors>> disks;
   std::map<std::string, std::string> owners;
   std::string frozen_host;
+  Duration time_to_locate{};
 };
 
 class MemoryLink final : public Link {
@@ -144,6 +145,7 @@ class MemorySite final : public Site {
   }
 
   Task<std::string> locate(std::string name, std::string /*last*/) override {
+    co_await env_.sleep(storage_.time_to_locate);
     std::string& owner = storage_.owners.at(name);
     if (owner == storage_.frozen_host) owner = "c";
     co_return owner + "/" + name;
@@ -245,6 +247,14 @@ TEST_F(StormTest, FollowsDisksFromAFrozenHost) {
   EXPECT_EQ(report.tally.reconnections, 16);
   EXPECT_GT(Summary(report).longest_stall_ms, 1000);
   EXPECT_LT(report.undisturbed.writes.max(), 100ms);
+}
+
+TEST_F(StormTest, DesktopsFollowTheirDisksEvenIfTheyAreSlowToLocate) {
+  storage.time_to_locate = 5s;
+  world.after(3s, [&] { storage.frozen_host = "a"; });
+  const Report report = run();
+  EXPECT_TRUE(report.right()) << to_text(report);
+  EXPECT_EQ(report.tally.reconnections, 6);
 }
 
 TEST_F(StormTest, AClosedLoopReportsTimeToDesktop) {
