@@ -9,7 +9,8 @@ namespace {
 // A frozen host breaks no connection, so after this much silence the disk is looked for elsewhere.
 constexpr Duration kSuspiciousSilence = 1s;
 constexpr Duration kRetryPause = 100ms;
-constexpr Duration kLocateLimit = 2s;
+constexpr Duration kLocateWait = 2s;
+constexpr Duration kLocateLimit = 30s;
 constexpr Duration kConnectLimit = 20s;
 constexpr Duration kFirstConnectionLimit = 10s;
 
@@ -39,7 +40,8 @@ Task<T> Drive::persist(std::string_view kind, Range range, auto request) {
   };
   while (true) {
     while (!link_ && !given_up_) co_await changed_.wait();
-    if (given_up_) throw Error(Code::kUnavailable, "gave up on {}: {}", name_, trouble_);
+    if (given_up_)
+      throw Error(Code::kUnavailable, "gave up on {}: {}{}", name_, trouble_, search_trouble_);
     const std::shared_ptr<Link> link = link_;
     try {
       co_return co_await request(*link);
@@ -82,7 +84,7 @@ void Drive::report_overdue() {
   if (std::exchange(call.reported, true)) return;
   spdlog::warn("{} has not answered a {} of {} bytes at {} for {} s; {} in flight, {}", address_,
                call.kind, call.range.length, call.range.offset, (env_.now() - call.began) / 1s,
-               calls_.size(), link_ ? "connected" : trouble_);
+               calls_.size(), (link_ ? "connected" : trouble_) + search_trouble_);
 }
 
 Task<> Drive::maintain() {
@@ -122,10 +124,16 @@ Task<> Drive::reconnect() {
   changed_.notify_all();
 }
 
+// A slow search goes on while the old address is tried again, or it might never end.
 Task<bool> Drive::has_moved() {
-  const Result<std::string> address =
-      co_await attempt(with_timeout(env_, kLocateLimit, site_.locate(name_, address_)));
-  co_return address&& std::exchange(address_, *address) != *address;
+  if (!search_) {
+    maintenance_.spawn(
+        relay(with_timeout(env_, kLocateLimit, site_.locate(name_, address_)), search_.emplace()));
+  }
+  const Result<std::string> address = co_await attempt(search_->get(env_.now() + kLocateWait));
+  if (search_->settled()) search_.reset();
+  search_trouble_ = address ? "" : fmt::format("; looking for it: {}", address.error().what());
+  co_return address.has_value() && std::exchange(address_, *address) != *address;
 }
 
 }  // namespace millpond::bench

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "bench/site.h"
+#include "io/sync.h"
 #include "io/task_group.h"
 
 namespace millpond::bench {
@@ -55,6 +56,8 @@ class Drive {
   std::list<Call> calls_;  // oldest first
   Time quiet_since_;       // the last answer, or the call that ended an idle time
   std::string trouble_ = "it does not answer";
+  std::optional<Promise<std::string>> search_;  // for its address
+  std::string search_trouble_;  // a clause to follow trouble_, if the last search failed
   bool given_up_ = false;
   Condition changed_;
   TaskGroup maintenance_;
