@@ -11,7 +11,7 @@ from .guest import sweep
 from .record import DONE
 from .site import Site
 
-FILL_LIMIT = 150.0
+FILL_LIMIT = 240.0
 FULL_FOR = 15.0
 DISK_BYTES = 64 << 20
 WEIGHT = "200"  # Or in a storm it would get one desktop's share.
