@@ -34,6 +34,12 @@ own, since `import-diff -` may wait for its input for any time.
 The reaper never cuts a client off, so it is no stronger than `disk rm`. That makes a surviving `qemu-img` a leak,
 and it is now killed with its parent. Nothing is reaped while deletion is stopped after a restore.
 
+## A mistake
+
+At first every removal and rename erased the mark of its disk's intent, whether or not there was one. The clones of one
+command share an intent, and commits that change one key cannot share a batch. Removing 200 clones went from 0.1 s to
+4 s, and removing 2,000 timed out. A disk now records that it was made temporary.
+
 ## What it does not cover
 
 NBD opens by name. If a command is paused and reaped before it has connected, and somebody then creates a disk with

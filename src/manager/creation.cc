@@ -17,7 +17,6 @@ struct Mould {
   pb::Disk disk;
   std::optional<pb::Layer> parent;
   meta::Versioned<pb::Snapshot> snapshot;  // that names `parent`
-  bool temporary = false;
 };
 
 // Those of `names` that this command has not made yet. Throws kExists if another has one.
@@ -62,7 +61,7 @@ Task<bool> commit_disks(meta::Client client, const Mould& mould,
     meta::take_name(transaction, name, disk.id());
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
-    if (mould.temporary) meta::mark_temporary(transaction, disk.intent(), disk);
+    if (disk.made_temporary()) meta::mark_temporary(transaction, disk.intent(), disk);
   }
   co_return (co_await transaction.commit()).has_value();
 }
@@ -94,7 +93,8 @@ Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> o
 Task<pb::AdminDone> create_disk(Context& context, pb::CreateDiskRequest request) {
   meta::check_name(request.name());
   meta::check_size(request.size());
-  Mould mould{.temporary = request.temporary()};
+  Mould mould;
+  mould.disk.set_made_temporary(request.temporary());
   mould.disk.set_size(request.size());
   mould.disk.set_intent(request.intent().id());
   const std::vector names{request.name()};
@@ -119,7 +119,8 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   meta::check_name(request.name());
   meta::check_name(names.back());
 
-  Mould mould{.temporary = request.temporary()};
+  Mould mould;
+  mould.disk.set_made_temporary(request.temporary());
   mould.disk.set_origin(request.snapshot());
   mould.disk.set_intent(request.intent().id());
   co_await converge(context,

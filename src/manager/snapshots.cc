@@ -86,14 +86,15 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot) {
+// The mark of a temporary that another command removes is left to the reaper.
+Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by) {
   meta::Reader reader(context.meta);
   const std::optional<Revision> revision = co_await revision_of(reader, snapshot);
   if (!revision) co_return true;
   meta::Transaction transaction(context.meta);
   transaction.expect(key_of(snapshot), *revision);
   transaction.erase(key_of(snapshot));
-  transaction.erase(meta::temporaries() / snapshot.intent());
+  if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
   co_return (co_await transaction.commit()).has_value();
 }
 
@@ -102,7 +103,7 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
     throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
                 target.path);
   }
-  co_await converge(context, [&] { return try_remove(context, target.snapshot); });
+  co_await converge(context, [&] { return try_remove(context, target.snapshot, made_by); });
   disks.insert(target.snapshot.disk());
 }
 

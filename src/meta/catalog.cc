@@ -114,7 +114,8 @@ void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& d
 
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
-  transaction.erase(temporaries() / disk.intent());
+  // Clones share an intent, and commits that change one key cannot share a batch.
+  if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
 }
 
 void next_term(pb::Layer& layer) {

@@ -185,6 +185,28 @@ TEST_F(Commands, BriefInfoNamesTheOwnerAndLeavesOutWhatTakesAScan) {
   EXPECT_EQ(brief.snapshots(), 0U);
 }
 
+// Commits that change one key cannot share a batch, so thousands would take turns.
+TEST_F(Commands, RemovalsOfSiblingsChangeNoKeyInCommon) {
+  pb::GroupSnapshotRequest group;
+  pb::RemoveRequest snapshots;
+  pb::RemoveRequest disks;
+  for (const std::string& name : desktops(3)) {
+    group.add_names(name + "@s");
+    snapshots.add_names(name + "@s");
+    disks.add_names(name);
+  }
+  ask(admin::kCreateSnapshots, group);
+  std::map<std::string, int> erasures;
+  store.on_commit = [&](const pb::CommitRequest& commit) {
+    for (const std::string& key : commit.erases()) ++erasures[key];
+  };
+  admin::require_success(ask(admin::kRemoveSnapshots, snapshots));
+  admin::require_success(ask(admin::kRemoveDisks, disks));
+  store.on_commit = nullptr;
+  EXPECT_GE(erasures.size(), 9U);
+  EXPECT_THAT(erasures, testing::Each(testing::Pair(testing::_, 1)));
+}
+
 // A record that cannot be decoded stops any scan that meets it.
 TEST_F(Commands, BriefReportsReadNothingOfUnrelatedDisks) {
   desktops(2);
