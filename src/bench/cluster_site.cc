@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/client.h"
+#include "admin/uri.h"
 #include "bench/nbd_link.h"
 #include "dev/processes.h"
 
@@ -75,11 +76,14 @@ class ClusterSite final : public Site {
     if (name.contains('@')) co_return last;
     pb::DiskInfoRequest request = about(name);
     request.set_brief(true);  // every desktop of a lost host asks ten times a second
-    const std::string owner = (co_await admin_.call(admin::kDiskInfo, request)).owner();
+    const pb::DiskInfo info = co_await admin_.call(admin::kDiskInfo, request);
+    const std::string& owner = info.owner();
     if (owner.empty()) co_return last;
     if (!sockets_.contains(owner)) co_await hosts();
     const std::string socket = sockets_[owner];
-    if (!socket.empty() && last.ends_with(socket)) co_return last;
+    // Only an attach lifts a bar, even from a host that owns the disk again.
+    const bool barred = std::ranges::count(info.barred(), owner) != 0;
+    if (last == admin::nbd_uri(name, socket) && !barred) co_return last;
     std::string host = owner;
     if (socket.empty()) {
       // A socket on another machine is out of reach, so the disk has to come back to this one.

@@ -11,7 +11,7 @@ from typing import Any, Callable
 
 import pytest
 
-from cluster import MIB, MILLPOND, PATIENCE, Cluster
+from cluster import MIB, MILLPOND, PATIENCE, Cluster, wait_until
 
 MakeCluster = Callable[..., Cluster]
 
@@ -77,6 +77,23 @@ def test_desktops_follow_their_disks_when_a_host_and_a_node_fail(
     assert report["tally"]["reconnections"] >= 16
     everyone, undisturbed = report["tally"]["latencies"], report["undisturbed"]
     assert undisturbed["writes"]["count"] < everyone["writes"]["count"]
+
+
+def test_a_desktop_gets_back_in_where_its_host_was_barred(cluster: Cluster) -> None:
+    flags = ["--desktops", 1, "--seconds", 3, "--snapshots", 0, "--clones", 0, "--host", "host0"]
+    storm = start_storm(cluster, *flags)
+    await_boot(storm)
+    storm.send_signal(signal.SIGSTOP)
+    try:
+        (disk,) = (each["name"] for each in cluster.json("disk", "ls") if "desk" in each["name"])
+        cluster.cli("disk", "attach", disk, "--force", "--host", "host1")
+        cluster.read(disk, 0, 512, host="host1")
+        cluster.kill("host1")
+        wait_until(lambda: cluster.owner(disk) == "host0", "the disk's return")
+        assert "host0" in cluster.json("disk", "info", disk)["barred"]
+    finally:
+        storm.send_signal(signal.SIGCONT)
+    assert report_of(storm)["tally"]["reconnections"] > 0
 
 
 def test_shards_share_images_and_merge(make_cluster: MakeCluster, tmp_path: Path) -> None:
