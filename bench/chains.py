@@ -121,6 +121,7 @@ def clones(cluster: Cluster) -> None:
     scatter(cluster, "image", random.sample(range(1 << 20), 20000))
     cluster.cli("snapshot", "create", "image@v1")
     cluster.cli("clone", "image@v1", "c", "--count", 2200)
+    cluster.cli("disk", "detach", "image")  # or the clones would reuse the memory of its takeover
     restart_host(cluster)
     figures = []
     for numbers in (range(1, 201), range(201, 2201)):

@@ -124,6 +124,9 @@ def main() -> int:
         print(f"compare: {str(failure) or 'interrupted'}", file=sys.stderr)
         return 1
     print(results.table())
-    results.plot(arguments.out)
-    print(f"results and plots are in {arguments.out}", file=sys.stderr)
+    try:
+        results.plot(arguments.out)
+    except ModuleNotFoundError:
+        print("compare: for plots, install python3-matplotlib and use --redraw", file=sys.stderr)
+    print(f"the results are in {arguments.out}", file=sys.stderr)
     return 1 if any(run.error for run in results.runs) else 0
