@@ -9,8 +9,8 @@ CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 .PHONY: all run test sanitize lint format package guest clean everything
 .NOTPARALLEL:
 
-all: build/build.ninja ## the program, at build/millpond
-	ninja -C build -j $(JOBS) millpond
+all: build/build.ninja ## the program, at build/millpond, and its manual
+	ninja -C build -j $(JOBS) millpond manual
 
 run: all ## a boot storm on a temporary cluster
 	@scripts/install-packages run
@@ -38,7 +38,6 @@ format: ## rewrite the C++ sources in the project's style
 
 package: all ## a Debian package, in build/
 	@scripts/install-packages package
-	ninja -C build -j $(JOBS) manual
 	cd build && cpack
 
 guest: all ## boot real Debian guests from clones
