@@ -84,7 +84,24 @@ An import has no such limit on its depth, and needs nothing to be durable before
 could write segments itself. That was not built. It would be a second writer to the pool, outside credits and
 outside the guard that keeps room for the logs, and half of the device is at best level with Ceph.
 
-Exports were not improved, and their speed is not understood. Timed until the file is synced, three runs gave 362 to
-495 MiB/s against Ceph's 621 to 997. On another machine of the same kind, one pair gave 805 against 285.
-There, qemu-img gave 828 and 1,029 with direct writes, 278 and 1,199 through the page cache, and 845 and 1,019
-into a preallocated file, so its options were left alone.
+## Exports
+
+Timed until the file is synced, three runs gave 362 to 495 MiB/s against Ceph's 621 to 997. On another machine of the
+same kind, one pair gave 805 against 285. There, qemu-img gave 828 and 1,029 with direct writes, 278 and 1,199 through
+the page cache, and 845 and 1,019 into a preallocated file, so its options were left alone.
+
+An export reads each byte from the device once and writes it once, as the device's counters confirm. So the fair
+measure is qemu-img copying a plain file with direct I/O, straight afterwards. Against that, one cost was ours: to
+find a host's socket the command asked for `status`, which waits for the next heartbeats. It now asks only for the
+hosts. Medians of three alternating runs, each on a new cluster, on a busy 32-core virtual machine:
+
+| | Before | After |
+|---|---|---|
+| Export of 2 GiB, MiB/s | 1,051 (1,023–1,198) | 1,191 (1,170–1,277) |
+| The plain copy after it | 1,349 (1,233–1,508) | 1,334 (1,247–1,336) |
+| Export of 1 MiB, s | 0.28 | 0.05 |
+| Import of 2 GiB, MiB/s | 589 (528–622) | 596 (585–697) |
+
+Ceph was not run again. The slow runs did not come back, on sparse pools or on pools filled beforehand, so their cause
+is unknown. Two guesses were wrong: neither hosts nor nodes touch new memory during a first export, and nothing is left
+for the final sync.

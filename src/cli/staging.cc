@@ -87,7 +87,9 @@ std::string temporary_name(std::string_view purpose) {
 }
 
 std::string local_socket(Context& context) {
-  const pb::ClusterStatus status = context.call(admin::kStatus, {});
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  const pb::ClusterStatus status = context.call(admin::kStatus, request);
   std::string socket;
   context.run([&](rpc::Network& network) { return find_socket(network.env(), status, socket); });
   return socket;

@@ -160,7 +160,9 @@ void Manager::add_routes() {
   on(admin::kDrainNode, drain_node);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
-  router_.on(admin::kStatus, [this](const pb::StatusRequest&) { return status_.report(); });
+  router_.on(admin::kStatus, [this](const pb::StatusRequest& request) {
+    return request.hosts_only() ? status_.report_hosts() : status_.report();
+  });
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {

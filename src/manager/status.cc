@@ -6,6 +6,7 @@
 
 #include "admission/pool_guard.h"
 #include "base/wording.h"
+#include "cluster/methods.h"
 #include "repair/assessment.h"
 
 namespace millpond::manager {
@@ -177,6 +178,14 @@ Task<pb::ClusterStatus> Status::report() {
   });
   const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
   status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
+  co_return status;
+}
+
+Task<pb::ClusterStatus> Status::report_hosts() {
+  co_await context_.roster.refresh(kOperatorPatience);
+  co_await await_heartbeats(context_.env().now() - 2 * cluster::kPulseInterval);
+  pb::ClusterStatus status;
+  add_hosts(status);
   co_return status;
 }
 

@@ -207,6 +207,17 @@ TEST_F(Commands, RemovalsOfSiblingsChangeNoKeyInCommon) {
   EXPECT_THAT(erasures, testing::Each(testing::Pair(testing::_, 1)));
 }
 
+TEST_F(Commands, AListOfHostsWaitsOnlyForAHeartbeatThatIsOverdue) {
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  process("h0").pause();
+  EXPECT_TRUE(ask(admin::kStatus, request).hosts(0).up());
+  world.run_for(600ms);
+  const pb::ClusterStatus status = ask(admin::kStatus, request);
+  EXPECT_FALSE(status.hosts(0).up());
+  EXPECT_TRUE(status.hosts(1).up());
+}
+
 // A record that cannot be decoded stops any scan that meets it.
 TEST_F(Commands, BriefReportsReadNothingOfUnrelatedDisks) {
   desktops(2);
