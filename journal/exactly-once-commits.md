@@ -80,6 +80,10 @@ Serving on was wrong after a forced detach had committed its eviction. An attach
 term, so the owner stayed barred for good. Two simulator seeds in 20,000 found it, after 4,000 had passed. That case
 now does begin a new term.
 
+The eviction was also still committed after the client had been cut off. Once that commit could fail, a repeated
+`reset --force` found no client and barred nobody, and the old VM wrote to the reset disk. The check on real processes
+found that; the simulator had not. The commit now comes first.
+
 A host that wants a disk asks its owner, and refuses after 7 s without an answer. That is a plain refusal, so no
 era ended, and the request could still detach the disk. Ending the era there was not built: an NBD client's open
 has none, and an attach of many disks would cut itself short again and again. The disk's record counts
@@ -88,5 +92,4 @@ checks it. If the asker finds the disk let go already, it takes it.
 
 Two orders carry no era. A takeover from a silent owner is what failover would do anyway: a late one costs a
 reconnection, and leaves the old host displaced but not barred. A rename's order only keeps the owner from opening
-the disk by that name while the metadata is out of reach. And a host that freezes just after reading the era can
-still close a client's connection for a forced detach that has failed. The client reconnects to the same host.
+the disk by that name while the metadata is out of reach.

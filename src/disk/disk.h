@@ -47,7 +47,8 @@ class Disk {
   // refused, and the caller must start no read: another host may be writing before this returns.
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
   Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
-  // Stops serving, if it has not yet, so that its host takes it over anew.
+  // Stops serving, if it has not yet, so that its host takes it over anew. Call it after an
+  // eviction: no command can lift a bar during the term that it names.
   void end_term() {
     tenure_.end(Error(Code::kUndecided, "disk {} begins a new term", record().name()));
   }

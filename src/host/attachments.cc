@@ -108,7 +108,7 @@ Task<> Attachments::give_way(pb::DetachOrder order) {
   unwrap(barred);
   if (!attachment->serving()) {
     co_await attachment->removed.get();
-    co_return;
+    co_return attachment->disk->end_term();
   }
   probe("host.gave_way");
   attachment->yielded = true;
@@ -128,33 +128,29 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   const Time deadline = context_.env.now() + kClientGrace;
   while (refused() && co_await attachment->clients_changed.wait_until(deadline)) {
   }
-  // The commits check this again, but by then clients have been cut off.
-  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  co_await meta::check_era(reader, meta::era_of(order));
   if (refused()) {
     // The refusal must not come from an owner that has been replaced without knowing it.
     co_await disk.refresh();
     throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first",
                 disk.record().name(), context_.host);
   }
+  // Before the client is cut off: if this commit failed after that, the next try would see none.
+  const bool evicts = connected() && attachment->serving();
+  if (evicts) {
+    probe("host.evicting");
+    const auto evict = order.bar() ? meta::bar : meta::displace;
+    co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); },
+                        meta::era_of(order));
+  }
   if (!attachment->serving()) {
     co_await attachment->removed.get();
+    if (evicts) disk.end_term();
     throw Error(Code::kStale, "the disk is no longer attached to {}", context_.host);
   }
-  const bool evicts = connected();
   attachment->revoked.set();
-  Result<> done;
-  if (evicts) {
-    const auto evict = order.bar() ? meta::bar : meta::displace;
-    done = co_await attempt(
-        disk.amend([&](pb::Disk& record) { evict(record, context_.host); }, meta::era_of(order)));
-  }
   while (attachment->clients > 0) co_await attachment->clients_changed.wait();
-  if (done) {
-    done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
-    // An eviction names the term that it ends. While that lasts, no command can lift its bar.
-    if (evicts) disk.end_term();
-  }
+  const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  if (evicts) disk.end_term();
   if (!disk.has_ended()) {
     probe("host.detach_called_off");
     attachment->serve_again();

@@ -1,6 +1,7 @@
 // Orders that are held up, on their way or half done, until their command has failed.
 #include <gmock/gmock.h>
 
+#include "meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -194,12 +195,14 @@ TEST_P(LateOrders, NorDoesItEvictTheHostLate) {
     wires.cut(host(0), manager());
     freeze_hosts();
   };
+  const ProbeCount evictions("host.evicting");
   TaskGroup faults(stage.env);
-  faults.spawn(once([this] { return !client->is_open(); }, hold_up));
+  faults.spawn(once([&] { return evictions() > 0; }, hold_up));
   ASSERT_NE(failure_of(admin::kDetach, detach_request(/*force=*/true), 0s), "");
   wires.heal_all();
   thaw_hosts();
   expect_undisturbed(before);
+  client->write(0, 2);
 }
 
 TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
@@ -220,6 +223,31 @@ TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
   EXPECT_EQ(record().owner(), host(0).name());
   attach(0);
   EXPECT_EQ(open(0)->read(0), 2);
+}
+
+TEST_P(LateOrders, AResetThatIsCutShortAtAnyPointStillBarsItsClientsHost) {
+  snapshot("d@s");
+  wires.latency = {1ms, 1ms};
+  pb::ResetRequest request;
+  request.add_names("d");
+  request.set_snapshot("d@s");
+  request.set_force(true);
+  const auto end_era = [this] {
+    pb::CommitRequest commit;
+    pb::Entry& put = *commit.add_puts();
+    put.set_key(meta::era_key().text);
+    put.set_value(meta::encode_value(0, pb::Era()));
+    cluster.store().commit_now(commit);
+  };
+  for (Duration delay = 0ms; delay < 60ms; delay += 1ms) {
+    client = open(0);
+    client->write(0, 2);
+    TaskGroup faults(stage.env);
+    faults.spawn(after(delay, end_era));
+    admin::require_success(command(admin::kReset, request));
+    ASSERT_FALSE(try_open(0)) << delay / 1ms;
+    attach(0);
+  }
 }
 
 TEST_P(LateOrders, ALossIsNotAcceptedOnceTheCommandHasFailed) {
