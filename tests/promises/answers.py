@@ -4,7 +4,7 @@ import bisect
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, NO_SPACE, UNANSWERED, Shape, Storm
+from .record import DONE, ENDING, NO_HOST, NO_MANAGER, NO_SPACE, UNANSWERED, Shape, Storm
 
 
 def check_errors(history: History, findings: Findings) -> None:
@@ -26,13 +26,15 @@ def check_errors(history: History, findings: Findings) -> None:
 
 
 def check_storm(storm: Storm, findings: Findings) -> None:
-    """Faults may fail its clones and snapshots, and a full pool may end it."""
+    """Faults may keep it from starting, or fail its clones and snapshots. ENOSPC may end it."""
     findings.storms.append(storm)
     findings.checked[Promise.STORM] += storm.requests
     for wrong in storm.wrong:
         findings.broken(Promise.STORM, wrong)
+    begun = any(remark.startswith("storm: ") for remark in storm.remarks)
     for failure in storm.failures:
-        if not failure.startswith(("clone", "snapshot ")) and not failure.endswith(NO_SPACE):
+        if not (failure.startswith(("clone", "snapshot ")) or failure.endswith(NO_SPACE)
+                or (not begun and (NO_HOST in failure or NO_MANAGER in failure))):
             findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.end:.3f}", failure)
 
 

@@ -42,7 +42,8 @@ class Faults:
                 if not deck:
                     deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
-                            *[self._long_outage] * 2, self._full_pool, self._replace_node]
+                            *[self._long_outage] * 2, self._hosts_apart, self._full_pool,
+                            self._replace_node]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
                 deck.pop()()
@@ -67,6 +68,13 @@ class Faults:
         if self._network:
             with self._cut("cut out", self._take("manager", 1), self._pond.names("host")):
                 time.sleep(self._rng.uniform(4, 10))
+
+    def _hosts_apart(self) -> None:
+        """What one host asks of another arrives after the command that needed it has failed."""
+        if self._network:
+            hosts = self._pond.names("host")
+            with self._cut("cut", hosts, hosts):
+                time.sleep(self._rng.uniform(8, 14))
 
     def _long_outage(self) -> None:
         """Of the managers or etcd. Commands give up, and what they had asked for arrives later."""

@@ -23,6 +23,7 @@ IMPORTING = "importing-"
 LOOKALIKE = "importing-1@exporting-1"  # A user's disk and snapshot, which must stay.
 TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-(?!1\b)")
 IN_USE = "in use"
+NO_HOST = "no host is up"
 NO_SPACE = "No space left on device"
 
 LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.

@@ -3,8 +3,8 @@
 import pytest
 
 from .findings import Promise
-from .record import (DONE, EMPTY, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
-                     Demand, Event, Fault, Shape, Storm)
+from .record import (DONE, EMPTY, NO_HOST, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY,
+                     UNANSWERED, Demand, Event, Fault, Shape, Storm)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -307,6 +307,13 @@ def test_killed_import_leaves_half_a_disk(planted: bool) -> None:
 def test_storm_reads_a_wrong_byte(planted: bool) -> None:
     story = Story()
     story.events.append(Storm(1, 0, wrong=["b: the sector at byte 0 holds zeros"] * planted))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_storm_gives_up_for_want_of_a_host(planted: bool) -> None:
+    story = Story()
+    story.events.append(Storm(1, 0, failures=[NO_HOST], remarks=["storm: booting"] * planted))
     story.expect(Promise.STORM, planted)
 
 
