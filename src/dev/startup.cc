@@ -43,7 +43,7 @@ class Watch {
     const Time deadline = network.env().now() + kSettlesWithin;
     while (network.env().now() < deadline) {
       co_await refresh(network);
-      if (status_.health() == "ok" || (status_.health() == "degraded" && !can_be_ok)) break;
+      if (is_whole() || (status_.health() == "degraded" && !can_be_ok)) break;
       co_await network.env().sleep(kPollInterval);
     }
   }
@@ -73,6 +73,13 @@ class Watch {
   Task<> refresh(rpc::Network& network) {
     admin::Client client(network, config_.manager_addresses, 0s);
     status_ = (co_await attempt(client.call(admin::kStatus, {}))).value_or(pb::ClusterStatus());
+  }
+
+  // A host learns of a node a little after the managers do, and has no spare log until then.
+  bool is_whole() const {
+    return status_.health() == "ok" && std::ranges::all_of(status_.hosts(), [&](const auto& host) {
+             return !host.up() || host.logs() > status_.copies();
+           });
   }
 
   bool is_listed_as_up(const Process& process) const {

@@ -281,6 +281,7 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
       continue;
     }
     host.set_disks(heard->report.disks());
+    host.set_logs(heard->report.logs());
     host.set_map_bytes(heard->report.map_bytes());
     if (context_.hosts.is_silent(record.session())) {
       add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),

@@ -103,6 +103,16 @@ def test_the_rules_name_only_metrics_that_exist(shared_cluster: Cluster) -> None
     assert set(re.findall(r"millpond_\w+", ALERTS.read_text())) <= set(re.findall(r"\w+", text))
 
 
+def test_hosts_have_a_spare_log_by_the_time_dev_up_returns(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = make_cluster(nodes=2, hosts=6)
+    cluster.up(nodes=3)
+    for name, host in cluster.settings()["host"].items():
+        metrics = fetch(host["metrics_address"], "/metrics")[1]
+        assert f'millpond_host_logs{{host="{name}"}} 3' in metrics
+
+
 def test_a_role_serves_without_its_metrics_if_their_port_is_taken(cluster: Cluster) -> None:
     cluster.kill("host0")
     port = int(setting(cluster, "host", "metrics_address").split(":")[1])
