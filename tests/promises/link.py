@@ -98,9 +98,7 @@ class Link:
         assert self._socket
         time.sleep(0.5)  # For what it has sent to be acknowledged, or it would send that again.
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
-        program = ctypes.create_string_buffer(DROP_ALL)
-        self._socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
-                                struct.pack("HP", 1, ctypes.addressof(program)))
+        _deafen(self._socket)
         self._record.end, self._record.vanished = time.monotonic(), True
 
     def close(self) -> None:
@@ -144,6 +142,23 @@ class Link:
                 self._handle.aio_notify_write()
             else:
                 self._handle.aio_notify_read()
+
+
+@functools.cache
+def can_vanish() -> bool:
+    try:
+        with socket.socket() as stream:
+            _deafen(stream)
+    except PermissionError:
+        print("Skipping clients that vanish: this kernel lets only root filter a TCP socket.")
+        return False
+    return True
+
+
+def _deafen(stream: socket.socket) -> None:
+    program = ctypes.create_string_buffer(DROP_ALL)
+    stream.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                      struct.pack("HP", 1, ctypes.addressof(program)))
 
 
 def _note_zeros(request: Request, _context: str, offset: int, extents: list[int],

@@ -19,6 +19,7 @@ from .faults import Faults
 from .guest import draw_edges
 from .hog import Hog
 from .idler import Idler
+from .link import can_vanish
 from .network import Network
 from .pond import Pond
 from .record import CALM, DONE, IMPORTING, LOOKALIKE, Demand, Fault, Recorder, Shape
@@ -83,7 +84,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
     desks: list[Desk] = []
     desks += [Desk(site, desks, f"{site.prefix}desk{n}", rng.random()) for n in range(DESKS)]
     operators = [*desks, *others]
-    operators += [Idler(site, f"{site.prefix}idle{n}", n % 2 == 0, rng.random())
+    operators += [Idler(site, f"{site.prefix}idle{n}", n % 2 == 0 and can_vanish(), rng.random())
                   for n in range(IDLERS)]
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
                   for n in range(ARCHIVISTS if imports else 0)]
