@@ -100,3 +100,18 @@ being filled, which is a second loss before health is `ok`.
 `status` does, would prove little, since it may have been held up on its way. The manager now calls each
 partner's log and pool, and requires the boot on record. For the log it also requires the boot that the epoch
 names, since a partner that has restarted may be on an old copy.
+
+## Queues against shares
+
+On two cores, nodes of 96, 96, 96 and 192 MiB once refused writes at 164 MiB, where 188 usually fit. Destage had fallen
+behind. A writer avoids the node to which it has most under way, and that outweighed room, so queued writes were shared
+almost equally. The small nodes filled before rebalancing, which waits 10 s, had begun. In simulated time, with eight
+segments in flight, the large node took these parts of 320 MiB; its share is 128.
+
+| A queue is measured | MiB |
+|---|---|
+| In segments | 96 |
+| Against the node's capacity | 116 |
+| Against its room, which was kept | 120 |
+
+Room also covers an empty node among full ones of its size. Nodes with equal room are drawn as before.

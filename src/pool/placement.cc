@@ -38,23 +38,28 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
 
 // Each node's room is shared among its groups, since a new node is in fewer of them. A node that
 // has more of our segments to write than the others is drawn less often, so that a few large
-// batches keep all of them busy.
+// batches keep all of them busy. A queue is measured against its node's room: equal queues would
+// mean equal shares, and some nodes would be full while others had room.
 const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>& candidates,
                           Purpose purpose) {
   absl::flat_hash_map<NodeId, double> memberships;
   for (const pb::GroupView* view : candidates) {
     for (const NodeId node : view->group().nodes()) ++memberships[node];
   }
+  uint64_t all_room = 0;
+  for (const auto& [node, count] : memberships)
+    all_room += room_on(*peers.directory().node(node), purpose);
+  const double usual_room = static_cast<double>(all_room) / static_cast<double>(memberships.size());
   std::vector<double> sums;
   sums.reserve(candidates.size());
   double total = 0;
   for (const pb::GroupView* view : candidates) {
     double weight = 1;
     for (const NodeId node : view->group().nodes()) {
+      const auto room = static_cast<double>(room_on(*peers.directory().node(node), purpose));
       const double queue =
-          1 + static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
-      weight *= static_cast<double>(room_on(*peers.directory().node(node), purpose)) /
-                memberships[node] / std::pow(queue, kQueueAversion);
+          static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
+      weight *= room / memberships[node] / std::pow(1 + queue * usual_room / room, kQueueAversion);
     }
     sums.push_back(total += weight);
   }

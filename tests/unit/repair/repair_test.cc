@@ -232,6 +232,17 @@ TEST_F(RepairTest, UnequalNodesCanBeNearlyFilledAndOutliveALoss) {
   expect_reads();
 }
 
+TEST_F(RepairTest, ALargeNodeGetsItsShareWhileWritesQueue) {
+  for (const uint64_t mebibytes : {96, 96, 96, 192}) add_node(mebibytes * kMiB);
+  start_cluster(4);
+  const auto fill = [this]() -> Task<> { co_await try_write(pool::kMaxSegmentBlocks); };
+  std::vector<Task<>> writes;
+  while (writes.size() < 40) writes.push_back(fill());
+  world.run(host, run_all(host.env(), std::move(writes), 8));
+  // Its share of the 320 MiB is 128, and an equal one would be 80.
+  EXPECT_GT(used_bytes(nodes[3]), 110 * kMiB);
+}
+
 TEST_F(RepairTest, AnAddedNodeGetsItsShare) {
   start_cluster(3);
   write_mebibytes(48);
