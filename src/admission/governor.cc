@@ -20,6 +20,7 @@ constexpr double kGain = 0.15;
 constexpr double kPartMeasured = 0.25;
 constexpr Duration kShortestMeasure = 3s;
 constexpr Duration kLongestMeasure = 1min;
+constexpr Duration kShortestRise = 500ms;
 constexpr double kNothingAskedBelow = 0.25;
 // However little is being released, the log may reach the onset, and its end, in these times.
 constexpr double kShortestRushSeconds = 0.5;
@@ -72,11 +73,19 @@ double Governor::release_speed(const LogState& log) {
     const double before = samples_.front().released;
     return next.released == before && (grant_.share == 0 || last.released == before);
   };
-  while (samples_.size() > 2 && (suffices(samples_[1]) || is_idle(samples_[1]))) {
-    samples_.pop_front();
+  const auto speed_since = [&](const Sample& first) {
+    return std::max(last.released - first.released, 0.0) / in_seconds(last.time - first.time);
+  };
+  // Nor does a slower past. Until a shortage, releases follow what is asked, and could be faster.
+  const auto has_risen = [&](const Sample& next) {
+    return grant_.share == 0 && last.time - next.time >= kShortestRise &&
+           speed_since(next) > speed_since(samples_.front());
+  };
+  for (; samples_.size() > 2; samples_.pop_front()) {
+    if (const Sample& next = samples_[1]; !suffices(next) && !is_idle(next) && !has_risen(next))
+      break;
   }
-  const Sample& first = samples_.front();
-  return std::max(last.released - first.released, 0.0) / in_seconds(last.time - first.time);
+  return speed_since(samples_.front());
 }
 
 // Chunks come free in jumps, when the last disk that pins them destages, while the live records
@@ -110,16 +119,17 @@ void Governor::update(Time now, const LogState& log) {
                 (kOnset - log.fill) * room / kShortestRushSeconds,
                 (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
 
-  if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && intake < target / 4) {
-    fraction_ = 0;
-    grant_ = {};
-    return;
-  }
   // The bounds keep the loop from winding up where the share has no effect: while disks spend their
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
   const double least = 1 / weight;
   const double most = std::max(2 * busiest / target, 2 * least);
+  const bool is_needless = intake < target / 4 || (fraction_ >= most && intake < target);
+  if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && is_needless) {
+    fraction_ = 0;
+    grant_ = {};
+    return;
+  }
   if (fraction_ == 0) {
     probe("admission.throttling_began");
     fraction_ = std::min(busiest / target, 1.0);

@@ -1,0 +1,50 @@
+#include "admission/governor.h"
+
+#include <gmock/gmock.h>
+
+namespace millpond::admission {
+namespace {
+
+// A storm of equal disks, on a log that holds under five seconds of it.
+class GovernorTest : public testing::Test {
+ protected:
+  static constexpr double kRoom = 600 * kMiB;
+  static constexpr uint64_t kDisks = 600;
+  static constexpr double kStep = 0.01;  // of the log, in 50 ms
+
+  // Whether a grant is in force after one more step, which leaves the log so.
+  bool step(double fill, double live) {
+    const double stored = kStep * kRoom * (++steps_ % 2 == 0 ? 1.3 : 0.7);
+    for (DiskId disk = 0; disk < kDisks; ++disk) {
+      governor_.note_stored(disk, static_cast<uint64_t>(stored / kDisks));
+    }
+    governor_.update(Time() + steps_ * 50ms, {.fill = fill,
+                                              .room_bytes = static_cast<uint64_t>(kRoom),
+                                              .live_credits = static_cast<uint64_t>(live * kRoom),
+                                              .weight = kDisks});
+    return governor_.grant().share != 0;
+  }
+
+  int steps_ = 0;
+  Governor governor_{Time()};
+};
+
+TEST_F(GovernorTest, ATrickleOfEarlyReleasesIsNotTakenForThePoolsSpeed) {
+  // Snapshots release a little from the start. No chunk is free until the last disk has destaged.
+  for (int i = 1; i <= 62; ++i) {
+    ASSERT_FALSE(step(i * kStep, std::min(0.95 * i * kStep, 0.33))) << "at step " << i;
+  }
+}
+
+TEST_F(GovernorTest, LetsGoOfALoadThatGoesOnOnceThePoolHasCaughtUp) {
+  for (int i = 1; i <= 200; ++i) step(std::min(i * kStep, 0.5), std::min(i * kStep, 0.25));
+  bool throttled = false;
+  for (int i = 1; i <= 40; ++i) throttled = step(0.5 + i * kStep, 0.25 + i * kStep);
+  ASSERT_TRUE(throttled);
+  for (int i = 160; i > 0; --i) step(0.5 + i * kStep / 4, 0.25 + i * kStep / 4);
+  for (int i = 0; i < 100; ++i) throttled = step(0.5, 0.25);
+  EXPECT_FALSE(throttled);
+}
+
+}  // namespace
+}  // namespace millpond::admission
