@@ -5,11 +5,13 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ctime>
 
 #include "os/direct_file.h"
+#include "os/heap.h"
 #include "os/network.h"
 
 namespace millpond::os {
@@ -64,7 +66,14 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     }
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
-    for (run(); !outcome.ended; run()) driver_->turn(next_deadline());
+    std::optional<Heap> heap;
+    if (gettid() == getpid()) heap.emplace(*this, background_);
+    while (true) {
+      if (heap) heap->watch();
+      run();
+      if (outcome.ended) break;
+      driver_->turn(next_deadline());
+    }
   }
   if (outcome.exception) std::rethrow_exception(outcome.exception);
 }

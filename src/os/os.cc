@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <malloc.h>
 #include <poll.h>
 #include <sys/resource.h>
 
@@ -44,14 +43,6 @@ void enlarge_file_table() {
                               static_cast<int>(std::min(limit.rlim_cur, kDescriptors) - 1)));
 }
 
-// Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
-// and the next burst faults every page in again.
-void keep_freed_memory() {
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
-  mallopt(M_TOP_PAD, kMiB);
-}
-
 std::atomic<int> caught_signal = 0;
 
 // Never destroyed, since a handler may still be running on another thread.
@@ -72,7 +63,6 @@ void on_stop_signal(int number) {
 void run(const std::function<Task<>(Env&)>& main, Backend backend) {
   raise_file_limit();
   enlarge_file_table();
-  keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
   Loop(backend == Backend::kAuto ? backend_from_environment() : backend).drive(main);
 }
