@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <new>
 
-#include "base/units.h"
-
 namespace millpond {
 
 Bytes Bytes::allocate(size_t size) {
@@ -12,10 +10,10 @@ Bytes Bytes::allocate(size_t size) {
   return {std::make_shared_for_overwrite<uint8_t[]>(size), size};
 }
 
-Bytes Bytes::allocate_aligned(size_t size) {
-  static constexpr std::align_val_t kAlignment{kBlockBytes};
-  auto* data = static_cast<uint8_t*>(::operator new(size, kAlignment));
-  return {{data, [](uint8_t* unused) { ::operator delete(unused, kAlignment); }}, size};
+Bytes Bytes::allocate_aligned(size_t size, size_t alignment) {
+  const std::align_val_t boundary{alignment};
+  auto* data = static_cast<uint8_t*>(::operator new(size, boundary));
+  return {{data, [boundary](uint8_t* unused) { ::operator delete(unused, boundary); }}, size};
 }
 
 Bytes Bytes::zeros(size_t size) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace millpond {
 
@@ -29,9 +30,10 @@ class Bytes {
  public:
   Bytes() = default;
 
-  static Bytes allocate(size_t size);          // uninitialised
-  static Bytes allocate_aligned(size_t size);  // uninitialised, on a block boundary for direct I/O
-  static Bytes zeros(size_t size);             // may be shared: never write to it
+  static Bytes allocate(size_t size);  // uninitialised
+  // Uninitialised, and by default on a block boundary, for direct I/O.
+  static Bytes allocate_aligned(size_t size, size_t alignment = kBlockBytes);
+  static Bytes zeros(size_t size);  // may be shared: never write to it
   static Bytes copy(ByteSpan from);
   static Bytes copy(std::string_view from);
 
@@ -39,6 +41,8 @@ class Bytes {
   uint8_t* mutable_data() { return data_.get(); }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
+  // Whether any other Bytes refers to its buffer.
+  bool is_shared() const { return data_.use_count() > 1; }
   operator ByteSpan() const { return {data(), size_}; }
   std::string_view text() const { return {reinterpret_cast<const char*>(data()), size_}; }
 

@@ -68,6 +68,8 @@ class File {
   // What was never written reads as zeros.
   virtual Task<Bytes> read(uint64_t offset, size_t size) = 0;
   virtual Task<> write(uint64_t offset, Bytes bytes, Durability durability) = 0;
+  // Uninitialised memory that is quickest to write from. It is scarce, so do not keep it.
+  virtual Bytes write_buffer(size_t size) { return Bytes::allocate_aligned(size); }
   // Makes durable every write that had returned.
   virtual Task<> sync() = 0;
   // Gives the range's space back to the file system or device. Its contents become unspecified.

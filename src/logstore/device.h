@@ -28,7 +28,7 @@ class Device {
 
   // An uninitialised window, to fill and write.
   Window allocate(uint64_t start, uint64_t end) const {
-    return {layout_, start, Bytes::allocate_aligned(end - start)};
+    return {layout_, start, file_->write_buffer(end - start)};
   }
   // Durable on return.
   Task<> write(const Window& window);

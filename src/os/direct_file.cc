@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "os/files.h"
+#include "os/write_buffers.h"
 
 namespace millpond::os {
 
@@ -83,6 +84,8 @@ class DirectFile final : public File {
     co_await transfer("write", {kind, fd_, offset, std::move(bytes)});
   }
 
+  Bytes write_buffer(size_t size) override { return buffers_.take(size); }
+
   Task<> sync() override {
     const ssize_t result =
         co_await loop_.driver().perform({.kind = FileCall::Kind::kSync, .fd = fd_});
@@ -137,6 +140,7 @@ class DirectFile final : public File {
   // Shared with the calls in flight, so the lock is held until the last write has landed.
   std::shared_ptr<const Descriptor> fd_;
   uint64_t size_;
+  WriteBuffers buffers_;
 };
 
 }  // namespace

@@ -66,7 +66,7 @@ Task<> Device::write(const Runs& runs, const pool::SealedBlocks& blocks) {
       const uint64_t count = std::min(step, run.end() - first);
       co_await throttle_.pass(count * kBlockBytes);
       Semaphore::Permit room = co_await in_flight_.acquire(count);
-      Bytes piece = Bytes::allocate_aligned(count * kBlockBytes);
+      Bytes piece = file_.write_buffer(count * kBlockBytes);
       lay_out(blocks, position, {piece.mutable_data(), piece.size()});
       position += piece.size();
       pieces.spawn(holding(std::move(room), write_blocks(first, std::move(piece)), outcome));
