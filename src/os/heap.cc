@@ -1,6 +1,7 @@
 #include "os/heap.h"
 
 #include <malloc.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -9,24 +10,18 @@
 namespace millpond::os {
 namespace {
 
-constexpr int kStepBytes = 4 * kMiB;
-// Each call holds up the loop's own changes to the address space.
-constexpr ptrdiff_t kTouchedAtOnce = 128 * kKiB;
+constexpr ptrdiff_t kStepBytes = 4 * kMiB;
+// Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
+constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
 
 uint8_t* program_break() { return static_cast<uint8_t*>(sbrk(0)); }
 
-// Only a hint, and harmless if the heap has shrunk meanwhile.
-void touch(uint8_t* from, const uint8_t* to) {
-  from -= reinterpret_cast<uintptr_t>(from) % getpagesize();
-  for (; from < to; from += kTouchedAtOnce) {
-    madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
-  }
-}
-
 }  // namespace
 
-Heap::Heap(Scheduler& scheduler, Workers& workers)
-    : workers_(workers), end_(program_break()), tasks_(scheduler) {
+Heap::Heap(Scheduler& scheduler)
+    : small_until_(program_break() + 2 * kStepBytes),
+      touched_until_(small_until_),
+      tasks_(scheduler) {
   mallopt(M_TOP_PAD, kStepBytes);
   // Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
   // and the next burst faults every page in again.
@@ -35,8 +30,25 @@ Heap::Heap(Scheduler& scheduler, Workers& workers)
 }
 
 void Heap::watch() {
-  uint8_t* const from = std::exchange(end_, program_break());
-  if (end_ > from) tasks_.spawn(workers_.run([from, to = end_] { touch(from, to); }));
+  uint8_t* const end = program_break();
+  touched_until_ = std::min(touched_until_, std::max(end, small_until_));
+  if (end > touched_until_ && !std::exchange(touching_, true)) tasks_.spawn(touch_top());
+}
+
+Task<> Heap::touch_top() {
+  uint8_t* const to = program_break();
+  uint8_t* const from = std::max(std::exchange(touched_until_, to), to - kStepBytes);
+  co_await workers_.run([this, from, to] { touch(from, to); });
+  touching_ = false;
+}
+
+// Only a hint, and harmless if the heap has shrunk meanwhile.
+void Heap::touch(uint8_t* from, const uint8_t* to) const {
+  from -= reinterpret_cast<uintptr_t>(from) % getpagesize();
+  for (; from < to && !stopping_; from += kTouchedAtOnce) {
+    madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
+    sched_yield();
+  }
 }
 
 }  // namespace millpond::os

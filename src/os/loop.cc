@@ -60,14 +60,14 @@ Loop::Loop(Backend backend)
 void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) {
   Outcome outcome;
   {
+    std::optional<Heap> heap;
     TaskGroup tasks(*this);
+    if (gettid() == getpid()) tasks.spawn(collect_from(heap.emplace(*this).workers()));
     for (Workers* workers : {&background_, &blocking_, &resolvers_}) {
       tasks.spawn(collect_from(*workers));
     }
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
-    std::optional<Heap> heap;
-    if (gettid() == getpid()) heap.emplace(*this, background_);
     while (true) {
       if (heap) heap->watch();
       run();

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -39,6 +40,24 @@ LOOP_TEST(Loops, SleepUntilTheDeadlineWithoutPolling) {
   EXPECT_LE(sleeps_so_far() - sleeps, 5);
   EXPECT_LT(std::clock() - cpu, CLOCKS_PER_SEC / 10);
 }
+
+// AddressSanitizer has an allocator of its own, which never moves the program break.
+#if !__has_feature(address_sanitizer)
+LOOP_TEST(Loops, TouchAGrowingHeapAheadOfItsUse) {
+  const auto top = [] { return static_cast<uint8_t*>(sbrk(0)); };
+  std::vector<Bytes> cache;
+  for (const uint8_t* grown = top() + 16 * kMiB; top() < grown;) {
+    cache.push_back(Bytes::allocate(kMiB / 2));
+  }
+  uint8_t* const last_page = top() - getpagesize();
+  uint8_t resident = 0;
+  for (const Time deadline = env.now() + 60s; resident == 0 && env.now() < deadline;) {
+    co_await env.sleep(1ms);
+    EXPECT_EQ(mincore(last_page, 1, &resident), 0);
+  }
+  EXPECT_EQ(resident, 1);
+}
+#endif
 
 LOOP_TEST(Loops, NeverRepeatARandomNumber) {
   std::set<uint64_t> seen;
