@@ -82,6 +82,8 @@ Task<> RollCall::require_turn() {
   if (!position_) {
     throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
   }
+  // An excuse counts from the next round, so that its answer has left before this server closes.
+  const auto excused = excused_;
   std::vector<std::string> names;
   std::vector<Task<Standing>> questions;
   for (const MemberAddress& member : options_.members) {
@@ -93,7 +95,7 @@ Task<> RollCall::require_turn() {
 
   std::vector<std::string> missing;
   for (size_t i = 0; i < names.size(); ++i) {
-    if (standings[i] == Standing::kUnheard && !excused_.contains(names[i])) {
+    if (standings[i] == Standing::kUnheard && !excused.contains(names[i])) {
       missing.push_back(names[i]);
     }
   }
