@@ -49,6 +49,19 @@ a quarter of the log at once, and the speed of release was averaged over time in
 yet been asked to destage. In the model the 1,000 disks' swing fell from 22% to 9% when both were
 mended: accounts now open at a quarter, and the measurement starts with the first release.
 
+## Throttling a storm that needed none
+
+Some storms had one second, always the third, with a write p99 of 40 to 80 ms. It set their p99.9, and a trace of
+the governor showed why. The log was 58% full, just where the first wave of destage is meant to take it, and the pool
+was keeping up. But snapshots release a trickle from the start, so the measurement of release speed began with the
+storm, and gave 60 to 70 MB/s where the pool was doing 130. The grant then stayed for the rest of the storm: it was
+lifted only when the intake fell below a quarter of the target, and a healthy log's target is 2.3 times its intake.
+
+Until a shortage begins, the measurement now drops any past that is slower than the last half second or more. A grant
+is also lifted once the share has risen to its bound, twice the busiest disk's speed. The model's worst seconds
+under overload stayed within 13% of the mean. Keeping the log emptier (17% live, not 22%) gave no better p99 in two pairs
+of runs, and by arithmetic costs 29% more commits.
+
 ## A few hogs never reach the log's limit
 
 Two hogs fill their own tails first, and then stop for a whole batch at a time. Holding such a disk

@@ -22,7 +22,7 @@ a write's median of 1.7 ms is mostly the shared device.
 | Change | Desktops | Write p99, ms | Read p99, ms | Kept |
 |---|---|---|---|---|
 | None | 600 | 6.7, 4.7 | 3.7, 2.9 | |
-| The heap not touched ahead | 600 | 4.6 | 2.9 | yes |
+| The heap not touched ahead | 600 | 4.6 | 2.9 | [reversed later](first-touches.md) |
 | Pools and etcd in memory | 600 | 4.0 | 2.9 | a diagnosis |
 | Pool files filled with zeros first | 600 | 182, and 38 with etcd in memory | 28, 6.6 | no |
 | None, while the hypervisor was busy | 900 | 10.0, 7.7 | 7.7, 4.2 | |
@@ -30,7 +30,7 @@ a write's median of 1.7 ms is mostly the shared device.
 | Then: those, and workers at idle priority | 900 | 9.6 | 5.9 | no |
 | Then: waits not counted as I/O | 900 | 9.1 | 5.0 | no |
 | Then: commits spaced by 20 ms, and etcd's collector relaxed | 900 | 8.2 | 4.7 | yes |
-| The heap not touched ahead, once the hypervisor was quiet | 900 | 5.6 | 3.7 | yes |
+| The heap not touched ahead, once the hypervisor was quiet | 900 | 5.6 | 3.7 | reversed later |
 | Then: log writes 0.7 ms apart | 900 | 6.3 | 3.8 | no |
 | Then: slices, priority, waits and commits together | 900 | 4.9 | 3.3 | in part |
 | Then: those, with smaller pool writes, rarer syncs and more client threads | 900 | 5.1 | 3.7 | no |
@@ -43,7 +43,8 @@ against seven.
 **Page faults.** A profile gave 26% of a host's time to first touches of its growing caches, and on this
 hypervisor a touch costs 2 to 14 µs and sometimes several milliseconds. Commit e03de51 had a worker touch
 the heap ahead of the loop. The hosts used as much CPU as before and p99 was no better, in both
-comparisons, so it was taken out. Huge pages are worse here: one fault took up to 17 ms.
+comparisons, so it was taken out. That was the wrong experiment: see [first-touches.md](first-touches.md).
+A heap in huge pages is worse here: one fault took up to 17 ms.
 
 **The file system's journal.** First writes to a sparse pool cost journal commits, so I expected a filled
 file to help. It made things far worse, probably because the hypervisor was still writing the zeros
@@ -79,8 +80,30 @@ and [a paced pool](pool-store.md#pacing-by-the-log).
 
 Pools that were filled beforehand did better in storms of 10 s (write p99 about 6 ms against 7.4 to 10, at
 900 desktops), and far worse in some of 20 s, with stalls of 0.1 to 1 s that also hit `baseline`. In one
-such stall the logs were under half full and no disk was being slowed. I take them for the hypervisor
-writing back, and have no proof.
+such stall the logs were under half full and no disk was being slowed. I took them for the hypervisor
+writing back. Stalls of that size later proved to come from [memory](first-touches.md), on sparse pools too.
+
+## Comparing within one run
+
+Whole runs differ by more than most changes are worth. So each variant was switched on for 150 ms at a time,
+in a shuffled order, by a clock that all processes read, and each request counted for the variant under which it
+ended. The figures are a write's time in the host, in storms of 900 desktops for 16 or 20 s.
+
+| Variant | Median, ms | Unchanged, in the same run | p99 | Unchanged | Kept |
+|---|---|---|---|---|---|
+| The log and the pool write from huge pages | 2.06; 1.18 | 2.29; 1.23 | 7.8; 4.1 | 9.7; 4.4 | yes |
+| Batches overlap across the end of a chunk | 2.27 | 2.29 | 9.7 | 9.7 | no |
+| A log write does not write its inode (unsafe; a diagnosis) | 2.26 | 2.29 | 7.4 | 9.7 | no |
+| Batches overlap after 150 µs, not 400 | 1.79; 4.75 | 1.70; 4.86 | 6.1; 16 | 6.2; 20 | no |
+| After 900 µs | 1.93; 4.72 | the same | 5.8; 15 | the same | no |
+| Pool syncs 8 ms apart, not 25 | 1.90; 5.15 | the same | 8.2; 21 | the same | no |
+| 60 ms apart | 1.70; 4.62 | the same | 6.3; 17 | the same | no |
+
+I had expected most from the second row, since one batch in ten closes a chunk on these small logs. In whole runs
+the gain of huge pages is lost in the noise: p99 was 5.4, 5.6 and 6.3 ms with them, and 5.4, 5.5 and 6.3 without.
+
+The method misleads when a variant can put work off. Smaller pool writes, one at a time, looked a third better,
+only because their backlog fell on the unchanged slices. In whole runs they gave 5.3 and 5.6 ms, against 4.7 and 6.3.
 
 ## CPU
 
