@@ -59,8 +59,8 @@ lifted only when the intake fell below a quarter of the target, and a healthy lo
 
 Until a shortage begins, the measurement now drops any past that is slower than the last half second or more. A grant
 is also lifted once the share has risen to its bound, twice the busiest disk's speed. The model's worst seconds
-under overload stayed within 13% of the mean. Keeping the log emptier (17% live, not 22%) gave no better p99 in two pairs
-of runs, and by arithmetic costs 29% more commits.
+under overload stayed within 13% of the mean. Keeping the log emptier (17% live, not 22%) gave no clear gain (a p99 of 14 ms against 18,
+and 6.7 against 6.2), and by arithmetic costs 29% more commits.
 
 ## A few hogs never reach the log's limit
 

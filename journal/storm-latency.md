@@ -99,7 +99,7 @@ ended. The figures are a write's time in the host, in storms of 900 desktops for
 | Pool syncs 8 ms apart, not 25 | 1.90; 5.15 | the same | 8.2; 21 | the same | no |
 | 60 ms apart | 1.70; 4.62 | the same | 6.3; 17 | the same | no |
 
-I had expected most from the second row, since one batch in ten closes a chunk on these small logs. In whole runs
+I had expected most from the second row, since these small logs close a chunk every 20 ms. In whole runs
 the gain of huge pages is lost in the noise: p99 was 5.4, 5.6 and 6.3 ms with them, and 5.4, 5.5 and 6.3 without.
 
 The method misleads when a variant can put work off. Smaller pool writes, one at a time, looked a third better,
