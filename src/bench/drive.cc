@@ -12,7 +12,6 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLocateWait = 2s;
 constexpr Duration kLocateLimit = 30s;
 constexpr Duration kConnectLimit = 20s;
-constexpr Duration kFirstConnectionLimit = 10s;
 
 template <class T>
 Task<T> ready(T value) {
@@ -92,7 +91,7 @@ Task<> Drive::maintain() {
   while (true) {
     report_overdue();
     const Duration silence = calls_.empty() ? 0ns : env_.now() - quiet_since_;
-    if (silence > (connections_ > 0 ? kHopeless : kFirstConnectionLimit)) break;
+    if (silence > kHopeless) break;
     if (!link_) {
       co_await env_.sleep(kRetryPause);
       co_await has_moved();

@@ -34,6 +34,7 @@ struct Storage {
   std::map<std::string, std::string> owners;
   std::string frozen_host;
   Duration time_to_locate{};
+  Duration snapshots_open_after{};  // the first try
 };
 
 class MemoryLink final : public Link {
@@ -93,6 +94,8 @@ class MemorySite final : public Site {
   MemorySite(Env& env, Storage& storage) : env_(env), storage_(storage) {}
 
   Task<std::unique_ptr<Link>> connect(std::string address) override {
+    if (address.contains('@'))
+      co_await env_.sleep(std::exchange(storage_.snapshots_open_after, {}));
     const size_t slash = address.find('/');
     co_return std::make_unique<MemoryLink>(env_, storage_, address.substr(0, slash),
                                            storage_.disks.at(address.substr(slash + 1)));
@@ -255,6 +258,12 @@ TEST_F(StormTest, DesktopsFollowTheirDisksEvenIfTheyAreSlowToLocate) {
   const Report report = run();
   EXPECT_TRUE(report.right()) << to_text(report);
   EXPECT_EQ(report.tally.reconnections, 6);
+}
+
+TEST_F(StormTest, TheReadBackOutlastsAnOutage) {
+  storage.snapshots_open_after = 40s;
+  EXPECT_TRUE(run().right());
+  EXPECT_EQ(storage.snapshots_open_after, 0s);
 }
 
 TEST_F(StormTest, AClosedLoopReportsTimeToDesktop) {
