@@ -112,6 +112,10 @@ segments in flight, the large node took these parts of 320 MiB; its share is 128
 |---|---|
 | In segments | 96 |
 | Against the node's capacity | 116 |
-| Against its room, which was kept | 120 |
+| Against its room | 120 |
+| That, with odds in place of room as the weight, which was kept | 128 |
 
-Room also covers an empty node among full ones of its size. Nodes with equal room are drawn as before.
+Room also covers an empty node among full ones of its size. Nodes with equal room are drawn as before. It was not
+enough alone: with destage limited to 12 MiB/s, real clusters still stopped early in 2 runs of 10, once at 172 MiB. A
+node is in a pair at most once, so weights in proportion to room give the large one a third of the copies, not two
+fifths. With odds, 8 runs of 8 reached 188 MiB, against 6 of 10 before either change.

@@ -151,7 +151,7 @@ stalls the logs instead.
 |---|---|---|
 | `group-version-compared` | A segment's commit compares its group | pool: `ClientTest.ACommitFailsIfItsGroupHasChanged` |
 | `group-raised-first` | A group is raised before a restarted member is compared | repair: `RepairTest.ASegmentFromBeforeARestartCannotBeCommittedAfterTheComparison` |
-| `group-closed` | A closed group takes no segments | repair: `RepairChaos.EveryCommittedSegmentEndsWithAllItsCopies` |
+| `group-closed` | A closed group takes no segments | pool: `ClientTest.AClosedGroupTakesNoSegments` |
 | `group-inventory` | A node finishes accepted writes before an inventory | pool: `ClientTest.AListingWaitsForAcceptedWrites` |
 | `group-drop-version` | Dropping a group names the version | poolstore: `StoreTest.DropsAGroupOnlyAtALaterVersion` |
 | `group-returning-compared` | A returning node is compared with its partners | repair: `RepairTest.AnOldDiskCopiesWhatItLacks` |

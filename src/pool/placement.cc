@@ -36,6 +36,13 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
   return worst;
 }
 
+// A node with `share` of all the room should be in that share of all copies. It can be in a segment
+// only once, so weights must be odds: one with half the room must be in every pair.
+double odds_of(double share, int copies) {
+  constexpr double kLeastDoubt = 1e-4;
+  return share / std::max(1 - share * copies, kLeastDoubt);
+}
+
 // Each node's room is shared among its groups, since a new node is in fewer of them. A node that
 // has more of our segments to write than the others is drawn less often, so that a few large
 // batches keep all of them busy. A queue is measured against its node's room: equal queues would
@@ -59,7 +66,8 @@ const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>&
       const auto room = static_cast<double>(room_on(*peers.directory().node(node), purpose));
       const double queue =
           static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
-      weight *= room / memberships[node] / std::pow(1 + queue * usual_room / room, kQueueAversion);
+      weight *= odds_of(room / static_cast<double>(all_room), view->group().nodes_size()) /
+                memberships[node] / std::pow(1 + queue * usual_room / room, kQueueAversion);
     }
     sums.push_back(total += weight);
   }

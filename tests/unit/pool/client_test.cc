@@ -194,6 +194,18 @@ TEST_F(ClientTest, AStreamThatQueuesIsNotReadTwice) {
   EXPECT_LE(hedges(), 3);
 }
 
+TEST_F(ClientTest, AClosedGroupTakesNoSegments) {
+  const GroupId open = store.records(meta::groups()).front().id();
+  meta::Transaction closing({host.env(), store});
+  for (pb::Group group : store.records(meta::groups())) {
+    group.set_closed(group.id() != open);
+    closing.put(meta::groups() / group.id(), group);
+  }
+  ASSERT_TRUE(world.run(host, closing.commit()));
+  world.run_for(1s);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(write(3).address.group, open);
+}
+
 TEST_F(ClientTest, ASlowNodeIsAvoidedAndThenTrustedAgain) {
   for (int i = 0; i < 30; ++i) write(20);
   nodes[0].process.network_delay = 50ms;

@@ -240,7 +240,7 @@ TEST_F(RepairTest, ALargeNodeGetsItsShareWhileWritesQueue) {
   while (writes.size() < 40) writes.push_back(fill());
   world.run(host, run_all(host.env(), std::move(writes), 8));
   // Its share of the 320 MiB is 128, and an equal one would be 80.
-  EXPECT_GT(used_bytes(nodes[3]), 110 * kMiB);
+  EXPECT_GT(used_bytes(nodes[3]), 122 * kMiB);
 }
 
 TEST_F(RepairTest, AnAddedNodeGetsItsShare) {
