@@ -235,10 +235,9 @@ TEST_F(RepairTest, UnequalNodesCanBeNearlyFilledAndOutliveALoss) {
 TEST_F(RepairTest, ALargeNodeGetsItsShareWhileWritesQueue) {
   for (const uint64_t mebibytes : {96, 96, 96, 192}) add_node(mebibytes * kMiB);
   start_cluster(4);
-  const auto fill = [this]() -> Task<> { co_await try_write(pool::kMaxSegmentBlocks); };
-  std::vector<Task<>> writes;
-  while (writes.size() < 40) writes.push_back(fill());
-  world.run(host, run_all(host.env(), std::move(writes), 8));
+  std::vector<Task<std::optional<Written>>> writes;
+  while (writes.size() < 40) writes.push_back(try_write(pool::kMaxSegmentBlocks));
+  world.run(host, gather(host.env(), std::move(writes), 8));
   // Its share of the 320 MiB is 128, and an equal one would be 80.
   EXPECT_GT(used_bytes(nodes[3]), 122 * kMiB);
 }
