@@ -12,9 +12,8 @@ namespace millpond::host {
 struct Attachment {
   std::unique_ptr<disk::Disk> disk;  // set before `opened`
   Promise<> opened;
-  Promise<> revoked;   // its clients must go, and it takes no new ones
-  Promise<> removed;   // the host may attach the disk anew, or it stays after all
-  Promise<> unwanted;  // the visitor that asked for it has gone
+  Promise<> revoked;  // its clients must go, and it takes no new ones
+  Promise<> removed;  // the host may attach the disk anew, or it stays after all
   // It has given way to a migration. Its clients stay connected, and get nothing but flushes.
   bool yielded = false;
   uint64_t arrived_by = 0;  // the migration that a client here has used up

@@ -48,12 +48,12 @@ std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
   return nullptr;
 }
 
-Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order) {
+Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Promise<> unwanted) {
   for (;;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<Attachment>();
-      tasks_.spawn(hold(entry->second, order));
+      tasks_.spawn(hold(entry->second, order, unwanted));
     }
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
@@ -158,10 +158,6 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   unwrap(done);
 }
 
-void Attachments::stop_asking_for(DiskId disk) {
-  if (const auto found = held_.find(disk); found != held_.end()) found->second->unwanted.set();
-}
-
 Task<> Attachments::keep_reclaiming() {
   for (;;) {
     co_await reclaim();
@@ -201,11 +197,11 @@ Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> c
 }
 
 // The whole life of an attachment.
-Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order) {
+Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order,
+                         Promise<> unwanted) {
   std::optional<Error> why;
   try {
-    attachment->disk =
-        std::make_unique<disk::Disk>(context_, co_await acquire(order, attachment->unwanted));
+    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, unwanted));
     co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
     attachment->opened.set();
     why = co_await attachment->disk->ended();

@@ -21,16 +21,14 @@ class Attachments {
   std::shared_ptr<Attachment> find(DiskId disk) const;
   std::shared_ptr<Attachment> find(const std::string& name) const;
 
-  // Gives the disk, serving. The work goes on if the caller is cancelled.
-  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order);
+  // Gives the disk, serving. The work goes on if the caller is cancelled. Once `unwanted` is set,
+  // no owner is asked to give way to this order's migration, which would cut its VM off for nobody.
+  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Promise<> unwanted = {});
   // As attach, but throws kStale unless the metadata names this host as the owner.
   Task<std::shared_ptr<Attachment>> owned(DiskId disk);
   Task<> detach(pb::DetachOrder order);
   // As owned, but throws kBusy unless the disk admits the clients of `migration`.
   Task<std::shared_ptr<Attachment>> visited(DiskId disk, uint64_t migration);
-
-  // Stops asking the owner to give way to a migration, which would cut its VM off for nobody.
-  void stop_asking_for(DiskId disk);
 
   // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
   // them sent may be applied at any later time.
@@ -41,7 +39,7 @@ class Attachments {
 
  private:
   Task<> give_way(pb::DetachOrder order);
-  Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order);
+  Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Promise<> unwanted);
   Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking);
   Task<> reclaim();

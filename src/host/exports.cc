@@ -118,18 +118,19 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name) {
     return std::bind_front(&Exports::join, this, seen.record.id(), seen.revision, migration);
   };
   const pb::Migration& migration = seen.record.migration();
-  if (migration.to() != context_.host) co_return co_await join_under(0)();
+  if (migration.to() != context_.host) co_return co_await join_under(0)(Promise<>());
   co_return std::make_unique<Visit>(network_, context_.meta, attachments_, seen.record,
                                     join_under(migration.id()));
 }
 
 // Makes a client of the disk, as it is at the revision `seen` or later. Uses up `migration`, if
 // any.
-Task<std::unique_ptr<nbd::Export>> Exports::join(DiskId id, Revision seen, uint64_t migration) {
+Task<std::unique_ptr<nbd::Export>> Exports::join(DiskId id, Revision seen, uint64_t migration,
+                                                 Promise<> unwanted) {
   pb::AttachOrder order;
   order.set_disk(id);
   order.set_migration(migration);
-  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order, unwanted);
   disk::Disk& disk = *attachment->disk;
   if (seen > disk.revision()) co_await attachments_.see_through(attachment, disk.refresh());
   check_not_barred(disk.record());

@@ -26,7 +26,8 @@ class Exports : public nbd::Exports {
   Task<meta::Versioned<pb::Disk>> find_disk(std::string name);
   Task<pb::Snapshot> find_snapshot(meta::Path path);
   Task<std::unique_ptr<nbd::Export>> open_disk(std::string name);
-  Task<std::unique_ptr<nbd::Export>> join(DiskId id, Revision seen, uint64_t migration);
+  Task<std::unique_ptr<nbd::Export>> join(DiskId id, Revision seen, uint64_t migration,
+                                          Promise<> unwanted);
   void check_not_barred(const pb::Disk& disk) const;
 
   rpc::Network& network_;

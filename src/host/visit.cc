@@ -83,11 +83,11 @@ Task<std::vector<nbd::Run>> Visit::allocation(uint64_t offset, uint64_t length) 
 
 Task<> Visit::arrive() {
   const Semaphore::Permit turn = co_await arriving_.acquire();
-  if (!client_ && !gone_) {
-    Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_());
+  if (!client_ && !gone_.settled()) {
+    Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_(gone_));
     // Whatever the cause, it closes the connection, and the client is told when it reconnects.
     if (!client) throw Error(Code::kBusy, "{}", client.error().what());
-    if (!gone_) {
+    if (!gone_.settled()) {
       client_ = std::move(*client);
       arrived_.set();
     }
@@ -112,12 +112,8 @@ Task<> Visit::revoked() {
 }
 
 void Visit::disconnected() {
-  gone_ = true;
-  if (client_) {
-    client_->disconnected();
-  } else if (arriving_.held() > 0) {
-    attachments_.stop_asking_for(disk_);
-  }
+  gone_.set();
+  if (client_) client_->disconnected();
 }
 
 Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {

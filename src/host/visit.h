@@ -14,7 +14,7 @@ namespace millpond::host {
 class Visit : public nbd::Export {
  public:
   // Brings the disk to this host, and gives a client's hold on it.
-  using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>()>;
+  using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>(Promise<> unwanted)>;
 
   Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
         Arrive arrive);
@@ -46,7 +46,7 @@ class Visit : public nbd::Export {
   Semaphore arriving_;
   Promise<> arrived_;
   std::unique_ptr<nbd::Export> client_;  // set before `arrived_`
-  bool gone_ = false;
+  Promise<> gone_;
 };
 
 // The owner's side.

@@ -250,6 +250,22 @@ TEST_P(LateOrders, AResetThatIsCutShortAtAnyPointStillBarsItsClientsHost) {
   }
 }
 
+TEST_P(LateOrders, NoOwnerGivesWayToVisitorsThatHaveLeft) {
+  pb::MigrateRequest request;
+  request.add_names("d");
+  request.set_host(host(1).name());
+  admin::require_success(command(admin::kMigrate, request));
+  const pb::Disk before = record();
+  std::array visitors{open(1), open(1)};
+  wires.cut(host(0), host(1));
+  for (const auto& visitor : visitors)
+    ASSERT_FALSE(visitor->succeeds(visitor->send_write(0, 2), 100ms));
+  visitors = {};
+  world.run_for(2s);
+  wires.heal_all();
+  expect_undisturbed(before);
+}
+
 TEST_P(LateOrders, ALossIsNotAcceptedOnceTheCommandHasFailed) {
   client = open(0);
   client->write(0, 2);
