@@ -26,12 +26,12 @@ def check_errors(history: History, findings: Findings) -> None:
 
 
 def check_storm(storm: Storm, findings: Findings) -> None:
-    """Faults may keep it from starting, or fail its clones and snapshots. ENOSPC may end it."""
+    """Faults may keep it from booting, or fail its clones and snapshots. ENOSPC may end it."""
     findings.storms.append(storm)
     findings.checked[Promise.STORM] += storm.requests
     for wrong in storm.wrong:
         findings.broken(Promise.STORM, wrong)
-    begun = any(remark.startswith("storm: ") for remark in storm.remarks)
+    begun = any(remark.startswith("storm: booting") for remark in storm.remarks)
     for failure in storm.failures:
         if not (failure.startswith(("clone", "snapshot ")) or failure.endswith(NO_SPACE)
                 or (not begun and (NO_HOST in failure or NO_MANAGER in failure))):
