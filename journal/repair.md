@@ -76,7 +76,7 @@ node down throughout, on a machine that was running other work:
 
 The aim is that repair at most doubles the p99. The quietest run meets it, at 1.75 times, and the
 third does not. Before and after differ by as much with no repair at all, so this neither shows the
-aim met nor missed. It needs a quiet machine.
+aim met nor missed. A quiet machine later [met it](../docs/repair.md#what-it-costs-guests) three times in three.
 
 ## A blank pool beside a good log
 

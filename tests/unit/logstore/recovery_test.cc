@@ -240,6 +240,14 @@ TEST_F(DamageTest, AGuestCannotPassItsDataForABatch) {
   log::seal(record.header);
   ASSERT_EQ(append_record(record), Verdict::kDurable);
   ASSERT_TRUE(drive().peek(landing, kBlockBytes) == forgery.bytes());
+  const sim::Drive::Image intact = drive().save();
+  // Recovery looks for batches in a record's data only if the header before it is bad.
+  drive().flip_bit(landing - kBlockBytes);
+  restart();
+  EXPECT_THAT(names_in(survey(2)), testing::IsEmpty());
+  EXPECT_FALSE(survey(1).damaged());
+  node.kill();
+  drive().restore(intact);
   restart();
   EXPECT_THAT(names_in(survey(2)), testing::IsEmpty());
   EXPECT_FALSE(survey(1).damaged());
