@@ -6,6 +6,7 @@ import re
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from .pond import PROGRAM, Pond
@@ -19,12 +20,14 @@ OVERRUN = 600.0
 class Storms(threading.Thread):
     """None boots for much past `end`. Their hosts must be on this machine."""
 
-    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float) -> None:
+    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float,
+                 clock: Callable[[], float] = time.monotonic) -> None:
         super().__init__(daemon=True)
         self._pond, self._desktops, self._hosts, self._end = pond, desktops, hosts, end
+        self._clock = clock
 
     def run(self) -> None:
-        while (left := self._end - time.monotonic()) > 0:
+        while (left := self._end - self._clock()) > 0:
             storm = self._boot(min(BOOT, left + 1))
             self._pond.recorder.add(storm)
             if storm.wrong:
@@ -35,7 +38,7 @@ class Storms(threading.Thread):
     def _boot(self, seconds: float) -> Storm:
         words = f"""bench storm --json --desktops {self._desktops} --seconds {seconds:.1f}
             --images 2 --image-size 1G --clones {self._desktops} --host""".split() + self._hosts
-        storm = Storm(self._desktops, time.monotonic())
+        storm = Storm(self._desktops, self._clock())
         try:
             result = subprocess.run(self._pond.line(*words), capture_output=True, text=True,
                                     timeout=seconds + OVERRUN)
@@ -48,7 +51,7 @@ class Storms(threading.Thread):
         except subprocess.TimeoutExpired as late:
             storm.failures = ["it hung"]
             storm.remarks = _digest((late.stderr or b"").decode())
-        storm.end = time.monotonic()
+        storm.end = self._clock()
         return storm
 
 
@@ -68,6 +71,7 @@ def _read_report(storm: Storm, text: str) -> None:
 
 
 def main() -> None:
+    """Records in Unix time, as a cluster's machines do."""
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises.storm", description=__doc__)
     parser.add_argument("hosts", nargs="+", metavar="HOST", help="on this machine")
     parser.add_argument("--config", type=Path, required=True)
@@ -77,7 +81,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record))
-    Storms(pond, options.desktops, options.hosts, time.monotonic() + options.seconds).run()
+    Storms(pond, options.desktops, options.hosts, time.time() + options.seconds, time.time).run()
 
 
 if __name__ == "__main__":
