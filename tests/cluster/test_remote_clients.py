@@ -62,7 +62,10 @@ def hear_only(client: nbd.NBD, longest: int) -> None:
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
     with socket.socket(fileno=os.dup(client.aio_get_fd())) as wire:
-        wire.setsockopt(socket.SOL_SOCKET, attach_filter, program)
+        try:
+            wire.setsockopt(socket.SOL_SOCKET, attach_filter, program)
+        except PermissionError:
+            pytest.skip("this kernel lets only root filter a TCP socket")
 
 
 def vanish_before_a_reply(client: nbd.NBD) -> None:

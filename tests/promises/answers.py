@@ -4,7 +4,10 @@ import bisect
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, NO_HOST, NO_MANAGER, NO_SPACE, UNANSWERED, Shape, Storm
+from .record import DONE, ENDING, NO_HOST, NO_MANAGER, NO_SPACE, UNANSWERED, Fault, Shape, Storm
+
+RESTART = 2.0  # A role that is started again does not serve at once.
+NEEDED = {NO_HOST: ("host",), NO_MANAGER: ("manager", "etcd")}  # The faults behind each refusal.
 
 
 def check_errors(history: History, findings: Findings) -> None:
@@ -25,16 +28,20 @@ def check_errors(history: History, findings: Findings) -> None:
             findings.check(Promise.NO_ERRORS, excused, export, sent)
 
 
-def check_storm(storm: Storm, findings: Findings) -> None:
+def check_storm(storm: Storm, faults: list[Fault], findings: Findings) -> None:
     """Faults may keep it from booting, or fail its clones and snapshots. ENOSPC may end it."""
     findings.storms.append(storm)
     findings.checked[Promise.STORM] += storm.requests
     for wrong in storm.wrong:
         findings.broken(Promise.STORM, wrong)
-    begun = any(remark.startswith("storm: booting") for remark in storm.remarks)
+    booted = any(remark.startswith("storm: booting") for remark in storm.remarks)
+    harmed = [target for fault in faults for target in fault.targets
+              if fault.start < storm.end and storm.start < fault.end + RESTART]
+    excuses = [words for words, roles in NEEDED.items()
+               if not booted and any(target.startswith(roles) for target in harmed)]
     for failure in storm.failures:
         if not (failure.startswith(("clone", "snapshot ")) or failure.endswith(NO_SPACE)
-                or (not begun and (NO_HOST in failure or NO_MANAGER in failure))):
+                or any(words in failure for words in excuses)):
             findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.end:.3f}", failure)
 
 

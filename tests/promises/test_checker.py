@@ -3,8 +3,8 @@
 import pytest
 
 from .findings import Promise
-from .record import (DONE, EMPTY, NO_HOST, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY,
-                     UNANSWERED, Demand, Event, Fault, Shape, Storm)
+from .record import (DONE, EMPTY, NO_HOST, NO_MANAGER, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN,
+                     TIDY, UNANSWERED, Demand, Event, Fault, Shape, Storm)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -311,9 +311,14 @@ def test_storm_reads_a_wrong_byte(planted: bool) -> None:
 
 
 @both
-def test_storm_gives_up_for_want_of_a_host(planted: bool) -> None:
-    story = Story()
-    story.events.append(Storm(1, 0, failures=[NO_HOST], remarks=["storm: booting"] * planted))
+@pytest.mark.parametrize("words, target", [(NO_HOST, "host0"), (NO_MANAGER, "etcd0")])
+@pytest.mark.parametrize("flaw", ["booted", "other role", "other time"])
+def test_storm_gives_up_with_no_excuse(planted: bool, words: str, target: str, flaw: str) -> None:
+    story, flaw = Story(), flaw * planted
+    story.events += [
+        Storm(1, 100, 110, failures=[words], remarks=["storm: booting"] * (flaw == "booted")),
+        Fault("kill", ["node0" if flaw == "other role" else target], 90,
+              95 if flaw == "other time" else 105)]
     story.expect(Promise.STORM, planted)
 
 

@@ -54,5 +54,5 @@ def _tally(events: list[Event], findings: Findings) -> None:
         findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
     for storm in only(Storm, events):
-        check_storm(storm, findings)
+        check_storm(storm, only(Fault, events), findings)
     findings.faults.update(fault.kind for fault in only(Fault, events) if fault.kind != "absent")
