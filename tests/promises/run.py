@@ -73,7 +73,7 @@ def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hogs: list[floa
 
 @contextlib.contextmanager
 def _working(site: Site, rng: random.Random, imports: bool,
-             *others: threading.Thread) -> Iterator[None]:
+             *storms: Storms) -> Iterator[None]:
     """Operators work meanwhile. Faults must have been healed by the end."""
     threading.excepthook = lambda failure: site.pond.recorder.add(Demand(
         "the test's own threads run", 0, 0, False,
@@ -83,7 +83,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
         site.make("snapshot", "create", LOOKALIKE)
     desks: list[Desk] = []
     desks += [Desk(site, desks, f"{site.prefix}desk{n}", rng.random()) for n in range(DESKS)]
-    operators = [*desks, *others]
+    operators = [*desks, *storms]
     operators += [Idler(site, f"{site.prefix}idle{n}", n % 2 == 0 and can_vanish(), rng.random())
                   for n in range(IDLERS)]
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
@@ -102,6 +102,8 @@ def _working(site: Site, rng: random.Random, imports: bool,
     finally:
         site.calm.set()
         site.over.set()
+        for storm in storms:
+            storm.wanted = False
         for operator in operators:
             operator.join()
         for desk in desks:

@@ -25,9 +25,10 @@ class Storms(threading.Thread):
         super().__init__(daemon=True)
         self._pond, self._desktops, self._hosts, self._end = pond, desktops, hosts, end
         self._clock = clock
+        self.wanted = True
 
     def run(self) -> None:
-        while (left := self._end - self._clock()) > 0:
+        while self.wanted and (left := self._end - self._clock()) > 0:
             storm = self._boot(min(BOOT, left + 1))
             self._pond.recorder.add(storm)
             if storm.wrong:
