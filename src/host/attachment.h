@@ -20,6 +20,7 @@ struct Attachment {
   Semaphore joining;        // keeps `arrived_by` in step with the record for the next new client
   std::set<std::string> former_names;  // which its record here may still bear
 
+  bool awaits_client = false;  // one was cut off, and none has come since
   int clients = 0;
   int broken_clients = 0;     // of those, the ones that have gone and left requests running
   int giving_way = 0;         // commits under way that would bar this host

@@ -135,10 +135,10 @@ Task<> Attachments::detach(pb::DetachOrder order) {
                 disk.record().name(), context_.host);
   }
   // Before the client is cut off: if this commit failed after that, the next try would see none.
-  const bool evicts = connected() && attachment->serving();
+  const bool evicts = (connected() || attachment->awaits_client) && attachment->serving();
   if (evicts) {
     probe("host.evicting");
-    const auto evict = order.bar() ? meta::bar : meta::displace;
+    const auto evict = connected() && order.bar() ? meta::bar : meta::displace;
     co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); },
                         meta::era_of(order));
   }

@@ -12,6 +12,7 @@ class DiskExport : public nbd::Export {
   explicit DiskExport(std::shared_ptr<Attachment> attachment)
       : attachment_(std::move(attachment)), size_(attachment_->disk->record().size()) {
     ++attachment_->clients;
+    attachment_->awaits_client = false;
   }
   ~DiskExport() override {
     --attachment_->clients;
@@ -36,7 +37,8 @@ class DiskExport : public nbd::Export {
     // The source of a migration flushes once more as it quits, and would wait to reconnect.
     if (attachment_->yielded) co_await Promise<>().get();
   }
-  void disconnected() override {
+  void disconnected(bool cut_off) override {
+    attachment_->awaits_client |= cut_off;
     if (!std::exchange(broken_, true)) ++attachment_->broken_clients;
     attachment_->clients_changed.notify_all();
   }

@@ -30,7 +30,7 @@ class SnapshotExport : public nbd::Export {
       co_await changed_.wait_until(env_.now() + 2s);
     } while (co_await attempt(reader_.named()));
   }
-  void disconnected() override {}
+  void disconnected(bool /*cut_off*/) override {}
 
  private:
   [[noreturn]] static void refuse() { throw Error(Code::kDenied, "a snapshot is read-only"); }

@@ -111,9 +111,9 @@ Task<> Visit::revoked() {
   co_await client_->revoked();
 }
 
-void Visit::disconnected() {
+void Visit::disconnected(bool cut_off) {
   gone_.set();
-  if (client_) client_->disconnected();
+  if (client_) client_->disconnected(cut_off);
 }
 
 Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {

@@ -25,7 +25,7 @@ class Visit : public nbd::Export {
   Task<> zero(uint64_t offset, uint64_t length) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
   Task<> revoked() override;
-  void disconnected() override;
+  void disconnected(bool cut_off) override;
 
  private:
   template <class Reply>

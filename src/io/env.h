@@ -43,6 +43,8 @@ class Stream {
     Condition never;
     co_await never.wait();
   }
+  // Whether it has ended because the peer, which may well be alive, is out of reach.
+  virtual bool lost_peer() const { return false; }
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;
 };

@@ -60,7 +60,7 @@ Task<> Connection::run() {
   inspections_.cancel();
   // Mutations that were spawned reach the export before it hears that there will be no more.
   co_await commons_.scheduler.yield();
-  if (export_) export_->disconnected();
+  if (export_) export_->disconnected(cut_off_ || stream_->lost_peer());
   co_await mutations_.join();
 }
 
@@ -72,6 +72,16 @@ void Connection::advance(Phase phase) {
 void Connection::close() {
   stream_->close();
   advance(Phase::kClosed);
+}
+
+void Connection::cut_off() {
+  cut_off_ |= phase_ == Phase::kServing;
+  close();
+}
+
+void Connection::finish() {
+  cut_off_ |= phase_ == Phase::kServing;
+  advance(Phase::kFinishing);
 }
 
 Task<> Connection::converse() {
@@ -86,7 +96,7 @@ Task<> Connection::converse() {
     spdlog::debug("an NBD connection ends: {}", error.what());
     if (export_) close();
   }
-  finish();
+  advance(Phase::kFinishing);
 }
 
 // Returns when the client says goodbye.
@@ -204,7 +214,7 @@ void Connection::fail(const Request& request, const Error& error) {
   // An error reply would reach the guest. A closed socket makes QEMU reconnect and send again.
   if (phase_ != Phase::kClosed) spdlog::warn("closing an NBD connection: {}", error.what());
   probe("nbd.closed_on_fault");
-  close();
+  cut_off();
 }
 
 Task<> Connection::answer_and_close() {
@@ -226,7 +236,7 @@ Task<> Connection::close_if_hoarding(const Allowance& allowance) {
   } while (!allowance.others_wait());
   spdlog::warn("closing an NBD connection: its client has stalled on memory that others need");
   probe("nbd.hoarder_closed");
-  close();
+  cut_off();
 }
 
 // Needed only once the socket goes unread, since a read notices the end by itself.

@@ -31,13 +31,14 @@ class Connection {
   // Returns when the socket is closed and no request is running.
   Task<> run();
   // Reads no more, answers the requests in flight, and closes.
-  void finish() { advance(Phase::kFinishing); }
+  void finish();
 
  private:
   enum class Phase : uint8_t { kServing, kFinishing, kClosed };
 
   void advance(Phase phase);
   void close();
+  void cut_off();
 
   Task<> converse();
   Task<> receive();
@@ -64,6 +65,7 @@ class Connection {
   Terms terms_;
   Phase phase_ = Phase::kServing;
   Condition advanced_;
+  bool cut_off_ = false;  // the server has ended it
   bool watching_hang_up_ = false;
   Allowance read_allowance_;
   Allowance write_allowance_;

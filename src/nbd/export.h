@@ -43,8 +43,9 @@ class Export {
 
   // Returns when the export can serve no more. The server then closes the connection.
   virtual Task<> revoked() = 0;
-  // The client has gone. Requests that were already passed on may still be running.
-  virtual void disconnected() = 0;
+  // The client has gone. Requests that were already passed on may still be running. If it was
+  // `cut_off`, it did not choose to go, and may come back to send its requests again.
+  virtual void disconnected(bool cut_off) = 0;
 };
 
 // Where an export may differ from some base. Its errors are treated as an Export's.

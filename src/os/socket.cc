@@ -54,6 +54,10 @@ class Socket::Handle final : public Stream {
     socket.drained_.notify_all();
   }
 
+  bool lost_peer() const override {
+    const int error = socket_->error_;
+    return error != 0 && error != ECONNRESET && error != EPIPE;
+  }
   bool is_local() const override { return route_ != Route::kRemoteTcp; }
   int fd() const { return socket_->fd(); }
 

@@ -30,6 +30,7 @@ class Session final : public Stream {
   Task<> finish() override;
   Task<> hung_up() override { return wire_->hung_up(); }
   void close() override;
+  bool lost_peer() const override { return wire_->lost_peer(); }
   bool is_local() const override { return wire_->is_local(); }
 
   const Stream& wire() const { return *wire_; }

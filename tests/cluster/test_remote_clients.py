@@ -149,8 +149,12 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     with pytest.raises(nbd.Error):
         port.open(port.uri("awaiting"))
     time.sleep(20)
-    for name in names:
+    for name in names[1:]:
         assert port.open(port.uri(name)).pread(512, 0) == b"a" * 512
+    # It may only have been out of reach, so it must not come back once another has had its disk.
+    assert cluster.read("idle", 0, 512, host="host1") == b"a" * 512
+    with pytest.raises(nbd.Error, match="policy"):
+        port.open(port.uri("idle"))
     while not stopped.aio_command_completed(cookie):
         stopped.poll(-1)
     assert_same(buffer.to_bytearray(), data)

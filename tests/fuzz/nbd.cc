@@ -31,7 +31,7 @@ class StrictExport final : public nbd::Export {
     co_return std::vector{nbd::Run{length, true}};
   }
   Task<> revoked() override { co_await never_.wait(); }
-  void disconnected() override { CHECK(!std::exchange(disconnected_, true)); }
+  void disconnected(bool /*cut_off*/) override { CHECK(!std::exchange(disconnected_, true)); }
 
  private:
   static void check(uint64_t offset, uint64_t length) {

@@ -2,6 +2,7 @@
 #include "control/host_methods.h"
 #include "meta/catalog.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -118,6 +119,25 @@ TEST_P(Barring, LastsUntilAnAttach) {
   EXPECT_FALSE(try_open(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Barring, FollowsADiskThatAStoppingHostHandsOver) {
+  client->write(0, 1);
+  // A write in flight keeps the host stopping for a while.
+  create("e");
+  const auto slow = open(0, "e");
+  for (const sim::Member* node : nodes()) wires.cut(host(0), node->process);
+  slow->send_write(0, 1);
+  world.run_for(10ms);
+  cluster.members(sim::Role::kHost)[0]->stop.set();
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
+  const ProbeCount evicted("host.evicting");
+  TaskGroup healing(stage.env);
+  healing.spawn(after(100ms, [&] { wires.heal_all(); }));
+  open(1)->write(0, 2);
+  EXPECT_EQ(evicted(), 1);
+  world.run_for(10s);
+  EXPECT_FALSE(try_open(0));
 }
 
 TEST_P(Barring, OutlastsAnAttachThatWasOrderedBeforeIt) {

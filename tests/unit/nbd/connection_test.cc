@@ -52,6 +52,7 @@ TEST_F(ConnectionTest, AHangUpIsReportedWhileWritesWaitAndTheyAreNotCancelled) {
   client.hang_up();
   world.run_for(1s);
   EXPECT_EQ(disk.disconnections, 1);
+  EXPECT_FALSE(disk.cut_off);
   EXPECT_EQ(disk.holders, 1);
   disk.release_writes();
   world.run_for(1s);
@@ -70,6 +71,7 @@ TEST_F(ConnectionTest, AHangUpDropsTheWritesThatWereNeverRead) {
   client.hang_up();
   world.run_for(1s);
   EXPECT_EQ(disk.disconnections, 1);
+  EXPECT_FALSE(disk.cut_off);
   disk.release_writes();
   world.run_for(1s);
   EXPECT_FALSE(disk.sectors.contains(kMiB));
@@ -86,6 +88,7 @@ TEST_F(ConnectionTest, AGoodbyeWaitsForTheRequestsBeforeIt) {
   EXPECT_EQ(client.reply().error, 0);
   EXPECT_TRUE(client.is_closed());
   EXPECT_EQ(disk.disconnections, 1);
+  EXPECT_FALSE(disk.cut_off);
 }
 
 TEST_F(ConnectionTest, RevokingAnExportClosesItsConnections) {
@@ -184,6 +187,7 @@ TEST_F(ConnectionTest, AClientThatStallsOnSharedMemoryIsDroppedOnceOthersNeedIt)
 
     EXPECT_EQ(bystander.call(command, 0, kMiB).error, 0);
     EXPECT_EQ(disk.disconnections, before + 1);
+    EXPECT_TRUE(disk.cut_off);
   }
   EXPECT_GT(reached(), 0);
 }

@@ -25,6 +25,7 @@ struct MemoryDisk {
 
   int holders = 0;
   int disconnections = 0;
+  bool cut_off = false;  // the last of them
   uint64_t waiting_write_bytes = 0;
   uint64_t read_bytes = 0;
 };
@@ -77,7 +78,8 @@ class MemoryExport final : public Export {
   }
 
   Task<> revoked() override { co_await disk_.revocation.get(); }
-  void disconnected() override {
+  void disconnected(bool cut_off) override {
+    disk_.cut_off = cut_off;
     CHECK(!std::exchange(disconnected_, true));
     ++disk_.disconnections;
   }
