@@ -6,8 +6,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import PurePath
 
-from .record import (CALM, DONE, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED, Command,
-                     Connection, Demand, Event, Fault, Request, only)
+from .record import (CALM, DONE, OPEN, REFUSED, STILL_OPEN, STORMS, TAKEN, TIDY, UNANSWERED,
+                     Command, Connection, Demand, Event, Fault, Request, only)
 
 
 @dataclass
@@ -44,7 +44,7 @@ class Life:
 class History:
     """Relies on names never being reused, and on no connection opening during a rollback.
 
-    Everything but `spoken` calls a disk by its first name.
+    Everything but `spoken` calls a disk by its first name. Storms' disks are left out.
     """
 
     def __init__(self, events: list[Event]) -> None:
@@ -52,7 +52,9 @@ class History:
                             for link in only(Connection, events)}
         self.requests = [request for request in only(Request, events)
                          if request.connection in self.connections]
-        self.spoken = sorted(only(Command, events), key=lambda command: command.start)
+        self.spoken = sorted((command for command in only(Command, events)
+                              if not any(word.startswith(STORMS) for word in command.words)),
+                             key=lambda command: command.start)
         self.commands = [replace(command, words=list(map(first_name, command.words)))
                          for command in self.spoken]
         ends = {demand.what: demand.end for demand in only(Demand, events)}

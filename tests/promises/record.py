@@ -20,6 +20,7 @@ STILL_OPEN = "or may yet be"
 NO_MANAGER = "no manager can serve"
 TAKEN, MISSING = "exists", "there is no"  # What the refusal of a name says.
 IMPORTING = "importing-"
+STORMS = "storm-"  # Of the disks of `bench storm`, which an outage can keep it from removing.
 LOOKALIKE = "importing-1@exporting-1"  # A user's disk and snapshot, which must stay.
 TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-(?!1\b)")
 IN_USE = "in use"

@@ -22,7 +22,7 @@ from .idler import Idler
 from .link import can_vanish
 from .network import Network
 from .pond import Pond
-from .record import CALM, DONE, IMPORTING, LOOKALIKE, Demand, Fault, Recorder, Shape
+from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
 from .site import Site
 from .storm import BYTES_A_DESKTOP, Storms
 
@@ -45,7 +45,7 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
             with _working(site, rng, True, *storms):
                 faults.play()
             if empty:
-                demand_empty(pond, [site.prefix, IMPORTING])
+                demand_empty(pond, [site.prefix, IMPORTING, STORMS])
     finally:
         pond.demand_alive(pond.names())
         pond.down()
