@@ -13,10 +13,12 @@ namespace {
 struct Findings {
   CheckReport& report;
   std::set<std::string> problems;
+  std::set<GroupId> damaged_groups;
 };
 
 Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
-                  CheckReport& report) {
+                  Findings& findings) {
+  CheckReport& report = findings.report;
   pb::CatchUpRequest request;
   request.set_node(node.id());
   request.set_group(group.id());
@@ -30,6 +32,7 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
     report.checked_bytes += reply.checked_bytes();
     report.mended_segments += reply.mended_segments();
     for (const pb::SegmentName& name : reply.damaged()) report.damaged.insert(pool::id_of(name));
+    if (!reply.damaged().empty()) findings.damaged_groups.insert(group.id());
     if (!reply.uncopied().empty() && !pool::is_verified(group, node.id(), reply.boot())) {
       throw Error(Code::kNoSpace, "its pool has no room for the copies that it lacks");
     }
@@ -42,17 +45,14 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
   }
 }
 
-Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
-  std::vector<GroupId> ids;
-  for (const pb::GroupView& view : peers.directory().view().groups()) {
-    ids.push_back(view.group().id());
-  }
+Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids,
+                  Findings& findings) {
   for (const GroupId id : ids) {
     const pb::GroupView* view = peers.directory().group(id);
     if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
     const pb::Group group = view->group();
     const Result<> checked = peers.is_up(node.id())
-                                 ? co_await attempt(check_copy(peers, node, group, findings.report))
+                                 ? co_await attempt(check_copy(peers, node, group, findings))
                                  : std::unexpected(Error(Code::kUnavailable, "it is down"));
     if (!checked) {
       findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
@@ -61,16 +61,25 @@ Task<> check_node(pool::Peers& peers, pb::Node node, Findings& findings) {
   }
 }
 
+Task<> check_groups(pool::Peers& peers, std::set<GroupId> ids, Findings& findings) {
+  std::vector<Task<>> nodes;
+  for (const pb::NodeView& view : peers.directory().view().nodes()) {
+    nodes.push_back(check_node(peers, view.node(), ids, findings));
+  }
+  co_await run_all(peers.env(), std::move(nodes));
+}
+
 }  // namespace
 
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
   Findings findings{.report = report};
-  std::vector<Task<>> nodes;
-  for (const pb::NodeView& view : directory.view().nodes()) {
-    nodes.push_back(check_node(peers, view.node(), findings));
-  }
-  co_await run_all(network.env(), std::move(nodes));
+  std::set<GroupId> all;
+  for (const pb::GroupView& view : directory.view().groups()) all.insert(view.group().id());
+  co_await check_groups(peers, std::move(all), findings);
+  // The good copy may be on a partner that was away, or has joined since.
+  report.damaged.clear();
+  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), findings);
   const Picture picture(directory.view(), {});
   for (const GroupState& group : picture.groups) {
     // Whether a group with no copy left held anything is for the maps to say.

@@ -333,6 +333,22 @@ TEST_F(RepairTest, CheckReadsAndMendsEveryCopy) {
   EXPECT_THAT(check().problems, Contains(HasSubstr("node0")));
 }
 
+TEST_F(RepairTest, CheckFindsTheGoodCopyOnAPartnerThatComesBackMeanwhile) {
+  start_cluster(2);
+  write_mebibytes(8);
+  for (const Written& written : committed) corrupt(nodes[0], written, 9);
+  nodes[1].process.pause();
+  world.run_for(2s);
+  // The first group is checked without the partner, and takes until it is back.
+  nodes[0].drive().read_latency = {200ms, 200ms};
+  TaskGroup waking(host.env());
+  waking.spawn([](Env& env, sim::Process& partner) -> Task<> {
+    co_await env.sleep(100ms);
+    partner.resume();
+  }(host.env(), nodes[1].process));
+  EXPECT_THAT(check().damaged, testing::IsEmpty());
+}
+
 TEST_F(RepairTest, CheckNeedsNoRoomForAPartnersGarbage) {
   add_node(16 * kMiB);
   add_node(64 * kMiB);
