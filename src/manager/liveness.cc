@@ -30,6 +30,13 @@ const Value* find_in(const std::map<Key, Value>& all, const Key& key) {
 
 }  // namespace
 
+bool Liveness::was_paused() const { return clock_.now() - ticked_ > kGap; }
+
+void Liveness::tick() {
+  if (was_paused()) started_ = clock_.now();
+  ticked_ = clock_.now();
+}
+
 void Liveness::hear(pb::Heartbeat heartbeat) {
   const Time now = clock_.now();
   if (heartbeat.has_log()) {

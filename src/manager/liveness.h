@@ -26,8 +26,11 @@ struct Heard {
 
 class Liveness {
  public:
-  explicit Liveness(const Scheduler& clock) : clock_(clock), started_(clock.now()) {}
+  explicit Liveness(const Scheduler& clock)
+      : clock_(clock), started_(clock.now()), ticked_(started_) {}
 
+  // To be called several times a second. A gap shows that this manager was paused.
+  void tick();
   void hear(pb::Heartbeat heartbeat);
   // Drops what is old, unless it is about one of these.
   void forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions);
@@ -43,8 +46,8 @@ class Liveness {
   bool host_up(SessionId session) const;
   // Whether another run of this host has just begun, and is about to take back its disks.
   bool is_restarting(const pb::Host& host) const;
-  // Whether this manager has run long enough to have heard everyone that it can.
-  bool settled() const { return clock_.now() - started_ >= kSilence; }
+  // Whether this manager has run long enough, with no pause, to have heard everyone that it can.
+  bool settled() const { return !was_paused() && clock_.now() - started_ >= kSilence; }
 
   // How long at least `count` nodes have been reporting without a gap.
   Duration witnessed_for(size_t count) const;
@@ -68,10 +71,12 @@ class Liveness {
   bool fresh(const Heard<Report>* heard) const {
     return heard != nullptr && clock_.now() - heard->last < kSilence;
   }
+  bool was_paused() const;
   bool is_witness(const Heard<pb::LogReport>& log) const;
 
   const Scheduler& clock_;
-  Time started_;
+  Time started_;  // or went on after a pause
+  Time ticked_;
   std::map<BootId, Heard<pb::LogReport>> logs_;
   std::map<BootId, Heard<pb::PoolReport>> pools_;
   std::map<SessionId, Heard<pb::HostReport>> hosts_;

@@ -106,6 +106,7 @@ bool Overview::add_changed_groups(pb::ClusterView& view, uint64_t since_tag) con
 
 Task<> Overview::keep_current() {
   for (Time forget_at = env_.now();; co_await roster_.changed().wait_until(env_.now() + kTick)) {
+    liveness_.tick();
     if (roster_.records().revision == 0) continue;
     update();
     if (env_.now() < forget_at) continue;

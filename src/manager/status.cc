@@ -194,8 +194,8 @@ Task<> Status::await_heartbeats(Time asked) {
   const Liveness& liveness = context_.liveness;
   // Each has either reported since, or been silent for long enough to count as down.
   const auto decided = [&](const auto* heard) {
-    if (heard == nullptr) return liveness.settled();
-    return heard->last >= asked || env.now() - heard->last >= kSilence;
+    if (heard != nullptr && heard->last >= asked) return true;
+    return liveness.settled() && (heard == nullptr || env.now() - heard->last >= kSilence);
   };
   const auto node_decided = [&](const pb::Node& node) {
     return decided(liveness.log(node.boot())) && decided(liveness.pool(node.boot()));
