@@ -45,5 +45,9 @@ hid the one case that matters: a storm comes in the morning, to caches that are 
 
 ## What remains
 
+This makes the stall rarer, and does not end it. The code as kept, in three storms of 20 s on unused memory, gave 8.3,
+11 and 2,064 ms. In the last, the hypervisor was also taking CPU. One storm in three on aged disks fell behind too, and two
+in three that lost a node. I did not watch their threads.
+
 The pool thread uses 60 to 70% of a core at 12,000 writes a second for each node, with a flat profile of which wake-ups
 and TCP are the largest parts. It is the first thread to saturate, and a second one for reads is the thing to try.
