@@ -131,9 +131,9 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     cluster = make_cluster(host_memory="2G")
     port = Port(cluster)
     names = ["idle", "awaiting", "full"]
-    for name in [*names, "d"]:
+    for name in [*names, "taken", "d"]:
         cluster.create(name, "40M")
-    gone = {name: port.open(port.uri(name)) for name in names}
+    gone = {name: port.open(port.uri(name)) for name in [*names, "taken"]}
     stopped = port.open(port.uri("d"))
     stopped.pwrite(data := os.urandom(32 * MIB), 0)
     cookie = stopped.aio_pread(buffer := nbd.Buffer(len(data)), 0)
@@ -143,18 +143,20 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     time.sleep(1)
     hear_only(gone["full"], longest=0)
     hear_only(gone["idle"], longest=0)
+    hear_only(gone["taken"], longest=0)
     vanish_before_a_reply(gone["awaiting"])
 
     time.sleep(60)
     with pytest.raises(nbd.Error):
         port.open(port.uri("awaiting"))
     time.sleep(20)
-    for name in names[1:]:
+    for name in names:
         assert port.open(port.uri(name)).pread(512, 0) == b"a" * 512
     # It may only have been out of reach, so it must not come back once another has had its disk.
-    assert cluster.read("idle", 0, 512, host="host1") == b"a" * 512
+    assert cluster.read("taken", 0, 512, host="host1") == b"a" * 512
+    assert cluster.json("disk", "info", "taken")["barred"] == ["host0"]
     with pytest.raises(nbd.Error, match="policy"):
-        port.open(port.uri("idle"))
+        port.open(port.uri("taken"))
     while not stopped.aio_command_completed(cookie):
         stopped.poll(-1)
     assert_same(buffer.to_bytearray(), data)
