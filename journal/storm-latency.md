@@ -82,6 +82,8 @@ Pools that were filled beforehand did better in storms of 10 s (write p99 about 
 900 desktops), and far worse in some of 20 s, with stalls of 0.1 to 1 s that also hit `baseline`. In one
 such stall the logs were under half full and no disk was being slowed. I took them for the hypervisor
 writing back. Stalls of that size later proved to come from [memory](first-touches.md), on sparse pools too.
+At 0e33c28 and 900 desktops, filled pools gave write p99s of 51, 150 and 1,409 ms, and `baseline` 7.6, 20 and 176. The floor
+had 1.8 to 2.3. Two later runs on filled pools and used memory gave 8.1 and 5.0.
 
 ## Comparing within one run
 
