@@ -1,13 +1,15 @@
 """Holds errors and acknowledgements against the faults and commands of their time."""
 
 import bisect
+import re
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, NO_HOST, NO_MANAGER, NO_SPACE, UNANSWERED, Fault, Shape, Storm
+from .outages import no_host, no_manager
+from .record import (DONE, ENDING, NO_HOST, NO_MANAGER, NO_SPACE, STORMS, UNANSWERED, Command,
+                     Fault, Shape, Storm)
 
-RESTART = 2.0  # A role that is started again does not serve at once.
-NEEDED = {NO_HOST: ("host",), NO_MANAGER: ("manager", "etcd")}  # The faults behind each refusal.
+WRONG = "wrong bytes"  # A storm that is cut short says so only on its standard error.
 
 
 def check_errors(history: History, findings: Findings) -> None:
@@ -32,17 +34,25 @@ def check_storm(storm: Storm, faults: list[Fault], findings: Findings) -> None:
     """Faults may keep it from booting, or fail its clones and snapshots. ENOSPC may end it."""
     findings.storms.append(storm)
     findings.checked[Promise.STORM] += storm.requests
-    for wrong in storm.wrong:
+    for wrong in storm.wrong or [remark for remark in storm.remarks if WRONG in remark]:
         findings.broken(Promise.STORM, wrong)
     booted = any(remark.startswith("storm: booting") for remark in storm.remarks)
-    harmed = [target for fault in faults for target in fault.targets
-              if fault.start < storm.end and storm.start < fault.end + RESTART]
-    excuses = [words for words, roles in NEEDED.items()
-               if not booted and any(target.startswith(roles) for target in harmed)]
+    excuses = [words for words, lost in ((NO_HOST, no_host), (NO_MANAGER, no_manager))
+               if not booted and lost(faults, storm.start, storm.end)]
     for failure in storm.failures:
         if not (failure.startswith(("clone", "snapshot ")) or failure.endswith(NO_SPACE)
                 or any(words in failure for words in excuses)):
             findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.end:.3f}", failure)
+
+
+def check_storms_left(commands: list[Command], storms: list[Storm], faults: list[Fault],
+                      findings: Findings) -> None:
+    """No more storms have left their disks than found wrong bytes, or ended in an outage."""
+    left = {name for command in commands if command.words[:3] == ["disk", "ls", STORMS]
+            for name in re.findall(rf"{STORMS}\w+", command.output)}
+    excused = sum(bool(storm.wrong) or no_manager(faults, storm.end, storm.end) for storm in storms)
+    if len(left) > excused:
+        findings.broken(Promise.SPACE, left, "were left, and only", excused, "had a reason")
 
 
 def check_copies(history: History, shape: Shape, findings: Findings) -> None:

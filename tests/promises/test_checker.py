@@ -323,6 +323,36 @@ def test_storm_gives_up_with_no_excuse(planted: bool, words: str, target: str, f
 
 
 @both
+@pytest.mark.parametrize("words, kind, enough, too_few", [
+    (NO_MANAGER, "freeze", "etcd0 etcd1", "etcd0"),
+    (NO_HOST, "cut", "host0 host1 from manager0", "host0 host1 from host0 host1"),
+    (NO_HOST, "cut", "host0 host1 from manager0", "node0 from host0 host1 manager0")])
+def test_storm_blames_a_small_fault(planted: bool, words: str, kind: str, enough: str,
+                                    too_few: str) -> None:
+    story = Story()
+    story.events += [Storm(1, 100, 110, failures=[words]),
+                     Fault("kill all", "etcd0 etcd1 etcd2 host0 host1".split(), 50, 51),
+                     Fault(kind, (too_few if planted else enough).split(), 90, 105)]
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_storm_that_is_cut_short_has_read_a_wrong_byte(planted: bool) -> None:
+    story = Story()
+    story.events.append(
+        Storm(1, 0, failures=[NO_SPACE], remarks=["storm: wrong bytes, first in b"] * planted))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_storm_leaves_its_disks(planted: bool) -> None:
+    story = Story()
+    story.command("disk ls storm- --json", output='[{"name": "storm-1f-0-image0"}]')
+    story.events += [Storm(1, 100, 110), Fault("kill", ["manager0"], 90, 105 if planted else 115)]
+    story.expect(Promise.SPACE, planted)
+
+
+@both
 @pytest.mark.parametrize("failure", ["a request to b failed: Input/output error", "it hung"])
 def test_storm_fails(planted: bool, failure: str) -> None:
     story = Story()

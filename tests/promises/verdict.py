@@ -3,13 +3,13 @@
 import dataclasses
 from collections.abc import Iterable
 
-from .answers import check_copies, check_errors, check_storm
+from .answers import check_copies, check_errors, check_storm, check_storms_left
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
 from .ledger import Ledger
 from .ownership import Ownership
-from .record import EMPTY, TIDY, Demand, Event, Fault, Shape, Storm, only
+from .record import EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
 from .upkeep import check_holds, check_idle_disks
 
 SKEW = 0.25  # Machines' clocks must agree within this.
@@ -32,6 +32,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
                 contents.check(life, fences)
         check_errors(history, findings)
         check_copies(history, shape, findings)
+        check_storms_left(only(Command, events), only(Storm, events), history.faults, findings)
         check_holds(history, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
