@@ -62,6 +62,10 @@ is also lifted once the share has risen to its bound, twice the busiest disk's s
 under overload stayed within 13% of the mean. Keeping the log emptier (17% live, not 22%) gave no clear gain (a p99 of 14 ms against 18,
 and 6.7 against 6.2), and by arithmetic costs 29% more commits.
 
+With 9,000 disks on 24 hosts, in two pairs of 60 s runs, the worst seconds were −17% to +22% and −14% to +23% before this
+change, and −25% to +29% and −14% to +9% after it. A run of 170 s after it reached +56%, in waves that began after the first
+minute. Neither rule acts while a log stays near its set point, so I take the waves for an older swing, but have not shown it.
+
 ## A few hogs never reach the log's limit
 
 Two hogs fill their own tails first, and then stop for a whole batch at a time. Holding such a disk

@@ -63,10 +63,11 @@ LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_RCVBUF, 0);
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_DETACH_FILTER, 0);
   while (info_of(*server).tcpi_retransmits == resent) co_await env.sleep(10ms);
-  // Older kernels drop such data without an answer.
+  const bool silent = co_await falls_silent(env, *server, 1500ms);
+  // Older kernels drop such data without an answer. A busy one may take a moment to give it.
   const tcp_info info = info_of(*server);
   const bool answered = info.tcpi_last_ack_recv < info.tcpi_last_data_sent + 1000;
-  EXPECT_EQ(co_await falls_silent(env, *server, 1500ms), !answered);
+  EXPECT_EQ(silent, !answered);
 }
 
 }  // namespace
