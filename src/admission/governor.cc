@@ -81,9 +81,9 @@ double Governor::release_speed(const LogState& log) {
     return grant_.share == 0 && last.time - next.time >= kShortestRise &&
            speed_since(next) > speed_since(samples_.front());
   };
-  for (; samples_.size() > 2; samples_.pop_front()) {
-    if (const Sample& next = samples_[1]; !suffices(next) && !is_idle(next) && !has_risen(next))
-      break;
+  while (samples_.size() > 2 &&
+         (suffices(samples_[1]) || is_idle(samples_[1]) || has_risen(samples_[1]))) {
+    samples_.pop_front();
   }
   return speed_since(samples_.front());
 }

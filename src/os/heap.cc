@@ -32,14 +32,13 @@ Heap::Heap(Scheduler& scheduler)
 void Heap::watch() {
   uint8_t* const end = program_break();
   touched_until_ = std::min(touched_until_, std::max(end, small_until_));
-  if (end > touched_until_ && !std::exchange(touching_, true)) tasks_.spawn(touch_top());
+  if (end > touched_until_ && tasks_.empty()) tasks_.spawn(touch_top());
 }
 
 Task<> Heap::touch_top() {
   uint8_t* const to = program_break();
   uint8_t* const from = std::max(std::exchange(touched_until_, to), to - kStepBytes);
   co_await workers_.run([this, from, to] { touch(from, to); });
-  touching_ = false;
 }
 
 // Only a hint, and harmless if the heap has shrunk meanwhile.

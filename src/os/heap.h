@@ -28,7 +28,6 @@ class Heap {
 
   uint8_t* const small_until_;  // a heap that stays below this is left alone
   uint8_t* touched_until_;
-  bool touching_ = false;
   std::atomic<bool> stopping_ = false;
   // Of its own, since on a busy machine a step can take long.
   Workers workers_{"heap", 1, Workers::Priority::kBackground};
