@@ -48,6 +48,12 @@ as the verdict falls. Pauses of 1, 2 and 20 s of all managers, all nodes or both
   hold back.
 - **Backing off by elapsed time.** After 20 s without etcd, the first order failed on a stale "etcd is down",
   and the next was 5 s away. The pause now grows with the number of tries, and any read ends an outage.
+- **An empty list for "I do not know".** After a power cut, a storm was told that no host was up, though all
+  were. I guessed that hosts reconnect more slowly than a new manager settles, and left it at that. The logs
+  showed them back in 0.2 s. It was etcd that took 4.5 s, and a manager that had never read it answered with an
+  empty roster, beside a problem that only `status` prints. Now it refuses, unless the caller says that it shows
+  problems. The guess was a second fault all the same: by arithmetic, TCP's retransmissions and our own timeouts
+  can keep a host away for 1.7 s, and a test with that gap fails at 1.5. So a new manager listens for 3 s.
 
 ## Not solved
 

@@ -60,4 +60,11 @@ inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x063
 // name.
 inline constexpr rpc::Method<pb::ResumeDeletionRequest, pb::AdminDone> kResumeDeletion{0x0635};
 
+// For those who show health and problems, and so can tell "unknown" from "none".
+inline pb::StatusRequest health_request() {
+  pb::StatusRequest request;
+  request.set_even_without_members(true);
+  return request;
+}
+
 }  // namespace millpond::admin

@@ -11,7 +11,7 @@ void show_status(Context& context) {
   context.patience = 1s;
   pb::ClusterStatus status;
   try {
-    status = context.call(admin::kStatus, {});
+    status = context.call(admin::kStatus, admin::health_request());
   } catch (const Error& error) {
     if (error.code() != Code::kUnavailable || !context.json) throw;
     // A monitor that reads the JSON learns of this outage as it does of any other.

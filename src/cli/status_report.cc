@@ -49,17 +49,13 @@ Json node_json(const pb::NodeStatus& node) {
           {"pool_address", node.pool_address()}};
 }
 
-}  // namespace
-
-void print_status(const pb::ClusterStatus& status) {
+void add_summary(Table& table, const pb::ClusterStatus& status) {
   uint64_t attached = 0;
   for (const pb::HostStatus& host : status.hosts()) attached += host.disks();
   const std::string degraded =
       status.degraded_bytes() == 0
           ? ""
           : fmt::format("; {} short of a copy", human_size(status.degraded_bytes()));
-  Table table({"", ""});
-  table.add({"Health", status.health()});
   table.add({"Nodes", up_text(status.nodes())});
   table.add({"Hosts", fmt::format("{}, with {} attached", up_text(status.hosts()),
                                   count_text(attached, "disk"))});
@@ -70,6 +66,14 @@ void print_status(const pb::ClusterStatus& status) {
   table.add({"Totals",
              fmt::format("{} written, {} destaged, {} cleaned", human_size(status.written_bytes()),
                          human_size(status.destaged_bytes()), human_size(status.cleaned_bytes()))});
+}
+
+}  // namespace
+
+void print_status(const pb::ClusterStatus& status) {
+  Table table({"", ""});
+  table.add({"Health", status.health()});
+  if (status.copies() != 0) add_summary(table, status);
   table.print();
   if (!status.problems().empty()) fmt::print("\n");
   print_problems(stdout, status);

@@ -72,7 +72,8 @@ class Watch {
 
   Task<> refresh(rpc::Network& network) {
     admin::Client client(network, config_.manager_addresses, 0s);
-    status_ = (co_await attempt(client.call(admin::kStatus, {}))).value_or(pb::ClusterStatus());
+    status_ = (co_await attempt(client.call(admin::kStatus, admin::health_request())))
+                  .value_or(pb::ClusterStatus());
   }
 
   // A host learns of a node a little after the managers do, and has no spare log until then.

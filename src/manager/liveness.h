@@ -15,6 +15,9 @@
 namespace millpond::manager {
 
 inline constexpr Duration kSilence = 1500ms;
+// By when every process has found a manager that is back. If that manager's machine was dark,
+// TCP's retransmissions alone can take longer than kSilence.
+inline constexpr Duration kReconnection = 3s;
 
 // The last report of one run of a process.
 template <class Report>
@@ -47,7 +50,7 @@ class Liveness {
   // Whether another run of this host has just begun, and is about to take back its disks.
   bool is_restarting(const pb::Host& host) const;
   // Whether this manager has run long enough, with no pause, to have heard everyone that it can.
-  bool settled() const { return !was_paused() && clock_.now() - started_ >= kSilence; }
+  bool settled() const { return !was_paused() && clock_.now() - started_ >= kReconnection; }
 
   // How long at least `count` nodes have been reporting without a gap.
   Duration witnessed_for(size_t count) const;

@@ -161,7 +161,8 @@ void Manager::add_routes() {
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
   router_.on(admin::kStatus, [this](const pb::StatusRequest& request) {
-    return request.hosts_only() ? status_.report_hosts() : status_.report();
+    return request.hosts_only() ? status_.report_hosts()
+                                : status_.report(request.even_without_members());
   });
 }
 

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kWarnBelowPercent = 20;
 constexpr size_t kNamesShown = 5;
+constexpr const char* kNoMembers =
+    "etcd does not answer, and has not since this manager started, so it knows no node or host";
 
 using pb::Problem;
 
@@ -131,12 +133,15 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
 
 }  // namespace
 
-Task<pb::ClusterStatus> Status::report() {
+Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   const Time asked = context_.env().now();
   std::optional<std::string> outage = context_.liveness.settled() ? store_.outage() : std::nullopt;
   if (!outage) {
     const Result<> refreshed = co_await attempt(context_.roster.refresh(kOperatorPatience));
     if (!refreshed) outage = store_.outage().value_or(refreshed.error().what());
+  }
+  if (context_.roster.records().revision == 0 && !even_without_members) {
+    throw Error(Code::kUnavailable, "{}; see `millpond status`", kNoMembers);
   }
   pb::ClusterStatus status;
   if (!outage) judge_etcd(status, co_await store_.members());
@@ -156,6 +161,7 @@ Task<pb::ClusterStatus> Status::report() {
         "start every member of etcd; for one that is lost, run `millpond metadata start-without "
         "NAME`");
   }
+  if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());
   status.set_etcd_up(!outage);
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());

@@ -38,7 +38,8 @@ Task<Observer::View> Observer::look(Duration memory) {
 }
 
 Task<> Observer::refresh_status() {
-  Result<pb::ClusterStatus> status = co_await attempt(client_.call(admin::kStatus, {}));
+  Result<pb::ClusterStatus> status =
+      co_await attempt(client_.call(admin::kStatus, admin::health_request()));
   if (status) {
     status_ = std::move(*status);
   } else {

@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kScrapePatience = 8s;
 
 Task<> add_cluster(Metrics& metrics, rpc::Caller& manager) {
-  const pb::ClusterStatus status = co_await manager.call(admin::kStatus, {}, kScrapePatience);
+  const pb::ClusterStatus status =
+      co_await manager.call(admin::kStatus, admin::health_request(), kScrapePatience);
   metrics.add("millpond_cluster", status);
   for (const char* health : {"ok", "degraded", "unavailable"}) {
     metrics.add_gauge("millpond_cluster_health", "1 for the health that `status` shows.",

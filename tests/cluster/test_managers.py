@@ -113,6 +113,14 @@ def test_attached_disks_carry_on_without_etcd_or_managers(cluster: Cluster) -> N
     exercise(cluster, "b")
 
 
+def test_a_manager_that_never_reached_etcd_gives_no_empty_list(cluster: Cluster) -> None:
+    cluster.kill("etcd0", "manager0")
+    cluster.start("manager0")
+    assert "etcd does not answer" in cluster.refused("host", "ls")
+    status = cluster.cli("status").stdout
+    assert "knows no node or host" in status and "0 of 0" not in status
+
+
 def test_a_backup_says_when_no_quorum_vouches_for_it(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
