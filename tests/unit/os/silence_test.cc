@@ -12,12 +12,15 @@ namespace {
 
 constexpr Duration kShortSilence = 300ms;
 
-// Its kernel drops whatever arrives, and so answers nothing.
-void vanish(const Stream& stream) {
+// Its kernel drops whatever arrives, and so answers nothing. False if the test is skipped instead.
+[[nodiscard]] bool vanish(const Stream& stream) {
   sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{.len = 1, .filter = &drop};
-  CHECK(setsockopt(Socket::fd_of(stream), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) ==
-        0);
+  const int fd = Socket::fd_of(stream);
+  if (setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0) return true;
+  CHECK(errno == EPERM || errno == EACCES);
+  [] { GTEST_SKIP() << "this kernel lets only root filter a TCP socket"; }();
+  return false;
 }
 
 tcp_info info_of(const Stream& stream) {
@@ -34,7 +37,7 @@ Task<bool> falls_silent(Env& env, const Stream& stream, Duration within) {
 
 LOOP_TEST(Silence, IsNoticedWithDataInFlight) {
   const auto [client, server] = co_await connect_pair(env);
-  vanish(*client);
+  if (!vanish(*client)) co_return;
   server->write(Bytes::zeros(1));
   EXPECT_TRUE(co_await falls_silent(env, *server, 60s));
 }
@@ -56,7 +59,7 @@ LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
   co_await env.sleep(200ms);
   server->write(Bytes::zeros(16 * kKiB));
   co_await env.sleep(200ms);
-  vanish(*client);
+  if (!vanish(*client)) co_return;
   server->write(Bytes::zeros(8 * kKiB));
   while (info_of(*server).tcpi_retransmits < 3) co_await env.sleep(10ms);
   const int resent = info_of(*server).tcpi_retransmits;
