@@ -32,7 +32,7 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
   Env& env = network.env();
   const bool live = !context.json && !arguments.count && isatty(STDOUT_FILENO) != 0;
   const uint32_t count = arguments.count.value_or(1);
-  const auto interval = std::chrono::duration_cast<Duration>(arguments.seconds * 1s);
+  const Duration interval = from_seconds(arguments.seconds);
   monitor::Observer observer(network, context.config().manager_addresses);
   for (uint32_t shown = 0; live || count == 0 || shown < count; ++shown) {
     if (shown != 0) co_await env.sleep(interval);
