@@ -53,7 +53,7 @@ void remove_images(const CephPool& handle, const std::string& prefix) {
 }
 
 // librbd's calls block, so they are offloaded.
-class RbdSite final : public Site {
+class RbdSite final : public Site, public DiskMaker {
  public:
   RbdSite(Env& env, const std::string& pool, int order)
       : env_(env), pool_(open_pool(pool)), order_(order) {}
@@ -63,6 +63,8 @@ class RbdSite final : public Site {
                          return open_image(pool, address);
                        }));
   }
+
+  DiskMaker* maker() override { return this; }
 
   Task<> create(std::string name, uint64_t size) override {
     return env_.offload([pool = pool_, name, size, order = order_]() mutable {

@@ -34,7 +34,7 @@ Request naming(const Site::Names& names) {
   return request;
 }
 
-class ClusterSite final : public Site {
+class ClusterSite final : public Site, public DiskMaker {
  public:
   ClusterSite(Env& env, std::shared_ptr<const Setting> setting)
       : setting_(std::move(setting)),
@@ -111,6 +111,8 @@ class ClusterSite final : public Site {
     }
     return running;
   }
+
+  DiskMaker* maker() override { return this; }
 
   Task<> create(std::string name, uint64_t size) override {
     pb::CreateDiskRequest request;

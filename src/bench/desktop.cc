@@ -111,13 +111,13 @@ Task<> Desktop::write(Drive& drive, Range range) {
   ledger_.acknowledge(version);
 }
 
-Task<> Desktop::take_snapshot(Env& env, Site& site) {
+Task<> Desktop::take_snapshot(Env& env, DiskMaker& maker) {
   Snapshot snapshot{name_ + "@storm", ledger_.open_window()};
   const Time began = env.now();
   TaskGroup watch(env);
   watch.spawn(report_when_overdue(env, snapshot.name));
   const Result<> taken =
-      co_await attempt(with_timeout(env, kHopeless, site.snapshot(snapshot.name)));
+      co_await attempt(with_timeout(env, kHopeless, maker.snapshot(snapshot.name)));
   if (!taken) {
     // Its host may just have been killed. That costs no guest anything, so the storm goes on.
     tally_.failures.add(fmt::format("snapshot {}: {}", snapshot.name, taken.error().what()));

@@ -37,7 +37,7 @@ class Desktop {
   // finished.
   Task<> boot_closed_loop(const Stage& stage, Drive& drive);
   // May overlap a boot.
-  Task<> take_snapshot(Env& env, Site& site);
+  Task<> take_snapshot(Env& env, DiskMaker& maker);
 
   // Checks every block that the desktop has ever written, on its disk or on one of its snapshots.
   Task<> read_back(Env& env, Drive& drive, const Snapshot* snapshot = nullptr);

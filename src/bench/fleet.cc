@@ -69,8 +69,8 @@ Task<> Fleet::for_each(size_t count, Job job) {
 
 Task<> Fleet::prepare() {
   const Options& options = plan_.options;
-  if (Site::Names disks = site_.given_disks(); !disks.empty()) {
-    co_await adopt(std::move(disks));
+  if (site_.maker() == nullptr) {
+    co_await adopt(site_.given_disks());
   } else {
     design_images(options.image_size);
     progress_(fmt::format("making {} images of {}, each with {} of data", plan_.images,
@@ -134,19 +134,19 @@ Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
 Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
   if (!plan_.makes(image)) co_return;
   const std::string name = plan_.image_name(image);
-  co_await site.create(name, images_[image].size());
+  co_await site.maker()->create(name, images_[image].size());
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
     co_await write_image(env, drive, images_[image]);
   }
   co_await site.detach({name});
-  co_await site.snapshot(plan_.golden_snapshot(image));
+  co_await site.maker()->snapshot(plan_.golden_snapshot(image));
 }
 
 // `witness` stands for an image. The clone is made for this alone.
 Task<> Fleet::rehearse(Env& env, Site& site, Desktop& witness) {
   const std::string stem = witness.name().substr(0, witness.name().find('@')) + "-rehearsal";
-  const std::string name = (co_await site.clone(witness.name(), stem, 1)).at(0);
+  const std::string name = (co_await site.maker()->clone(witness.name(), stem, 1)).at(0);
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
     co_await witness.rehearse(env, drive);
@@ -174,7 +174,7 @@ Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
   const std::string stem = fmt::format("{}desk{}", plan_.prefix(), image);
   while (true) {
     Result<Site::Names> names =
-        co_await attempt(site_.clone(plan_.golden_snapshot(image), stem, count));
+        co_await attempt(site_.maker()->clone(plan_.golden_snapshot(image), stem, count));
     const bool another_shard_is_at_it = !names && names.error().code() == Code::kNotFound &&
                                         !plan_.makes(image) &&
                                         env_.unix_seconds() < plan_.options.start_at;
@@ -186,11 +186,11 @@ Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
 Task<> Fleet::age(Env& env, Site& site, size_t seat) {
   Desktop& desktop = desktops_[seat];
   const std::string& name = desktop.name();
-  const uint32_t snapshots = site.given_disks().empty() ? plan_.options.aged_snapshots : 0;
+  const uint32_t snapshots = site.maker() != nullptr ? plan_.options.aged_snapshots : 0;
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.other_host_of(seat)));
     for (uint32_t round = 0; round <= snapshots; ++round) {
-      if (round > 0) co_await site.snapshot(fmt::format("{}@age{}", name, round));
+      if (round > 0) co_await site.maker()->snapshot(fmt::format("{}@age{}", name, round));
       co_await desktop.age(env, drive, plan_.options.aged_bytes / (snapshots + 1));
     }
   }
@@ -212,8 +212,8 @@ Task<> Fleet::attach(size_t first_seat) {
 Task<Duration> Fleet::stamp_clones() {
   const uint32_t image = plan_.options.shard % plan_.images;
   const Time began = env_.now();
-  const Site::Names names =
-      co_await site_.clone(plan_.golden_snapshot(image), plan_.prefix() + "clone", plan_.clones);
+  const Site::Names names = co_await site_.maker()->clone(plan_.golden_snapshot(image),
+                                                          plan_.prefix() + "clone", plan_.clones);
   const Duration took = env_.now() - began;
   const size_t step = ceil_div(names.size(), kClonesReadBack);
   for (size_t i = 0; i < names.size(); i += step) add_witness(names[names.size() - 1 - i], image);
@@ -253,7 +253,9 @@ Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t seat, std::string h
     // A snapshot is read either as it is or through a clone. Half go each way.
     std::string name = snapshot.name;
     if (plan_.seats[seat].seed % 2 == 0) {
-      const auto copy = [&] { return site.clone(snapshot.name, desktop.name() + "-copy", 1); };
+      const auto copy = [&] {
+        return site.maker()->clone(snapshot.name, desktop.name() + "-copy", 1);
+      };
       name = (co_await patiently<Site::Names>(env, copy)).at(0);
     }
     Drive frozen(env, site, name, co_await attach_one(env, site, name, host));

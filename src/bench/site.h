@@ -44,8 +44,21 @@ struct NodeCounters {
   uint64_t pool_written_bytes = 0;
 };
 
-// Disks are named DISK, and snapshots DISK@SNAPSHOT. The calls with a body suit storage that has no
-// hosts, where a disk's address is its name.
+// Disks are named DISK, and snapshots DISK@SNAPSHOT.
+class DiskMaker {
+ public:
+  virtual ~DiskMaker() = default;
+
+  virtual Task<> create(std::string name, uint64_t size) = 0;
+  virtual Task<> snapshot(std::string name) = 0;
+  // Gives the new names, which begin with `stem`.
+  virtual Task<std::vector<std::string>> clone(std::string snapshot, std::string stem,
+                                               uint32_t count) = 0;
+  // Removes the disks whose names begin with `prefix`, and their snapshots.
+  virtual Task<> remove_all(std::string prefix) = 0;
+};
+
+// The calls with a body suit storage that has no hosts, where a disk's address is its name.
 class Site {
  public:
   using Names = std::vector<std::string>;
@@ -54,14 +67,9 @@ class Site {
 
   virtual Task<std::unique_ptr<Link>> connect(std::string address) = 0;
 
-  // Empty if the storm can make disks, with the next four calls. Else the disks that it must use.
+  // Null if the storm cannot make disks here, and must use the given ones.
+  virtual DiskMaker* maker() = 0;
   virtual Names given_disks() const { return {}; }
-  virtual Task<> create(std::string name, uint64_t size) = 0;
-  virtual Task<> snapshot(std::string name) = 0;
-  // Gives the new names, which begin with `stem`.
-  virtual Task<Names> clone(std::string snapshot, std::string stem, uint32_t count) = 0;
-  // Removes the disks whose names begin with `prefix`, and their snapshots.
-  virtual Task<> remove_all(std::string prefix) = 0;
 
   // Those that are up and that this machine can reach.
   virtual Task<Names> hosts() { co_return {}; }

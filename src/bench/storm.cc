@@ -44,7 +44,7 @@ Task<Report> Storm::run() {
 }
 
 Task<> Storm::clean_up() {
-  if (!fleet_ || !site_->given_disks().empty()) co_return;
+  if (!fleet_ || site_->maker() == nullptr) co_return;
   const Incidents wrong = fleet_->tally().wrong_reads;
   // A storm that stopped early has no report to say so.
   if (wrong.count > 0) progress_("wrong bytes, first in " + wrong.first.front());
@@ -53,7 +53,7 @@ Task<> Storm::clean_up() {
     co_return;
   }
   progress_("removing the disks");
-  co_await site_->remove_all(plan_->prefix());
+  co_await site_->maker()->remove_all(plan_->prefix());
 }
 
 uint64_t Storm::choose_seed() {
@@ -109,7 +109,7 @@ Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
 
 Task<> Storm::snapshot_at(Env& env, Site& site, Desktop& desktop, Time time) {
   co_await env.sleep_until(time);
-  co_await desktop.take_snapshot(env, site);
+  co_await desktop.take_snapshot(env, *site.maker());
 }
 
 // Sets the start once every desktop is connected, and returns at the start.
@@ -188,7 +188,7 @@ Latencies Storm::in_second(size_t second) const {
 void Storm::sum_up() {
   report_.seed = plan_->seed;
   report_.closed_loop = options_.closed_loop;
-  report_.booted_before = options_.booted_before && site_->given_disks().empty();
+  report_.booted_before = options_.booted_before && site_->maker() != nullptr;
   report_.aged_bytes = options_.aged_bytes;
   report_.images = plan_->images;
   report_.desktops = plan_->seats.size();

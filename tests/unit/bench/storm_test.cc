@@ -89,7 +89,7 @@ class MemoryLink final : public Link {
 };
 
 // An address is HOST/NAME.
-class MemorySite final : public Site {
+class MemorySite final : public Site, public DiskMaker {
  public:
   MemorySite(Env& env, Storage& storage) : env_(env), storage_(storage) {}
 
@@ -100,6 +100,8 @@ class MemorySite final : public Site {
     co_return std::make_unique<MemoryLink>(env_, storage_, address.substr(0, slash),
                                            storage_.disks.at(address.substr(slash + 1)));
   }
+
+  DiskMaker* maker() override { return this; }
 
   Task<> create(std::string name, uint64_t /*size*/) override {
     storage_.disks[name] = std::make_shared<Sectors>();
