@@ -6,11 +6,10 @@ from __future__ import annotations
 import argparse
 import re
 import statistics
-import subprocess
 import sys
 from collections import defaultdict
-from typing import Iterable
 
+from followed_storm import follow_storm
 from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster
 
 SECOND = re.compile(r"(\d+) s +\d+ writes, p99 +([\d.]+) ms +\d+ reads, p99 +([\d.]+) ms")
@@ -19,23 +18,34 @@ REPAIR_DELAY = 6
 SECONDS = 40
 
 
-def report(cluster: Cluster, progress: Iterable[str]) -> None:
-    phases = defaultdict(list)
-    degraded = most = 0
-    for second in filter(None, map(SECOND.search, progress)):
+class Watch:
+    """Kills the node, and sorts the storm's seconds by the phase of the repair."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.phases: dict[str, list[tuple[float, float]]] = defaultdict(list)
+        self.degraded = self.most = 0
+
+    def on_progress(self, line: str) -> None:
+        second = SECOND.search(line)
+        if second is None:
+            return
         if int(second[1]) == KILL_AT:
-            cluster.kill("node3")
+            self.cluster.kill("node3")
         # The node's death is not its repair.
         if not KILL_AT + 2 < int(second[1]) <= SECONDS:
-            continue
-        was_degraded, degraded = degraded, cluster.status()["pool"]["degraded_bytes"]
-        most = max(most, degraded)
-        phase = "before" if degraded == most else "during" if was_degraded else "after"
-        phases[phase].append((float(second[2]), float(second[3])))
-    print(f"{most // MIB} MiB to repair. Each second's p99 in ms: the median, and the worst")
-    for phase, seconds in phases.items():
-        writes, reads = (f"{statistics.median(p99):.1f}, {max(p99):.1f}" for p99 in zip(*seconds))
-        print(f"{phase:6} {len(seconds):2} s   writes {writes}   reads {reads}")
+            return
+        was_degraded, self.degraded = self.degraded, self.cluster.status()["pool"]["degraded_bytes"]
+        self.most = max(self.most, self.degraded)
+        phase = "before" if self.degraded == self.most else "during" if was_degraded else "after"
+        self.phases[phase].append((float(second[2]), float(second[3])))
+
+    def report(self) -> None:
+        mib = self.most // MIB
+        print(f"{mib} MiB to repair. Each second's p99 in ms: the median, and the worst")
+        for phase, seconds in self.phases.items():
+            writes, reads = (f"{statistics.median(p):.1f}, {max(p):.1f}" for p in zip(*seconds))
+            print(f"{phase:6} {len(seconds):2} s   writes {writes}   reads {reads}")
 
 
 def main() -> None:
@@ -46,13 +56,11 @@ def main() -> None:
         cluster.up(nodes=4, hosts=hosts, log_size="512M", repair_delay=f"{REPAIR_DELAY}s")
         size = ["--desktops", str(30 * hosts), "--seconds", str(SECONDS)]
         command = [str(BUILD / "millpond"), "bench", "storm", *size]
-        with subprocess.Popen(
-            command, env=cluster.env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
-        ) as storm:
-            assert storm.stderr is not None
-            report(cluster, storm.stderr)
-        if storm.returncode != 0:
-            sys.exit("the storm failed, or read a wrong byte")
+        watch = Watch(cluster)
+        ended = follow_storm(command, cluster.env, watch.on_progress)
+        watch.report()
+        if ended.returncode != 0:
+            sys.exit(f"the storm failed, or read a wrong byte: {ended.stderr}")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ from __future__ import annotations
 import json
 import os
 import re
-import subprocess
 import tempfile
 import time
 from contextlib import contextmanager
@@ -14,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Callable, Iterator, Sequence
 
+from followed_storm import follow_storm
 from procfs import device_under, task
 
 from .fio import Result, fio
@@ -51,22 +51,17 @@ class Row:
 
 
 def run_storm(store: Store, size: list[str], extra: list[str], kill_after: float | None) -> Any:
-    with store.running(size), tempfile.TemporaryFile("w+") as report:
+    def on_progress(line: str) -> None:
+        if kill_after is not None and line.startswith("storm: booting"):
+            time.sleep(kill_after)
+            store.kill_servers()
+
+    with store.running(size):
         command = [*store.storm_command(), *size, *extra, "--keep", "--json"]
-        with subprocess.Popen(
-            command, stdout=report, stderr=subprocess.PIPE, text=True, env=os.environ | store.env
-        ) as storm:
-            assert storm.stderr is not None
-            line = ""
-            for line in storm.stderr:
-                if kill_after is not None and line.startswith("storm: booting"):
-                    time.sleep(kill_after)
-                    store.kill_servers()
-        report.seek(0)
-        text = report.read()
-    if not text:
-        raise Failure(f"the storm stopped: {line.strip()}")
-    result = json.loads(text)
+        ended = follow_storm(command, os.environ | store.env, on_progress)
+    if not ended.stdout:
+        raise Failure(f"the storm stopped: {ended.stderr}")
+    result = json.loads(ended.stdout)
     if not result["right"]:
         raise Failure(f"WRONG BYTES: {result['tally']['wrong_reads']}")
     return result
