@@ -1,5 +1,7 @@
 #include "cleaner/audit.h"
 
+#include <set>
+
 #include "cleaner/executor.h"
 #include "cleaner/liveness.h"
 #include "io/task_group.h"
@@ -45,10 +47,8 @@ Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
     } else if (stored == inventory.segments.end() || stored->id != segment ||
                stored->group != use.group) {
       fault = "is missing";
-    } else if (suspects.damaged.contains(segment)) {
-      fault = "has blocks that are damaged in every copy within reach";
-    } else if (suspects.doubtful.contains(segment)) {
-      fault = co_await suspects.doubtful.at(segment)();
+    } else if (suspects.contains(segment)) {
+      fault = co_await suspects.at(segment)();
     }
     if (fault.empty()) continue;
     report(fmt::format("segment {:016x}.{}.{} of group {} {}", segment.layer, segment.term,

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -22,12 +21,9 @@ struct Options {
   uint64_t page_cache_bytes = 256 * kMiB;
 };
 
-// Segments that may be garbage, and are at fault only if a map names them.
-struct Suspects {
-  std::set<pool::SegmentId> damaged;
-  // Each is asked once its segment is known to be committed, and says what is wrong, if anything.
-  std::map<pool::SegmentId, std::function<Task<std::string>()>> doubtful;
-};
+// Segments that may be garbage, and are at fault only if a map names them. Each is asked once its
+// segment is known to be committed, and says what is wrong, if anything.
+using Suspects = std::map<pool::SegmentId, std::function<Task<std::string>()>>;
 
 struct MapReport {
   uint64_t layers = 0;

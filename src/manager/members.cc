@@ -196,10 +196,15 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
   const pb::ClusterView before_walk = context.overview.directory().view();
-  cleaner::Suspects suspects{.damaged = std::move(copies.damaged)};
+  cleaner::Suspects suspects;
   for (const auto& [segment, lack] : copies.uncopied) {
-    suspects.doubtful[segment] = [&] {
+    suspects[segment] = [&] {
       return repair::fault_of(context.network, context.overview.directory(), segment, lack);
+    };
+  }
+  for (const pool::SegmentId segment : copies.damaged) {
+    suspects[segment] = []() -> Task<std::string> {
+      co_return "has blocks that are damaged in every copy within reach";
     };
   }
   const cleaner::MapReport maps = co_await context.cleaner.check_maps(std::move(suspects));
