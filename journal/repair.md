@@ -119,3 +119,10 @@ Room also covers an empty node among full ones of its size. Nodes with equal roo
 enough alone: with destage limited to 12 MiB/s, real clusters still stopped early in 2 runs of 10, once at 172 MiB. A
 node is in a pair at most once, so weights in proportion to room give the large one a third of the copies, not two
 fifths. With odds, 8 runs of 8 reached 188 MiB, against 6 of 10 before either change.
+
+## Room that writers cannot use
+
+A node that was added to a full pool had no partner with room, so writes were refused until rebalancing began. Its wait
+of 10 s is for imbalances that writers even out, and they cannot even out this one. In simulated time, with three full
+nodes of 64 MiB and four seeds, 8 MiB could be written 11.0 to 11.2 s after a fourth was added. Without the wait it took
+1.1 s. The wait is skipped only if a quarter of the room is of no use, since with two failure domains a little always is.

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "io/task_group.h"
+#include "pool/space.h"
 #include "repair/plan.h"
 #include "repair/settle.h"
 
@@ -16,6 +17,17 @@ constexpr Duration kMaxInterval = 1s;
 // Writers even out a passing imbalance by themselves.
 constexpr Duration kRebalanceAfter = 10s;
 constexpr Duration kMaxRetryPause = 10s;
+
+// Whether much of the pool's room is where too few failure domains share it. Writers cannot even
+// that out, and will be refused when the rest is gone.
+bool has_stranded_room(const pb::ClusterView& view) {
+  uint64_t all = 0;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (node.up()) all += pool::room_on(node, pool::Purpose::kDestage);
+  }
+  const std::optional<uint64_t> usable = pool::destage_room(view);
+  return usable && *usable * view.copies() < all / 4 * 3;
+}
 
 class Maintainer {
  public:
@@ -57,7 +69,7 @@ class Maintainer {
 
   Task<> act(std::set<NodeId> overdue) {
     Plan plan = make_plan(Picture(view(), options_.reports(), overdue),
-                          env_.now() > last_even_ + kRebalanceAfter);
+                          env_.now() > last_even_ + kRebalanceAfter || has_stranded_room(view()));
     if (!plan.uneven) last_even_ = env_.now();
     std::erase_if(
         jobs_, [&](const auto& job) { return std::ranges::count(plan.to_settle, job.first) == 0; });

@@ -1,3 +1,4 @@
+#include "pool/space.h"
 #include "pool/writer.h"
 #include "repair/settle.h"
 #include "unit/pool/rig.h"
@@ -251,6 +252,16 @@ TEST_F(RepairTest, AnAddedNodeGetsItsShare) {
   const Revision revision = store.revision();
   world.run_for(1min);
   EXPECT_EQ(store.revision(), revision);
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, RoomThatWritersCannotUseIsSharedOutAtOnce) {
+  start_cluster(3);
+  write_mebibytes(78);
+  add_node();
+  // Until groups move to it, the new node has no partner with room.
+  wait_until([this] { return pool::destage_room(directory.view()) > 16 * kMiB; }, 3s);
+  wait_until_whole();
   expect_all_copies();
 }
 
