@@ -42,8 +42,12 @@ Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
   co_return std::move(*present);
 }
 
+bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
+  return disk.intent() == intent && disk.name() == name;
+}
+
 void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
-  if (intent == 0 || (disk.intent() == intent && disk.name() == name)) return;
+  if (intent == 0 || is_made_by(disk, name, intent)) return;
   throw Error(Code::kNotFound, "{} is no longer the disk that this command made", name);
 }
 

@@ -20,6 +20,8 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
 // The present record of a resolved disk. Throws kNotFound if it has been removed.
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
 
+// Whether `disk` is still the one that the command `intent` made under `name`.
+bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
 // Unless `intent` is zero, throws kNotFound if `disk` is not the one that it made under `name`.
 void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
 

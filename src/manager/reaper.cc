@@ -7,6 +7,7 @@
 #include "admin/renewal.h"
 #include "base/probe.h"
 #include "manager/converge.h"
+#include "manager/lookup.h"
 #include "manager/release.h"
 
 namespace millpond::manager {
@@ -50,7 +51,7 @@ Task<bool> try_reap(Context& context, const Mark& seen) {
       transaction.erase(named);
     }
   } else if (const auto disk = co_await reader.get(meta::disks() / mark.disk());
-             disk && disk->record.intent() == mark.intent() && disk->record.name() == mark.name()) {
+             disk && is_made_by(disk->record, mark.name(), mark.intent())) {
     probe("manager.reaping_disk");
     co_return co_await try_erase_disk(context, reader, *disk, std::move(transaction));
   }
