@@ -9,6 +9,8 @@ namespace millpond::manager {
 namespace {
 
 bool is_served(const Context& context, const pb::Disk& disk) {
+  // An owner that this manager has yet to hear may have a client.
+  if (!context.liveness.settled()) return !disk.owner().empty();
   const pb::Host* owner = context.roster.host(disk.owner());
   return owner != nullptr && context.liveness.host_up(owner->session()) &&
          !context.hosts.is_silent(owner->session());

@@ -55,5 +55,20 @@ TEST_P(NewManager, WithoutEtcdGivesItsHealthAndNoList) {
   EXPECT_FALSE(status.etcd_up());
 }
 
+TEST_P(NewManager, TakesNoDiskFromAnOwnerThatItHasYetToHear) {
+  wires.cut(host(0), manager());
+  world.run_for(100ms);
+  manager().pause();
+  world.run_for(5s);
+  manager().resume();
+  TaskGroup healing(stage.env);
+  healing.spawn(after(1s, [this] { wires.heal_all(); }));
+  pb::AttachRequest request;
+  request.add_names("d");
+  const pb::Outcome outcome = command(admin::kAttach, request).outcomes(0);
+  EXPECT_EQ(outcome.error(), "");
+  EXPECT_EQ(outcome.host(), host(0).name());
+}
+
 }  // namespace
 }  // namespace millpond::host
