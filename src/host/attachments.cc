@@ -25,6 +25,17 @@ meta::Withdrawals withdrawals_of(const pb::DetachOrder& order) {
   return order.has_withdrawals() ? meta::Withdrawals(order.withdrawals()) : std::nullopt;
 }
 
+Error in_use(const pb::Disk& disk, const pb::DetachOrder& order) {
+  if (order.overtaken()) {
+    return {Code::kBusy,
+            "disk {} changed hands during the command, and is in use on {}. To cut that client "
+            "off, run it again",
+            disk.name(), disk.owner()};
+  }
+  return {Code::kBusy, "disk {} is in use on {}. Stop its client there first", disk.name(),
+          disk.owner()};
+}
+
 }  // namespace
 
 void Attachments::add_figures(pb::Figures& figures) const {
@@ -131,8 +142,7 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   if (refused()) {
     // The refusal must not come from an owner that has been replaced without knowing it.
     co_await disk.refresh();
-    throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first",
-                disk.record().name(), context_.host);
+    throw in_use(disk.record(), order);
   }
   // Before the client is cut off: if this commit failed after that, the next try would see none.
   const bool evicts = (connected() || attachment->awaits_client) && attachment->serving();

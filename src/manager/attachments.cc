@@ -43,6 +43,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
     if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
       order = takeover_of(disk);
     }
+    order.set_forced(request.force());
     order.set_unbar_before(attachment.seen->term());
     co_await give_order(context, host, control::kAttach, order);
     begun = true;
@@ -73,8 +74,8 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, bool& begun) 
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
   if (disk.owner().empty()) co_return true;
-  const Clients clients = force && disk.term() == seen.term() ? Clients::kCutOff : Clients::kRefuse;
-  if (co_await release(context, disk, clients)) begun = true;
+  const Clients forced = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
+  if (co_await release(context, disk, force ? forced : Clients::kRefuse)) begun = true;
   co_return false;
 }
 

@@ -27,7 +27,8 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order;
   order.set_disk(disk.id());
-  order.set_force(clients != Clients::kRefuse);
+  order.set_overtaken(clients == Clients::kSpare);
+  order.set_force(clients == Clients::kCutOff || clients == Clients::kBar);
   order.set_bar(clients == Clients::kBar);
   order.set_term(disk.term());
   co_await give_order(context, disk.owner(), control::kDetach, order);

@@ -13,6 +13,7 @@ Task<bool> rescue(Context& context, pb::Disk disk);
 // What becomes of a client of a disk that is to be released.
 enum class Clients : uint8_t {
   kRefuse,  // with kBusy
+  kSpare,   // likewise, though the command was forced: the disk has changed hands since it began
   kCutOff,
   kBar,  // the contents are about to change, and the client must not reconnect to them
 };

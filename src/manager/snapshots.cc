@@ -119,10 +119,9 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
   if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
   if (!disk.owner().empty()) {
-    const bool evicts = force && disk.term() == seen.term();
-    if (co_await release(context, disk, evicts ? Clients::kBar : Clients::kRefuse) && evicts) {
-      begun = true;
-    }
+    const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
+    const Clients clients = force ? forced : Clients::kRefuse;
+    if (co_await release(context, disk, clients) && clients == Clients::kBar) begun = true;
     co_return false;
   }
   meta::Transaction transaction(context.meta);

@@ -60,6 +60,33 @@ TEST_P(Refusals, AreOtherwisePlain) {
               testing::EndsWith("Stop its client there first"));
 }
 
+TEST_P(Refusals, OfForceThatCameTooLateSayToRepeatIt) {
+  snapshot("d@s");
+  pb::HelloRequest greeting;
+  greeting.set_want_revision(true);
+  const pb::HelloReply hello = command(admin::kHello, greeting);
+  attach(2, /*force=*/true);
+  client = open(2);
+  const auto expect_advice = [&](auto method, auto request) {
+    request.add_names("d");
+    request.set_force(true);
+    request.mutable_intent()->set_id(1);
+    request.mutable_intent()->set_revision(hello.revision());
+    request.mutable_intent()->set_era(hello.era());
+    rpc::Caller& peer = stage.network.peer(manager().name() + ":1");
+    EXPECT_THAT(world.run(stage.process, peer.call(method, request, kPatience)).outcomes(0).error(),
+                testing::EndsWith("in use on host2. To cut that client off, run it again"));
+  };
+  expect_advice(admin::kDetach, pb::DetachRequest());
+  pb::AttachRequest move;
+  move.set_host(host(1).name());
+  expect_advice(admin::kAttach, move);
+  pb::ResetRequest reset;
+  reset.set_snapshot("d@s");
+  expect_advice(admin::kReset, reset);
+  client->write(0, 1);
+}
+
 TEST_P(Refusals, OfAnAttachThatLiftedABarAreLeftOpen) {
   attach(1, /*force=*/true);
   ASSERT_EQ(record().barred_size(), 1);
