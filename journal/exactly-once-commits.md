@@ -90,6 +90,10 @@ has none, and an attach of many disks would cut itself short again and again. Th
 withdrawals instead. A request names the count, the asker raises it before it gives up, and the owner's commit
 checks it. If the asker finds the disk let go already, it takes it.
 
-Two orders carry no era. A takeover from a silent owner is what failover would do anyway: a late one costs a
-reconnection, and leaves the old host displaced but not barred. A rename's order only keeps the owner from opening
-the disk by that name while the metadata is out of reach.
+A command's takeover from a silent owner had no era at first, since failover would do the same. But failover can wait
+30 s, and in a staged test the order cut off the client of an owner that had come back, after its `disk detach` had
+failed. It now has one. Failover's own order has none: a late one costs a reconnection, and bars nobody.
+
+A rename's order keeps the owner from opening the disk by its old name while the metadata is out of reach. That held
+for as long as the disk stayed there, even if the rename failed or was undone, so a VM could not reconnect in an outage.
+The order now has an era, and names the revision that the rename's commit expects. Any later record has a true name.

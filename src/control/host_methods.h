@@ -15,7 +15,7 @@ inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
 inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
 // The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
-// From now on the owner, when it cannot ask the metadata, does not open the disk under that name.
+// Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
 inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};

@@ -1,8 +1,8 @@
 // A disk on this host, from the first attempt to get it until it has gone, and its clients.
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
 
 #include "disk/disk.h"
 #include "host/migration.h"
@@ -18,7 +18,8 @@ struct Attachment {
   bool yielded = false;
   uint64_t arrived_by = 0;  // the migration that a client here has used up
   Semaphore joining;        // keeps `arrived_by` in step with the record for the next new client
-  std::set<std::string> former_names;  // which its record here may still bear
+  // The last revision of its record from which a rename may take each of these names.
+  std::map<std::string, Revision> doubtful_names;
 
   bool awaits_client = false;  // one was cut off, and none has come since
   int clients = 0;
@@ -29,6 +30,12 @@ struct Attachment {
   // Whether the clients that came under `migration` may use the disk.
   bool admits(uint64_t migration) const {
     return arrived_by == migration || is_pending(disk->record(), migration);
+  }
+
+  bool surely_has_name(const std::string& name) const {
+    if (disk->record().name() != name) return false;
+    const auto doubt = doubtful_names.find(name);
+    return doubt == doubtful_names.end() || disk->revision() > doubt->second;
   }
 
   // After a detach that was called off. It must have no client.

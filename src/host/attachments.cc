@@ -51,10 +51,7 @@ std::shared_ptr<Attachment> Attachments::find(DiskId disk) const {
 
 std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
   for (const auto& [id, attachment] : held_) {
-    if (attachment->serving() && attachment->disk->record().name() == name &&
-        !attachment->former_names.contains(name)) {
-      return attachment;
-    }
+    if (attachment->serving() && attachment->surely_has_name(name)) return attachment;
   }
   return nullptr;
 }

@@ -1,5 +1,7 @@
 #include "host/orders.h"
 
+#include <limits>
+
 #include "base/outcome.h"
 #include "cleaner/rewrite.h"
 #include "control/host_methods.h"
@@ -98,7 +100,12 @@ Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
 }
 
 Task<pb::Done> Orders::forget_name(pb::RenameOrder order) {
-  (co_await attachments_.owned(order.disk()))->former_names.insert(order.name());
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  co_await meta::check_era(reader, meta::era_of(order));
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+  Revision& through = attachment->doubtful_names[order.name()];
+  through = order.has_revision() ? std::max<Revision>(through, order.revision())
+                                 : std::numeric_limits<Revision>::max();
   co_return {};
 }
 

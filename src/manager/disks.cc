@@ -1,18 +1,19 @@
 // Changes to a disk's own record, and its removal.
 #include "manager/commands.h"
+#include "manager/orders.h"
 
 namespace millpond::manager {
 namespace {
 
 // Changes the record, and returns whether anything is left to commit.
-using Edit = std::function<bool(pb::Disk&, meta::Transaction&)>;
+using Edit = std::function<bool(pb::Disk&)>;
 
 Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
   disk = present.record;
+  if (!edit(disk)) co_return true;
   meta::Transaction transaction(context.meta);
-  if (!edit(disk, transaction)) co_return true;
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();
@@ -34,29 +35,28 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   meta::Reader reader(context.meta);
   const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
   if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
+  disk = present.record;
+  if (disk.name() == request.new_name()) co_return true;
+  if (disk.name() != request.name()) refuse_overtaken(disk);
+  require_made_by(disk, request.name(), request.made_by());
   // An owner that is cut off opens disks by the names that it remembers, and this one may be
   // reused.
-  const pb::Disk told = (co_await reread(reader, disk)).record;
-  if (!told.owner().empty() && told.loss().empty() && told.name() != request.new_name()) {
-    if (co_await rescue(context, told)) co_return false;
+  if (!disk.owner().empty() && disk.loss().empty()) {
+    if (co_await rescue(context, disk)) co_return false;
     pb::RenameOrder order;
-    order.set_disk(told.id());
+    order.set_disk(disk.id());
     order.set_name(request.name());
-    co_await context.hosts.order(told.owner(), control::kForgetName, order);
+    order.set_revision(present.revision);
+    co_await give_order(context, disk.owner(), control::kForgetName, order, Effect::kPreparatory);
   }
-  const Edit edit = [&](pb::Disk& present, meta::Transaction& transaction) {
-    if (present.name() == request.new_name()) return false;
-    if (present.name() != request.name()) refuse_overtaken(present);
-    require_made_by(present, request.name(), request.made_by());
-    if (present.term() != told.term() || present.loss() != told.loss()) {
-      throw Error(Code::kStale, "the disk has changed hands");
-    }
-    meta::give_up_name(transaction, present);
-    meta::take_name(transaction, request.new_name(), present.id());
-    present.set_name(request.new_name());
-    return true;
-  };
-  co_return co_await try_edit(context, disk, edit);
+  meta::Transaction transaction(context.meta);
+  meta::give_up_name(transaction, disk);
+  meta::take_name(transaction, request.new_name(), disk.id());
+  disk.set_name(request.new_name());
+  transaction.expect(meta::disks() / disk.id(), present.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
 }
 
 Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by) {
@@ -86,7 +86,7 @@ Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
     throw Error(Code::kInvalid, "disk {} has {} bytes, and disks only grow", seen.name(),
                 seen.size());
   }
-  co_await edit_disk(context, seen, [&](pb::Disk& disk, meta::Transaction&) {
+  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
     if (disk.size() >= request.size()) return false;
     if (disk.intent() != seen.intent()) refuse_overtaken(disk);
     disk.set_size(request.size());
@@ -115,7 +115,7 @@ Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
     wanted.set_operations_per_second(request.operations_per_second());
   }
   if (request.has_bytes_per_second()) wanted.set_bytes_per_second(request.bytes_per_second());
-  co_await edit_disk(context, seen, [&](pb::Disk& disk, meta::Transaction&) {
+  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
     const std::string present = disk.limits().SerializeAsString();
     if (present == wanted.SerializeAsString()) return false;
     if (present != seen.limits().SerializeAsString()) refuse_overtaken(disk);

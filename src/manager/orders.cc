@@ -10,7 +10,7 @@ constexpr Duration kDoubtPause = 500ms;
 
 }  // namespace
 
-Task<> await_order(Context& context, std::string host, Task<> order) {
+Task<> await_order(Context& context, std::string host, Task<> order, Effect effect) {
   context.hosts.check_can_serve(host);
   const Result<> done = co_await attempt(std::move(order));
   if (!done && done.error().code() == Code::kUnavailable) {
@@ -18,7 +18,7 @@ Task<> await_order(Context& context, std::string host, Task<> order) {
     context.attempt.in_doubt = true;
     co_await context.env().sleep(kDoubtPause);
   }
-  if (!done && done.error().code() == Code::kStale) {
+  if (!done && done.error().code() == Code::kStale && effect == Effect::kOfCommand) {
     throw Error(Code::kUndecided, "{}", done.error().what());
   }
   unwrap(done);

@@ -6,15 +6,19 @@
 
 namespace millpond::manager {
 
-// Ends the attempt, unless the order was answered. See Attempt::in_doubt. A host that has lost the
-// disk may have obeyed first, so its kStale becomes kUndecided.
-Task<> await_order(Context& context, std::string host, Task<> order);
+enum class Effect : uint8_t {
+  kOfCommand,  // a host that has lost the disk may have obeyed first, so kStale becomes kUndecided
+  kPreparatory,  // a refusal that follows it is still plain
+};
+
+// Ends the attempt, unless the order was answered. See Attempt::in_doubt.
+Task<> await_order(Context& context, std::string host, Task<> order, Effect effect);
 
 template <class Order>
 Task<> give_order(Context& context, const std::string& host, rpc::Method<Order, pb::Done> method,
-                  Order order) {
+                  Order order, Effect effect = Effect::kOfCommand) {
   if (context.attempt.era) order.set_era(*context.attempt.era);
-  return await_order(context, host, context.hosts.order(host, method, std::move(order)));
+  return await_order(context, host, context.hosts.order(host, method, std::move(order)), effect);
 }
 
 // A snapshot's instant must lie within its command, even if the client gives up with no manager in

@@ -19,7 +19,7 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
                          context.liveness.host_up(owner->session());
   if (!restarted && !context.hosts.is_silent(disk.owner_session())) co_return false;
   const std::string host = restarted ? disk.owner() : context.hosts.place({&disk, 1}).front();
-  co_await context.hosts.order(host, control::kAttach, takeover_of(disk));
+  co_await give_order(context, host, control::kAttach, takeover_of(disk), Effect::kPreparatory);
   co_return true;
 }
 

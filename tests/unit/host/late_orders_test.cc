@@ -73,6 +73,12 @@ class LateOrders : public Site {
     request.set_snapshot("d@s");
     return request;
   }
+  static pb::RenameRequest rename_request(const std::string& from, const std::string& to) {
+    pb::RenameRequest request;
+    request.set_name(from);
+    request.set_new_name(to);
+    return request;
+  }
   int snapshots() {
     pb::DiskInfoRequest request;
     request.set_name("d");
@@ -134,6 +140,41 @@ TEST_P(LateOrders, ADetachLeavesTheDiskAttached) {
   ASSERT_NE(failure_of(admin::kDetach, detach_request()), "");
   thaw_hosts();
   EXPECT_NE(record().owner(), "");
+}
+
+TEST_P(LateOrders, ATakeoverFromASilentOwnerSparesItOnceItIsBack) {
+  attach(2);
+  attach(0);
+  client = open(0);
+  const pb::Disk before = record();
+  // Failover waits longer for a host that no node has heard, so the only order is the command's.
+  host(0).pause();
+  for (sim::Member* node : nodes()) restart(*node);
+  world.run_for(10s);
+  freeze_hosts();
+  EXPECT_THAT(failure_of(admin::kDetach, detach_request(), 0s), testing::EndsWith("or in part"));
+  const ProbeCount dropped("host.late_order_dropped");
+  host(0).resume();
+  world.run_for(5s);
+  thaw_hosts();
+  EXPECT_GT(dropped(), 0);
+  expect_undisturbed(before);
+  client->write(0, 2);
+}
+
+TEST_P(LateOrders, ARenameLeavesTheNameGoodThroughAnOutage) {
+  freeze_hosts();
+  ASSERT_NE(failure_of(admin::kRename, rename_request("d", "e"), 0s), "");
+  thaw_hosts();
+  manager().pause();
+  EXPECT_TRUE(try_open(0));
+}
+
+TEST_P(LateOrders, SoDoesOneThatIsUndone) {
+  command(admin::kRename, rename_request("d", "e"));
+  command(admin::kRename, rename_request("e", "d"));
+  manager().pause();
+  EXPECT_TRUE(try_open(0));
 }
 
 TEST_P(LateOrders, ARefusedAttachDetachesNothing) {
