@@ -163,9 +163,12 @@ TEST_P(LateOrders, ATakeoverFromASilentOwnerSparesItOnceItIsBack) {
 }
 
 TEST_P(LateOrders, ARenameLeavesTheNameGoodThroughAnOutage) {
-  freeze_hosts();
+  wires.cut(host(0), manager());
   ASSERT_NE(failure_of(admin::kRename, rename_request("d", "e"), 0s), "");
-  thaw_hosts();
+  const ProbeCount dropped("host.late_order_dropped");
+  wires.heal_all();
+  // Soon, since the disk's next commit would end the doubt too.
+  ASSERT_TRUE(eventually([&] { return dropped() > 0; }));
   manager().pause();
   EXPECT_TRUE(try_open(0));
 }
