@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import resource
+import signal
 import sys
 import tempfile
 from contextlib import contextmanager
@@ -20,6 +21,7 @@ BUILD = Path(MILLPOND).parent
 @contextmanager
 def scratch_cluster() -> Iterator[Cluster]:
     """Not yet started. It lives under $TMPDIR, and shows its logs if the benchmark fails."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is stopped
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with tempfile.TemporaryDirectory() as directory:
