@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/outcome.h"
+#include "base/probe.h"
 #include "io/sync.h"
 #include "io/task_group.h"
 
@@ -13,6 +14,7 @@ namespace millpond::admin {
 namespace {
 
 constexpr Duration kHelloTimeout = 5s;
+constexpr Duration kWaitForBetter = 300ms;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
@@ -50,8 +52,7 @@ Error error_of(const pb::Outcome& outcome) {
 
 }  // namespace
 
-Task<Client::Answer> Client::send(uint16_t method, bool changes,
-                                  std::function<Rope(const pb::Intent&)> encode) {
+Task<bool> Client::send(Command command) {
   Env& env = network_.env();
   pb::Intent intent;
   intent.set_id(env.random() | 1);
@@ -59,12 +60,13 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
   bool sent = false;
+  bool doubted = false;  // one answer has been set aside
   Time greeted;
   std::string failure;
   for (;; co_await env.sleep(kRetryPause)) {
     sent = false;
     try {
-      auto [manager, hello] = co_await find_manager(changes);
+      auto [manager, hello] = co_await find_manager(command.changes);
       if (abandoned) {
         hello = co_await start_era(manager);
         abandoned = false;
@@ -73,8 +75,13 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       intent.set_era(hello.era());
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();
-      sent = changes;
-      co_return Answer{co_await call_while_alive(manager, method, encode(intent)), begun};
+      sent = command.changes;
+      const uint32_t gaps = command.decode(
+          co_await call_while_alive(manager, command.method, command.encode(intent)));
+      if (doubted || !co_await finds_fewer_gaps(gaps, command.changes)) co_return begun;
+      probe("admin.second_opinion");
+      doubted = true;
+      begun = abandoned = sent;
     } catch (const Error& error) {
       const Code code = error.code();
       // The intent's revision has been compacted, so this attempt did nothing.
@@ -102,6 +109,13 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
               abandoned ? ", or may yet be" : "");
 }
 
+// A manager that was cut off just before its hello, or since, had not yet noticed then.
+Task<bool> Client::finds_fewer_gaps(uint32_t gaps, bool changes) {
+  if (gaps == 0 || managers_.size() == 1) co_return false;
+  const Result<Contact> best = co_await attempt(find_manager(changes));
+  co_return best && best->hello.gaps() < gaps;
+}
+
 void Client::leave_failures_open(pb::Outcomes& outcomes) {
   for (pb::Outcome& outcome : *outcomes.mutable_outcomes()) {
     if (outcome.code() != 0) outcome.set_error(left_open(error_of(outcome)).what());
@@ -123,15 +137,20 @@ Task<Client::Contact> Client::find_manager(bool want_revision) {
   for (const std::string& manager : managers_) {
     greetings.spawn(greet(network_, manager, hello, poll));
   }
-  while (poll.alive.empty() && poll.failures.size() < managers_.size()) {
-    co_await poll.changed.wait();
+  const auto gaps_of = [](const auto& answer) { return answer.second.gaps(); };
+  Time deadline = kNever;
+  while (poll.alive.size() + poll.failures.size() < managers_.size() &&
+         std::ranges::count(poll.alive, 0U, gaps_of) == 0) {
+    if (!poll.alive.empty()) deadline = std::min(deadline, network_.env().now() + kWaitForBetter);
+    if (!co_await poll.changed.wait_until(deadline)) break;
   }
   if (poll.alive.empty()) {
     std::ranges::sort(poll.failures);
     throw Error(poll.code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
   }
-  co_return Contact{poll.alive.front().first, poll.alive.front().second};
+  const auto& [manager, reply] = *std::ranges::min_element(poll.alive, {}, gaps_of);
+  co_return Contact{manager, reply};
 }
 
 Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request) {

@@ -85,6 +85,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   if (reply) {
     if (reply->has_view()) take_view(pulse, *reply);
     if (pulse.want_view() && reply->nodes_heard() > 0) directory_.confirm(asked);
+    if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
     manager.standing = std::move(*reply);
   }
   if (manager.usefulness() != was) {

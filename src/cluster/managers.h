@@ -24,6 +24,8 @@ class Managers : public meta::Store {
   Directory& directory() { return directory_; }
   // Returns once the directory's records are no older than `revision`.
   Task<> catch_up(Revision revision);
+  // Notified while this is a host, and its name is not on record.
+  Condition& unlisted() { return unlisted_; }
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -65,6 +67,7 @@ class Managers : public meta::Store {
   uint64_t groups_tag_ = 0;
   Revision wanted_revision_ = 0;
   Condition hurry_;
+  Condition unlisted_;
   TaskGroup tasks_;
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/uplink.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/managers.h"
 #include "cluster/methods.h"
 #include "meta/catalog.h"
@@ -97,6 +99,15 @@ Task<> Uplink::register_host(pb::Host host) {
       totals.set_cleaned_bytes(totals.cleaned_bytes() + last.cleaned_bytes());
     }
     if (co_await claim(*managers_, meta(), key, old.revision, host)) break;
+  }
+}
+
+Task<> Uplink::stay_registered(pb::Host host) {
+  for (;;) {
+    co_await managers_->unlisted().wait();
+    spdlog::warn("host {} was removed while it ran, and registers again", host.name());
+    const Result<> registered = co_await attempt(register_host(host));
+    if (!registered) spdlog::warn("{}", registered.error().what());
   }
 }
 

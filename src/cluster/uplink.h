@@ -29,6 +29,9 @@ class Uplink {
   // kExists if another node or host of that name is up at another address.
   Task<> register_node(pb::Node node);
   Task<> register_host(pb::Host host);
+  // Registers again whenever the record is gone: a host can be removed while it is only cut off,
+  // and nobody would then watch over its disks.
+  Task<> stay_registered(pb::Host host);
 
   // Asks a manager whether the log nodes have stopped hearing from this run of a host.
   Task<bool> is_silent(SessionId session);

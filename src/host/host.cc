@@ -57,7 +57,8 @@ class Host {
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);
-    co_await uplink_.register_host(std::move(record));
+    co_await uplink_.register_host(record);
+    tasks_.spawn(uplink_.stay_registered(std::move(record)));
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
     if (remote) nbd_->serve_remote(std::move(remote), options_.start_tls);

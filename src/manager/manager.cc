@@ -32,6 +32,18 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   return attempt;
 }
 
+// So that the client can try a manager that hears more.
+template <class Reply>
+Reply with_gaps(const Context& context, Reply reply) {
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    const auto unavailable = static_cast<uint32_t>(Code::kUnavailable);
+    if (std::ranges::count(reply.outcomes(), unavailable, &pb::Outcome::code) != 0) {
+      reply.set_gaps(context.overview.gaps());
+    }
+  }
+  return reply;
+}
+
 template <class Request, class Reply>
 Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
@@ -41,7 +53,7 @@ Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request)
         shared.roster,   shared.liveness,
         shared.overview, shared.hosts,
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
-    co_return co_await command(context, std::move(request));
+    co_return with_gaps(context, co_await command(context, std::move(request)));
   } else {
     co_return co_await command(shared, std::move(request));
   }
@@ -213,6 +225,7 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
     reply.set_revision(reader.revision());
     reply.set_clock_ns(env_.now().time_since_epoch().count());
   }
+  reply.set_gaps(overview_.gaps());
   co_return reply;
 }
 

@@ -57,11 +57,23 @@ pb::ClusterView Overview::plain_view() const {
   return view;
 }
 
+uint32_t Overview::gaps() const {
+  constexpr uint32_t kWithoutEtcd = 1'000'000;
+  const Roster::Records& records = roster_.records();
+  if (records.revision == 0) return UINT32_MAX;
+  uint32_t gaps = store_.outage() ? kWithoutEtcd : 0;
+  for (const pb::Node& node : records.nodes) gaps += liveness_.node_up(node.boot()) ? 0 : 1;
+  for (const auto& [name, host] : records.hosts) gaps += liveness_.host_up(host.session()) ? 0 : 1;
+  return gaps;
+}
+
 pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   pb::PulseReply reply;
   reply.set_reaches_store(!store_.outage());
   reply.set_informed(informed_);
   reply.set_nodes_heard(nodes_heard_);
+  reply.set_unlisted(!pulse.host().empty() && pulse.revision() <= revision_ &&
+                     roster_.host(pulse.host()) == nullptr);
   if (!pulse.want_view() || revision_ == 0) return reply;
   if (pulse.nodes_tag() == nodes_tag_ && pulse.groups_tag() == groups_tag_) return reply;
   if (pulse.revision() > revision_) {

@@ -22,6 +22,8 @@ class Overview {
   cluster::Directory& directory() { return directory_; }
   // Whether it hears enough nodes to be believed about those that it does not hear.
   bool informed() const { return informed_; }
+  // See pb::HelloReply.
+  uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
   pb::ClusterView plain_view() const;
 

@@ -163,6 +163,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());
+  status.set_gaps(context_.overview.gaps());
   status.set_etcd_up(!outage);
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
   add_nodes(status, view, count);
@@ -191,6 +192,7 @@ Task<pb::ClusterStatus> Status::report_hosts() {
   co_await context_.roster.refresh(kOperatorPatience);
   co_await await_heartbeats(context_.env().now() - 2 * cluster::kPulseInterval);
   pb::ClusterStatus status;
+  status.set_gaps(context_.overview.gaps());
   add_hosts(status);
   co_return status;
 }
