@@ -30,6 +30,22 @@ with so few anyway. `status` still shows what the manager hears.
 Each process relies on one manager, and drops it, with its calls in flight, when a heartbeat goes unanswered
 for 500 ms. We did not hedge commits across managers: the sender must know that a copy went unanswered.
 
+## Which manager an operator asks
+
+Commands went to the first manager to answer. The promise check then cut one of two managers off from the hosts.
+Four storms in eight were refused, three exports in four, and `host remove` forgot a host that was running.
+The check's own judge had hidden this, by excusing a refusal during any cut.
+
+| Option | |
+|---|---|
+| Managers pass heartbeats on to each other | Not built. `status` would be right, but orders from the cut manager would still not arrive, and second-hand reports would weaken the rule for witnesses |
+| A manager forwards to a peer that hears more | Not built. It fails when the peers are cut off from each other too, and a command is tied to one manager's clock |
+| **The client chooses** | Each hello counts what that manager misses. The client takes the first that misses nothing, or else the best within 0.3 s |
+
+A manager takes 1.5 s to notice a cut, so the choice can be stale. An answer that rests on silence carries the count
+too, and the client asks once more if another manager now misses less. That repeat is handled as a lost reply is.
+The cost is 0.3 s on each command while something is down and a manager is silent as well.
+
 ## Measured
 
 In the simulator, with stand-in hosts, 30 disks have new owners between 1.2 and 1.9 s after the failure;

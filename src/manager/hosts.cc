@@ -32,7 +32,7 @@ Liveness::Voice Hosts::voice_of(SessionId session) const {
 
 bool Hosts::is_silent(SessionId session) const {
   const Liveness::Voice voice = voice_of(session);
-  if (voice == Liveness::Voice::kUnheard) return !liveness_.host_up(session);
+  if (voice == Liveness::Voice::kUnheard) return liveness_.settled() && !liveness_.host_up(session);
   return voice != Liveness::Voice::kHeard;
 }
 

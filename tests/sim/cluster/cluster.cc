@@ -10,6 +10,7 @@
 #include "meta/keys.h"
 #include "meta/value.h"
 #include "node/node.h"
+#include "sim/world/remote_store.h"
 
 namespace millpond::sim {
 
@@ -42,36 +43,6 @@ void log_commit(Revision revision, const pb::CommitRequest& commit) {
     log_put(put, meta::nodes());
   }
 }
-
-// The store as one manager sees it, across a network that may be cut.
-class RemoteStore final : public meta::Store {
- public:
-  RemoteStore(MemoryStore& store, Process& near, Process& far)
-      : store_(store), near_(near), far_(far) {}
-
-  Task<pb::ReadReply> read(pb::ReadRequest request) override {
-    return across(store_.read(std::move(request)));
-  }
-  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
-    return across(store_.commit(std::move(request)));
-  }
-
- private:
-  template <class Reply>
-  Task<Reply> across(Task<Reply> call) {
-    const Wires& wires = near_.world().wires();
-    if (wires.reaches(near_, far_)) {
-      Reply reply = co_await call;
-      if (wires.reaches(far_, near_)) co_return reply;
-    }
-    co_await near_.env().sleep(store_.timeout);
-    throw Error(Code::kUnavailable, "the metadata store cannot be reached");
-  }
-
-  MemoryStore& store_;
-  Process& near_;
-  Process& far_;
-};
 
 }  // namespace
 

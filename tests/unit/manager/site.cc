@@ -4,24 +4,27 @@
 
 #include "cluster/figures.h"
 #include "manager/manager.h"
+#include "sim/world/remote_store.h"
 
 namespace millpond::manager {
 
 class Site::StoreLink : public meta::Store {
  public:
-  explicit StoreLink(Site& site) : site_(site) {}
+  StoreLink(Site& site, sim::Process& from)
+      : site_(site), remote_(site.store, from, site.process("etcd")) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override {
-    pb::ReadReply reply = co_await site_.store.read(std::move(request));
+    pb::ReadReply reply = co_await remote_.read(std::move(request));
     reply.set_store_id(site_.store_id);
     co_return reply;
   }
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
-    return site_.store.commit(std::move(request));
+    return remote_.commit(std::move(request));
   }
 
  private:
   Site& site_;
+  sim::RemoteStore remote_;
 };
 
 void Site::start(int managers, int node_count, int host_count) {
@@ -52,7 +55,7 @@ void Site::start_host(const std::string& machine, const std::string& name) {
 
 Task<> Site::run_manager(sim::Process& process) {
   rpc::Network network(process.env(), handshake_);
-  StoreLink link(*this);
+  StoreLink link(*this, process);
   co_await serve(network, link, {.address = process.name() + ":1", .managers = manager_addresses_});
 }
 
