@@ -42,8 +42,8 @@ The check's own judge had hidden this, by excusing a refusal during any cut.
 | A manager forwards to a peer that hears more | Not built. It fails when the peers are cut off from each other too, and a command is tied to one manager's clock |
 | **The client chooses** | Each hello counts what that manager misses. The client takes the first that misses nothing, or else the best within 0.3 s |
 
-A manager takes 1.5 s to notice a cut, so the choice can be stale. An answer that rests on silence carries the count
-too, and the client asks once more if another manager now misses less. That repeat is handled as a lost reply is.
+A manager takes 1.5 s to notice a cut, so the choice can be stale. A command that fails for it is repeated anyway.
+A status carries the count too, and the client asks once more if another manager now misses less.
 The cost is 0.3 s on each command while something is down and a manager is silent as well.
 
 ## Measured
@@ -70,6 +70,8 @@ as the verdict falls. Pauses of 1, 2 and 20 s of all managers, all nodes or both
   empty roster, beside a problem that only `status` prints. Now it refuses, unless the caller says that it shows
   problems. The guess was a second fault all the same: by arithmetic, TCP's retransmissions and our own timeouts
   can keep a host away for 1.7 s, and a test with that gap fails at 1.5. So a new manager listens for 3 s.
+- **A pause in the middle of an answer.** `status` waited for fresh heartbeats, and judged them after a further wait.
+  A pause in between made them all look old. Bad news now stands only if the manager is settled once the answer is complete.
 
 ## Not solved
 

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/outcome.h"
-#include "base/probe.h"
 #include "io/sync.h"
 #include "io/task_group.h"
 
@@ -52,7 +51,8 @@ Error error_of(const pb::Outcome& outcome) {
 
 }  // namespace
 
-Task<bool> Client::send(Command command) {
+Task<Client::Answer> Client::send(uint16_t method, bool changes,
+                                  std::function<Rope(const pb::Intent&)> encode) {
   Env& env = network_.env();
   pb::Intent intent;
   intent.set_id(env.random() | 1);
@@ -60,13 +60,12 @@ Task<bool> Client::send(Command command) {
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
   bool sent = false;
-  bool doubted = false;  // one answer has been set aside
   Time greeted;
   std::string failure;
   for (;; co_await env.sleep(kRetryPause)) {
     sent = false;
     try {
-      auto [manager, hello] = co_await find_manager(command.changes);
+      auto [manager, hello] = co_await find_manager(changes);
       if (abandoned) {
         hello = co_await start_era(manager);
         abandoned = false;
@@ -75,13 +74,8 @@ Task<bool> Client::send(Command command) {
       intent.set_era(hello.era());
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();
-      sent = command.changes;
-      const uint32_t gaps = command.decode(
-          co_await call_while_alive(manager, command.method, command.encode(intent)));
-      if (doubted || !co_await finds_fewer_gaps(gaps, command.changes)) co_return begun;
-      probe("admin.second_opinion");
-      doubted = true;
-      begun = abandoned = sent;
+      sent = changes;
+      co_return Answer{co_await call_while_alive(manager, method, encode(intent)), begun};
     } catch (const Error& error) {
       const Code code = error.code();
       // The intent's revision has been compacted, so this attempt did nothing.
@@ -110,9 +104,9 @@ Task<bool> Client::send(Command command) {
 }
 
 // A manager that was cut off just before its hello, or since, had not yet noticed then.
-Task<bool> Client::finds_fewer_gaps(uint32_t gaps, bool changes) {
+Task<bool> Client::finds_fewer_gaps(uint32_t gaps) {
   if (gaps == 0 || managers_.size() == 1) co_return false;
-  const Result<Contact> best = co_await attempt(find_manager(changes));
+  const Result<Contact> best = co_await attempt(find_manager(false));
   co_return best && best->hello.gaps() < gaps;
 }
 

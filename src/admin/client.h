@@ -13,9 +13,9 @@ namespace millpond::admin {
 // An attempt takes a snapshot only within this long of the manager's hello.
 inline constexpr Duration kCutWindow = 5s;
 
-// Sends each command to the live manager that hears most of the cluster. It repeats the command at
-// another if that one dies or freezes, or gives bad news while another hears more. A command takes
-// effect once, however often it is sent. Calls may overlap.
+// Sends each command to the live manager that hears most of the cluster, and repeats it at another
+// if that one dies, freezes or is cut off. A command takes effect once, however often it is sent.
+// Calls may overlap.
 class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
@@ -36,15 +36,14 @@ class Client {
       }
       return rpc::encode(request);
     };
-    Reply reply;
-    const auto decode = [&](const Bytes& answer) -> uint32_t {
-      reply = rpc::decode<Reply>(answer);
-      if constexpr (requires { reply.gaps(); }) return reply.gaps();
-      return 0;
-    };
-    [[maybe_unused]] const bool repeated = co_await send({method.id, kChanges, encode, decode});
+    const Answer answer = co_await send(method.id, kChanges, encode);
+    Reply reply = rpc::decode<Reply>(answer.reply);
     if constexpr (std::same_as<Reply, pb::Outcomes>) {
-      if (repeated) leave_failures_open(reply);
+      if (answer.repeated) leave_failures_open(reply);
+    } else if constexpr (std::same_as<Reply, pb::ClusterStatus>) {
+      if (co_await finds_fewer_gaps(reply.gaps())) {
+        reply = rpc::decode<Reply>((co_await send(method.id, kChanges, encode)).reply);
+      }
     }
     co_return reply;
   }
@@ -55,17 +54,14 @@ class Client {
     pb::HelloReply hello;
   };
 
-  struct Command {
-    uint16_t method = 0;
-    bool changes = false;
-    std::function<Rope(const pb::Intent&)> encode;
-    std::function<uint32_t(const Bytes&)> decode;  // keeps the reply, and gives its `gaps`
+  struct Answer {
+    Bytes reply;
+    bool repeated = false;  // an earlier attempt may have done some of the work
   };
 
   static void leave_failures_open(pb::Outcomes& outcomes);
-  // Whether an earlier attempt than the last may have done some of the work.
-  Task<bool> send(Command command);
-  Task<bool> finds_fewer_gaps(uint32_t gaps, bool changes);
+  Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  Task<bool> finds_fewer_gaps(uint32_t gaps);
   Task<pb::HelloReply> start_era(std::string manager);
   Task<> end_era();
   Task<Contact> find_manager(bool want_revision);

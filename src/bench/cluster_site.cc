@@ -12,6 +12,8 @@
 namespace millpond::bench {
 namespace {
 
+constexpr int kMostSweeps = 10;
+
 struct Setting {
   Setting(config::Config loaded, Site::Names named, uint32_t index, uint32_t count)
       : config(std::move(loaded)),
@@ -142,10 +144,21 @@ class ClusterSite final : public Site, public DiskMaker {
     admin::require_success(co_await admin_.call(admin::kDetach, request));
   }
 
+  // A storm that stopped early may have left commands on their way, which add to the list.
   Task<> remove_all(std::string prefix) override {
     pb::ListDisksRequest request;
     request.set_prefix(prefix);
-    const pb::DiskList list = co_await admin_.call(admin::kListDisks, request);
+    for (int sweeps = 1;; ++sweeps) {
+      const pb::DiskList list = co_await admin_.call(admin::kListDisks, request);
+      if (list.disks().empty()) co_return;
+      const Result<> removed = co_await attempt(remove_listed(list));
+      if (removed) continue;
+      if (sweeps >= kMostSweeps || removed.error().code() == Code::kUnavailable) unwrap(removed);
+    }
+  }
+
+ private:
+  Task<> remove_listed(const pb::DiskList& list) {
     Names disks;
     Names attached;
     Names snapshots;
@@ -161,7 +174,6 @@ class ClusterSite final : public Site, public DiskMaker {
     co_await remove(admin::kRemoveDisks, disks);
   }
 
- private:
   static pb::DiskInfoRequest about(const std::string& name) {
     pb::DiskInfoRequest request;
     request.set_name(name);

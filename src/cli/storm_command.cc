@@ -50,6 +50,7 @@ Task<> storm_and_clean_up(Env& env, const bench::SiteFactory& sites, const bench
   const Result<int> outcome = co_await attempt(status.get());
   race.cancel();
   const Result<> cleaned = co_await attempt(storm.clean_up());
+  if (!cleaned && !outcome) fmt::print(stderr, "storm: disks remain: {}\n", cleaned.error().what());
   exit_status = unwrap(outcome);
   unwrap(cleaned);
 }

@@ -32,18 +32,6 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   return attempt;
 }
 
-// So that the client can try a manager that hears more.
-template <class Reply>
-Reply with_gaps(const Context& context, Reply reply) {
-  if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    const auto unavailable = static_cast<uint32_t>(Code::kUnavailable);
-    if (std::ranges::count(reply.outcomes(), unavailable, &pb::Outcome::code) != 0) {
-      reply.set_gaps(context.overview.gaps());
-    }
-  }
-  return reply;
-}
-
 template <class Request, class Reply>
 Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
@@ -53,7 +41,7 @@ Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request)
         shared.roster,   shared.liveness,
         shared.overview, shared.hosts,
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
-    co_return with_gaps(context, co_await command(context, std::move(request)));
+    co_return co_await command(context, std::move(request));
   } else {
     co_return co_await command(shared, std::move(request));
   }
@@ -172,10 +160,7 @@ void Manager::add_routes() {
   on(admin::kDrainNode, drain_node);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
-  router_.on(admin::kStatus, [this](const pb::StatusRequest& request) {
-    return request.hosts_only() ? status_.report_hosts()
-                                : status_.report(request.even_without_members());
-  });
+  router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {

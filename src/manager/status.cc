@@ -133,6 +133,17 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
 
 }  // namespace
 
+Task<pb::ClusterStatus> Status::answer(pb::StatusRequest request) {
+  for (;;) {
+    pb::ClusterStatus status =
+        co_await (request.hosts_only() ? report_hosts() : report(request.even_without_members()));
+    status.set_gaps(context_.overview.gaps());
+    // A pause at any point of the work makes every heartbeat look old.
+    if (status.gaps() == 0 || context_.liveness.settled()) co_return status;
+    co_await context_.env().sleep(kPollInterval);
+  }
+}
+
 Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   const Time asked = context_.env().now();
   std::optional<std::string> outage = context_.liveness.settled() ? store_.outage() : std::nullopt;
@@ -163,7 +174,6 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());
-  status.set_gaps(context_.overview.gaps());
   status.set_etcd_up(!outage);
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
   add_nodes(status, view, count);
@@ -192,7 +202,6 @@ Task<pb::ClusterStatus> Status::report_hosts() {
   co_await context_.roster.refresh(kOperatorPatience);
   co_await await_heartbeats(context_.env().now() - 2 * cluster::kPulseInterval);
   pb::ClusterStatus status;
-  status.set_gaps(context_.overview.gaps());
   add_hosts(status);
   co_return status;
 }

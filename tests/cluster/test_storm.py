@@ -6,6 +6,7 @@ import json
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
@@ -108,6 +109,22 @@ def test_shards_share_images_and_merge(make_cluster: MakeCluster, tmp_path: Path
     assert (merged["desktops"], merged["images"], merged["hosts"]) == (9, 2, 2)
     assert merged["tally"]["read_bytes"] == sum(r["tally"]["read_bytes"] for r in reports)
     assert (merged["roles"]["client"]["processes"], merged["roles"]["node"]["processes"]) == (2, 3)
+    assert cluster.json("disk", "ls") == []
+
+
+def test_a_storm_removes_snapshots_that_land_as_it_cleans_up(cluster: Cluster) -> None:
+    storm = start_storm(cluster, "--desktops", 20, "--seconds", 60, "--snapshots", 0)
+    await_boot(storm)
+    names = [disk["name"] for disk in cluster.json("disk", "ls") if disk["owner"]]
+
+    def snapshot_late(place: int) -> None:
+        time.sleep(place * 0.01)
+        cluster.cli("snapshot", "create", f"{names[place]}@late", status=None)
+
+    with ThreadPoolExecutor(len(names)) as threads:
+        storm.send_signal(signal.SIGINT)
+        list(threads.map(snapshot_late, range(len(names))))
+    assert "interrupted" in storm.communicate(timeout=PATIENCE)[1]
     assert cluster.json("disk", "ls") == []
 
 

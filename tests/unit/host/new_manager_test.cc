@@ -33,6 +33,16 @@ TEST_P(NewManager, ReportsNoRunningHostAsDownAfterAPause) {
   expect_hosts_up_if_healed_after(300ms);
 }
 
+TEST_P(NewManager, ReportsNoRunningHostAsDownIfPausedWhileItAnswers) {
+  // Without etcd, an answer takes 3 s.
+  wires.cut(manager(), cluster.store_process());
+  TaskGroup faults(stage.env);
+  faults.spawn(after(2400ms, [this] { cut_off_hosts(); }));
+  faults.spawn(after(2500ms, [this] { manager().pause(); }));
+  faults.spawn(after(4s, [this] { manager().resume(); }));
+  expect_hosts_up_if_healed_after(4300ms);
+}
+
 TEST_P(NewManager, WaitsForHostsThatAreSlowToReconnect) {
   restart_manager([this] { cut_off_hosts(); });
   expect_hosts_up_if_healed_after(1700ms);
