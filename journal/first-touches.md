@@ -50,4 +50,23 @@ This makes the stall rarer, and does not end it. The code as kept, in three stor
 in three that lost a node. I did not watch their threads.
 
 The pool thread uses 60 to 70% of a core at 12,000 writes a second for each node, with a flat profile of which wake-ups
-and TCP are the largest parts. It is the first thread to saturate, and a second one for reads is the thing to try.
+and TCP are the largest parts. It is the first thread to saturate, so a second one looked like the next step.
+
+## A second pool thread: not built
+
+Before building it, I gave the same storms six nodes in place of three. That about halves each pool thread's work,
+which is the most that a second thread could do. One run each, of 16 s on used memory, unless two are given.
+
+| | Nodes | Busiest pool thread | Write p99, ms | Read p99 |
+|---|---|---|---|---|
+| 900 desktops, a node and a host killed | 3 | 84 to 91% | 8.1; 16 | 7.5; 24 |
+| | 6 | under 52% | 17 | 4.4 |
+| 1,200 desktops | 3 | 70 to 80% | 8.0 | 4.7 |
+| | 6 | under 50% | 1,475 | 1,245 |
+
+Reads gain when a node is lost, and writes gain nothing. The storm that fell behind had idle pool threads, and a
+device that was taking 1.1 GB/s. Six logs also make more and smaller writes than three, so the test is not exact.
+It did show a fault in [hedging](hedging.md#when-both-copies-are-late).
+
+A profile says that the split would be poor as well. Sockets and wake-ups take half of the thread, and segment writes
+about a fifth, so a thread for reads would keep most of the load. Several would need a cache and a catalogue under locks.

@@ -40,5 +40,21 @@ the quickest two of three should have a shorter tail than a fixed two. That was 
 On real machines whose hosts were short of CPU, a third of all writes were hedged (1.45 of 4.4 million,
 against 1.4% at a low load). The delay was the host's own, so each hedge made it worse. A spare can
 stand in for one copy only. Since 0cb2854 a write is hedged early only when one copy is all that it
-lacks, and otherwise after 50 ms. In the site's storm, in which some machines were saturated too, 5.6%
+lacks. It was otherwise hedged after 50 ms. In the site's storm, in which some machines were saturated too, 5.6%
 were hedged. No run compared the two rules on the same machines.
+
+Those 50 ms were a trap of their own. In a storm that had filled the device, latency passed them, and then nearly
+every write went to three logs. The timer bought nothing, since a write whose two nodes are both silent cannot finish
+on the spare alone. So it is gone, and a late copy gets at least as long again as the first one took.
+
+All three nodes were frozen for 0.4 s in storms of 1,100 desktops for 14 s, in turns:
+
+| | Hedged in that second | Write p99, ms | Slowest second's p99 |
+|---|---|---|---|
+| After 50 ms | 18,000; 16,000; 21,000 | 590; 573; 983 | 975; 934; 1,311 |
+| **Only with one copy in hand** | 1,000; 5,000; 3,000 | 492; 475; 455 | 877; 721; 713 |
+
+The hypervisor was busy in the old rule's third run and the new rule's first. With no freeze, at 1,350 desktops, the old rule
+gave 12, 11 and 13 ms, and the new one 12, 20 and 1,376. In those last two the cores waited 7 and 18 s for the
+hypervisor, against 2 to 4 in the old rule's runs, and the one that fell behind hedged under 4% of its writes. So the
+rule removes a feedback, and does not raise the load that the device carries.

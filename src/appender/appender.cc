@@ -186,11 +186,14 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     }
     return;
   }
-  if (pending.durable.none()) links_.note_first_copy(links_.env().now() - pending.sent_at);
+  const Time now = links_.env().now();
+  if (pending.durable.none()) links_.note_first_copy(now - pending.sent_at);
   pending.durable.set(index);
   if (pending.durable.count() < copies_) {
-    // If the first copy was late too, the delay was probably not the other node's.
-    pending.hedge_at = std::max(pending.hedge_at, links_.env().now() + links_.hedge_delay() / 2);
+    // If this copy was late too, the delay was probably not the other node's, which gets as long
+    // again.
+    const Duration patience = std::max(links_.hedge_delay() / 2, now - pending.sent_at);
+    pending.hedge_at = std::max(pending.hedge_at, now + patience);
     return;
   }
   const MemberSet overtaken = pending.first_choices & ~pending.durable;
@@ -247,10 +250,10 @@ Task<> Appender::keep_hedging() {
     Time next = kNever;
     for (Pending& pending : pending_) {
       if (pending.durable.count() >= copies_) continue;
-      // The spare can stand in for one copy. While more are missing, the fault is more likely here.
+      // The spare can stand in for one copy. While more are missing, it would only add to the load.
       const bool all_late =
           pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
-      if (pending.hedge_at <= now && all_late && now < pending.sent_at + kResendEvery) {
+      if (pending.hedge_at <= now && all_late) {
         pending.hedge_at = now + links_.hedge_delay() / 2;
       } else if (pending.hedge_at <= now) {
         probe("appender.hedged");
