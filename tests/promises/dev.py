@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .pond import Pond
 from .process import deliver, thread_states
-from .record import ROLES, Demand, Recorder
+from .record import AWAY, ROLES, Demand, Fault, Recorder
 
 FIRST_GROUP = 60_000
 
@@ -27,6 +27,7 @@ class DevPond(Pond):
         self.retired: str | None = None  # A node that is not part of the cluster now.
         self._options: list[str] = []
         self._pids: dict[str, int] = {}
+        self._left: dict[str, float] = {}  # When each that is away was last surely there.
         self._starters: list[subprocess.Popen[bytes]] = []
 
     def up(self, nodes: int, options: list[str]) -> None:
@@ -37,19 +38,22 @@ class DevPond(Pond):
         self.down()
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
         self._offer_tls(self.names("host")[-1])
+        self.leave(self.names())
         self.start(self.names())
 
     def add_node(self) -> str:
         """Makes a new one, which is stopped again."""
         count = len(self.names("node"))
+        self.leave([name := f"node{count}"])
         self._dev("up", *self._options, "--nodes", str(count + 1))
         self._note_ports()
-        self._note_pids([name := f"node{count}"])
+        self._note_pids([name])
         self.kill([name])
         return name
 
     def down(self) -> None:
         self.thaw(list(self._pids))
+        self.come_back(list(self._left))
         for starter in self._starters:
             starter.kill()
             starter.wait()
@@ -74,19 +78,32 @@ class DevPond(Pond):
                 self._note_pids([name])
                 if ended:
                     break
+            self.come_back([name])
         self.demand_alive(names)
 
     def kill(self, names: list[str], how: signal.Signals = signal.SIGKILL) -> None:
         self.demand_alive(names)
+        self.leave(names)
         self._signal(names, how)
         for name in names:
             self._pids.pop(name, None)
 
     def freeze(self, names: list[str]) -> None:
+        self.leave(names)
         self._signal(names, signal.SIGSTOP)
 
     def thaw(self, names: list[str]) -> None:
         self._signal(names, signal.SIGCONT)
+        self.come_back(names)
+
+    def leave(self, names: list[str]) -> None:
+        for name in names:
+            self._left.setdefault(name, time.monotonic())
+
+    def come_back(self, names: list[str]) -> None:
+        for name in names:
+            if name in self._left:
+                self.recorder.add(Fault(AWAY, [name], self._left.pop(name), time.monotonic()))
 
     def demand_alive(self, names: list[str]) -> None:
         for name in names:

@@ -19,7 +19,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import Fault
+from .record import AWAY, Fault
 from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
@@ -43,7 +43,7 @@ class Faults:
                     deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
                             *[self._long_outage] * 2, self._hosts_apart, self._full_pool,
-                            self._replace_node]
+                            self._replace_node, *[self._staggered] * 2]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
                 deck.pop()()
@@ -62,6 +62,14 @@ class Faults:
     def _blackout(self) -> None:
         with self._down("kill all", self._free):
             time.sleep(self._rng.uniform(0, 1))
+
+    def _staggered(self) -> None:
+        """New managers, or thawed ones, serve for a while before etcd does."""
+        managers = self._pond.names("manager")
+        with self._down("kill", self._pond.names("etcd")):
+            with self._rng.choice([self._down("kill", managers), self._frozen(managers)]):
+                self._linger()
+            self._linger()
 
     def _late_orders(self) -> None:
         """What a manager tells the hosts is held up, while the other carries the commands out."""
@@ -209,6 +217,7 @@ class Faults:
     @contextlib.contextmanager
     def _cut(self, kind: str, names: list[str], others: list[str]) -> Iterator[None]:
         assert self._network
+        start = time.monotonic()
         if kind != "cut in":
             self._network.cut(names, others)
         if kind != "cut out":
@@ -216,6 +225,9 @@ class Faults:
         with self._noted(kind, [*names, "from", *others]):
             yield
         self._network.heal()
+        away = [name for near, far in ((names, others), (others, names))
+                if any(name.startswith("manager") for name in far) for name in near]
+        self._pond.recorder.add(Fault(AWAY, away, start, time.monotonic()))
 
     @contextlib.contextmanager
     def _noted(self, kind: str, targets: list[str]) -> Iterator[None]:

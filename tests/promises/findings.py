@@ -24,6 +24,7 @@ class Promise(enum.Enum):
     COMMANDS = "7  a command's answer is true"
     IDLE = "7a and it detaches no disk afterwards"
     LEFTOVERS = "7b imports and exports leave nothing behind"
+    PRESENCE = "7c listings say truly who is up"
     PROGRESS = "8  all recovers unaided"
     SPACE = "8a the space of what is removed comes back"
     STORM = "9  all this holds of a storm's desktops"

@@ -17,11 +17,13 @@ from pathlib import Path
 
 from . import damage
 from .pond import PROGRAM, Pond
-from .process import deliver
-from .record import DONE, ROLES, Demand, Fault, Recorder
+from .process import deliver, thread_states
+from .reach import Reach
+from .record import AWAY, DONE, ROLES, Demand, Fault, Recorder
 
 BEAT = 0.05
 SLACK = 0.5  # For how long after its last beat a role may still have run.
+GAP = 1.0  # No manager misses a role that is away for less.
 HEALTH_WAIT = 10.0
 
 
@@ -36,6 +38,7 @@ class Role:
         name = next(iter(tables)) if role in ("node", "host") and tables else str(machine)
         self.table = tables.get(name)
         self._own_name = name
+        self._there = time.time()  # When it last surely ran, and reached the managers.
         self._name = name if role == "host" else f"{role} {name}"
 
     def keep(self) -> None:
@@ -43,15 +46,22 @@ class Role:
         line = self._pond.line(self._role)
         with self._lock("run", fcntl.LOCK_NB), self._pid.with_suffix(".log").open("a") as log:
             if self._pulse.exists():
-                last, _, kind = self._pulse.read_text().partition(" ")
+                last, there, kind = self._pulse.read_text().split(" ", 2)
                 self._note(kind, float(last) + SLACK, time.time())
+                self._there = float(there)
             child = subprocess.Popen(line, stdout=log, stderr=log)
             self._pid.write_text(str(child.pid))
             start = beat = time.time()
+            self._note(AWAY, self._there, start)
+            self._there = start
+            reach = Reach([table["address"] for table in self._pond.tables("manager").values()
+                           if self._role in ("node", "host")])
             while child.poll() is None:
                 if (now := time.time()) > beat + 3 * SLACK:
                     self._note("freeze", beat + SLACK, now - SLACK)
                 beat = now
+                if self._pid.exists() and "T" not in thread_states(child.pid):
+                    self._be_there(reach.last())
                 self._beat(beat, "power loss")
                 time.sleep(BEAT)
             if unasked := self._pid.exists():
@@ -59,6 +69,11 @@ class Role:
             self._beat(beat, "kill" if child.returncode == -signal.SIGKILL else "stop")
             self._pond.recorder.add(Demand(f"{self._name} runs until it is stopped", start, beat,
                                            not unasked, f"status {child.returncode}"))
+
+    def _be_there(self, now: float) -> None:
+        if now > self._there + GAP:
+            self._note(AWAY, self._there, now)
+        self._there = max(self._there, now)
 
     def harm(self, kind: str, seconds: float) -> None:
         """Does nothing to a role that is down, or is being harmed."""
@@ -158,7 +173,7 @@ class Role:
 
     def _beat(self, now: float, ending: str) -> None:
         draft = self._pulse.with_suffix(".draft")
-        draft.write_text(f"{now} {ending}")
+        draft.write_text(f"{now} {self._there} {ending}")
         draft.replace(self._pulse)
 
     def _note(self, kind: str, start: float, end: float) -> None:
@@ -184,7 +199,8 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=0, help="of a freeze, or a drain")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
-    pond = Pond(options.program, options.config, Recorder(options.dir / "machine.jsonl"))
+    pond = Pond(options.program, options.config, Recorder(options.dir / "machine.jsonl"),
+                time.time)
     for name in options.roles:
         if not (role := Role(pond, options.dir, name)).table:
             continue

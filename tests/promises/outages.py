@@ -1,37 +1,64 @@
 """Whether faults had taken out enough of a cluster to explain a refusal."""
 
+import itertools
+from collections.abc import Iterator
+
 from .record import ENDING, Fault
 
 RESTART = 2.0  # A role that is started again does not serve at once.
-NEEDS = {"host": ("manager",), "manager": ("etcd",), "etcd": ("etcd", "manager")}
 
 
-def no_host(faults: list[Fault], start: float, end: float) -> bool:
-    return _lost(faults, "host", start, end)
+class Moment:
+    """Which processes could work together, under these faults. A cut one way parts both ways."""
+
+    def __init__(self, faults: list[Fault], everyone: set[str]) -> None:
+        self._out = {name for fault in faults if fault.kind in (*ENDING, "freeze")
+                     for name in fault.targets}
+        self._parted = {frozenset(pair) for fault in faults for pair in _parted(fault)}
+        self._managers = [name for name in everyone if name.startswith("manager")]
+        self._members = [name for name in everyone if name.startswith("etcd")]
+
+    def has_manager(self) -> bool:
+        """One that reaches a majority of etcd's members, through any of them."""
+        majorities = itertools.combinations(self._members, len(self._members) // 2 + 1)
+        voters = {name for members in majorities if self._together(*members) for name in members}
+        return any(self._together(manager, voter) for manager in self._managers for voter in voters)
+
+    def has_host(self, hosts: list[str]) -> bool:
+        """One that runs, and is not cut off from every manager that does."""
+        managers = [name for name in self._managers if name not in self._out]
+        return any(any(self._together(host, manager) for manager in managers) if managers
+                   else host not in self._out for host in hosts)
+
+    def _together(self, *names: str) -> bool:
+        return self._out.isdisjoint(names) and self._parted.isdisjoint(
+            map(frozenset, itertools.combinations(names, 2)))
 
 
-def no_manager(faults: list[Fault], start: float, end: float) -> bool:
-    return _lost(faults, "manager", start, end) or _lost(faults, "etcd", start, end)
+class Outages:
+    """A process that no fault names is not known, and one of each role stands for all such."""
+
+    def __init__(self, faults: list[Fault]) -> None:
+        self._faults = faults
+        self._everyone = {name for fault in faults for name in fault.targets}
+        self._everyone |= {role for role in ("manager", "etcd")
+                           if not any(name.startswith(role) for name in self._everyone)}
+
+    def no_host(self, hosts: list[str], start: float, end: float) -> bool:
+        return not all(moment.has_host(hosts) for moment in self._moments(start, end))
+
+    def no_manager(self, start: float, end: float) -> bool:
+        return not all(moment.has_manager() for moment in self._moments(start, end))
+
+    def _moments(self, start: float, end: float) -> Iterator[Moment]:
+        near = [fault for fault in self._faults
+                if fault.start <= end and start < fault.end + RESTART]
+        for instant in {max(start, fault.start) for fault in near}:
+            yield Moment([fault for fault in near if fault.start <= instant < fault.end + RESTART],
+                         self._everyone)
 
 
-def _lost(faults: list[Fault], role: str, start: float, end: float) -> bool:
-    """All of a role's processes at one instant, or for etcd a majority."""
-    everyone = {name for fault in faults for name in fault.targets if name.startswith(role)}
-    enough = len(everyone) // 2 + 1 if role == "etcd" else max(1, len(everyone))
-    near = [fault for fault in faults if fault.start < end and start < fault.end + RESTART]
-    return any(len({name for fault in near if fault.start <= instant < fault.end + RESTART
-                    for name in _victims(fault, role)}) >= enough
-               for instant in (max(start, fault.start) for fault in near))
-
-
-def _victims(fault: Fault, role: str) -> list[str]:
-    """A cut counts only if it parts them from a role that they need."""
-    names = fault.targets if fault.kind in (*ENDING, "freeze") else []
+def _parted(fault: Fault) -> Iterator[tuple[str, str]]:
     if "from" in fault.targets:
         at = fault.targets.index("from")
-        left, right = fault.targets[:at], fault.targets[at + 1 :]
-        if any(name.startswith(NEEDS[role]) for name in right):
-            names = left
-        elif sum(name.startswith(NEEDS[role]) for name in left) > 1:
-            names = right
-    return [name for name in names if name.startswith(role)]
+        yield from itertools.product(fault.targets[:at], fault.targets[at + 1 :])

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
 from .meddling import Meddling
@@ -21,8 +22,9 @@ Address = Path | tuple[str, int]  # A unix socket, or a port that needs TLS.
 class Pond:
     """Any thread may use it."""
 
-    def __init__(self, program: Path, config: Path, recorder: Recorder) -> None:
-        self.program, self.config, self.recorder = program, config, recorder
+    def __init__(self, program: Path, config: Path, recorder: Recorder,
+                 clock: Callable[[], float] = time.monotonic) -> None:
+        self.program, self.config, self.recorder, self.clock = program, config, recorder, clock
         self.hosts: dict[str, Address] = {}
         self.remote_key = Path()
         self.faults_end = 0.0  # Until then, faults that this process does not know of may go on.
@@ -50,7 +52,7 @@ class Pond:
         return [str(self.program), "--config", str(self.config), *words]
 
     def command(self, *words: str, meddling: Meddling | None = None) -> Command:
-        start = time.monotonic()
+        start = self.clock()
         with subprocess.Popen(self.line(*words), stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                               text=True, process_group=0) as child:
             if meddling and (fault := meddling.strike(child)):
@@ -64,7 +66,7 @@ class Pond:
         output += errors if status != 0 else ""
         refused = status == 1 and OPEN not in output
         outcome = DONE if status == 0 else REFUSED if refused else UNANSWERED
-        command = Command(list(words), start, time.monotonic(), outcome, output)
+        command = Command(list(words), start, self.clock(), outcome, output)
         self.recorder.add(command)
         if status not in (0, 1) and not (meddling and status in meddling.statuses()):
             self.recorder.add(Demand(f"{words} exits 0 or 1", start, command.end, False, output))

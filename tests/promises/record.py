@@ -21,10 +21,14 @@ NO_MANAGER = "no manager can serve"
 TAKEN, MISSING = "exists", "there is no"  # What the refusal of a name says.
 IMPORTING = "importing-"
 STORMS = "storm-"  # Of the disks of `bench storm`, which an outage can keep it from removing.
+STORM_NAME = rf"{STORMS}[0-9a-f]+"  # How all the disks of one storm begin.
 LOOKALIKE = "importing-1@exporting-1"  # A user's disk and snapshot, which must stay.
 TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-(?!1\b)")
 IN_USE = "in use"
 NO_HOST = "no host is up"
+NO_SOCKET = "no host's socket is open"
+NO_ETCD = "etcd does not answer"
+UNKNOWN = "unknown"  # What `status` says of nodes and hosts before it has read etcd.
 NO_SPACE = "No space left on device"
 
 LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.
@@ -32,6 +36,9 @@ HOLD = 77.0  # For how long a client that has vanished may keep its disk.
 
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
+AWAY = "away"  # No fault, but all the time for which one may have kept a process from a manager.
+
+ROLL_CALLS = [["status", "--json"], ["host", "ls", "--json"], ["node", "ls", "--json"]]
 
 CALM = "every guest writes"  # The demand after which nothing but commands moves a disk.
 TIDY = "nothing temporary is left"
@@ -121,6 +128,10 @@ class Storm:
     desktops: int
     start: float
     end: float = 0.0
+    hosts: list[str] = field(default_factory=list)
+    name: str = ""  # Of its disks, if it named any.
+    booted: float = 0.0  # When it began to boot, if it did.
+    stopped: float = 0.0  # When its boot ended, or it gave up. Removing its disks comes after.
     seconds: float = 0.0  # Of the boot.
     requests: int = 0
     snapshots: int = 0

@@ -26,7 +26,7 @@ def main() -> None:
     parser.add_argument("--hog", type=float, nargs="+", default=[], metavar="SECONDS",
                         help="when to fill the pool")
     parser.add_argument("--imports", action="store_true",
-                        help="restore backups too; only one load of a cluster may")
+                        help="restore backups and watch `status` too; for one load of a cluster")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record))

@@ -25,6 +25,7 @@ from .pond import Pond
 from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
 from .site import Site
 from .storm import BYTES_A_DESKTOP, Storms
+from .watcher import Watcher
 
 DESKS, IDLERS, ARCHIVISTS = 5, 6, 2
 
@@ -35,7 +36,8 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
     rng = random.Random(seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
     pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts)
-    pond.recorder.add(Shape(shape.copies, shape.nodes + 1))  # With the one that is absent.
+    # With the node that is absent.
+    pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
         pond.up(shape.nodes, _options(shape, desktops, rng))
         site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
@@ -88,6 +90,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
                   for n in range(IDLERS)]
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
                   for n in range(ARCHIVISTS if imports else 0)]
+    operators += [Watcher(site, rng.random())] * imports
     for operator in operators:
         operator.start()
     try:

@@ -4,13 +4,13 @@ import argparse
 import json
 import re
 import subprocess
+import tempfile
 import threading
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from .pond import PROGRAM, Pond
-from .record import Recorder, Storm
+from .record import STORM_NAME, STORMS, Recorder, Storm
 
 BOOT = 30.0
 BYTES_A_DESKTOP = 12 << 20  # One copy of what it writes in a boot, with room for the cleaner.
@@ -20,15 +20,13 @@ OVERRUN = 600.0
 class Storms(threading.Thread):
     """None boots for much past `end`. Their hosts must be on this machine."""
 
-    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float,
-                 clock: Callable[[], float] = time.monotonic) -> None:
+    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float) -> None:
         super().__init__(daemon=True)
         self._pond, self._desktops, self._hosts, self._end = pond, desktops, hosts, end
-        self._clock = clock
         self.wanted = True
 
     def run(self) -> None:
-        while self.wanted and (left := self._end - self._clock()) > 0:
+        while self.wanted and (left := self._end - self._pond.clock()) > 0:
             storm = self._boot(min(BOOT, left + 1))
             self._pond.recorder.add(storm)
             if storm.wrong:
@@ -39,26 +37,36 @@ class Storms(threading.Thread):
     def _boot(self, seconds: float) -> Storm:
         words = f"""bench storm --json --desktops {self._desktops} --seconds {seconds:.1f}
             --images 2 --image-size 1G --clones {self._desktops} --host""".split() + self._hosts
-        storm = Storm(self._desktops, self._clock())
-        try:
-            result = subprocess.run(self._pond.line(*words), capture_output=True, text=True,
-                                    timeout=seconds + OVERRUN)
-            if result.stdout:
-                _read_report(storm, result.stdout)
-            else:
-                last = result.stderr.strip().rpartition("\n")[2]
-                storm.failures = [f"status {result.returncode}: {last}"]
-            storm.remarks = _digest(result.stderr)
-        except subprocess.TimeoutExpired as late:
-            storm.failures = ["it hung"]
-            storm.remarks = _digest((late.stderr or b"").decode())
-        storm.end = self._clock()
+        storm = Storm(self._desktops, self._pond.clock(), hosts=self._hosts)
+        with tempfile.TemporaryFile("w+") as output:
+            with subprocess.Popen(self._pond.line(*words), stdout=output, stderr=subprocess.PIPE,
+                                  text=True) as child:
+                (limit := threading.Timer(seconds + OVERRUN, child.kill)).start()
+                lines = [(self._pond.clock(), line.rstrip()) for line in child.stderr or []]
+            limit.cancel()
+            output.seek(0)
+            report = output.read()
+        storm.end = self._pond.clock()
+        _read_errors(storm, lines, report)
+        if report:
+            _read_report(storm, report)
+        else:
+            storm.failures = [f"status {child.returncode}: {lines[-1][1] if lines else ''}"]
+        if child.returncode < 0:
+            storm.failures.append("it hung or crashed")
         return storm
 
 
-def _digest(errors: str) -> list[str]:
-    """The last of each kind of line."""
-    return list({re.sub(r"[\d\s]+", "", line): line for line in errors.splitlines()}.values())
+def _read_errors(storm: Storm, lines: list[tuple[float, str]], report: str) -> None:
+    """Keeps the last of each kind of line."""
+    def when(*starts: str) -> float:
+        return next((at for at, line in lines if line.startswith(starts)), 0.0)
+
+    storm.booted = when("storm: booting")
+    storm.stopped = when("storm: detaching the desktops", "storm: removing", "millpond:")
+    storm.stopped = storm.stopped or storm.end
+    storm.remarks = list({re.sub(r"[\d\s]+", "", line): line for _, line in lines}.values())
+    storm.name = next(iter(re.findall(STORM_NAME, " ".join([report, *storm.remarks]))), "")
 
 
 def _read_report(storm: Storm, text: str) -> None:
@@ -81,8 +89,9 @@ def main() -> None:
     parser.add_argument("--record", type=Path, required=True)
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
-    pond = Pond(options.program, options.config, Recorder(options.record))
-    Storms(pond, options.desktops, options.hosts, time.time() + options.seconds, time.time).run()
+    pond = Pond(options.program, options.config, Recorder(options.record), time.time)
+    Storms(pond, options.desktops, options.hosts, time.time() + options.seconds).run()
+    pond.command("disk", "ls", STORMS, "--json")
 
 
 if __name__ == "__main__":

@@ -18,5 +18,6 @@ def test_promises_hold_under_faults(tmp_path: Path) -> None:
 
     findings = judge([load(tmp_path / "record.jsonl")])
     assert findings.faults
-    for promise in (Promise.DURABLE, Promise.FRESH, Promise.SNAPSHOT, Promise.COMMANDS):
+    for promise in (Promise.DURABLE, Promise.FRESH, Promise.SNAPSHOT, Promise.COMMANDS,
+                    Promise.PRESENCE):
         assert findings.checked[promise] > 0

@@ -3,8 +3,8 @@
 import pytest
 
 from .findings import Promise
-from .record import (DONE, EMPTY, NO_HOST, NO_MANAGER, NO_SPACE, OPEN, REFUSED, STILL_OPEN, TAKEN,
-                     TIDY, UNANSWERED, Demand, Event, Fault, Shape, Storm)
+from .record import (DONE, EMPTY, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED, Demand, Event,
+                     Fault, Shape)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -301,64 +301,6 @@ def test_killed_import_leaves_half_a_disk(planted: bool) -> None:
     story.command("disk import b f", UNANSWERED)
     story.read(story.open("b", "host0"), ZERO if planted else 1)
     story.expect(Promise.BACKUPS, planted)
-
-
-@both
-def test_storm_reads_a_wrong_byte(planted: bool) -> None:
-    story = Story()
-    story.events.append(Storm(1, 0, wrong=["b: the sector at byte 0 holds zeros"] * planted))
-    story.expect(Promise.STORM, planted)
-
-
-@both
-@pytest.mark.parametrize("words, target", [(NO_HOST, "host0"), (NO_MANAGER, "etcd0")])
-@pytest.mark.parametrize("flaw", ["booted", "other role", "other time"])
-def test_storm_gives_up_with_no_excuse(planted: bool, words: str, target: str, flaw: str) -> None:
-    story, flaw = Story(), flaw * planted
-    story.events += [
-        Storm(1, 100, 110, failures=[words], remarks=["storm: booting"] * (flaw == "booted")),
-        Fault("kill", ["node0" if flaw == "other role" else target], 90,
-              95 if flaw == "other time" else 105)]
-    story.expect(Promise.STORM, planted)
-
-
-@both
-@pytest.mark.parametrize("words, kind, enough, too_few", [
-    (NO_MANAGER, "freeze", "etcd0 etcd1", "etcd0"),
-    (NO_HOST, "cut", "host0 host1 from manager0", "host0 host1 from host0 host1"),
-    (NO_HOST, "cut", "host0 host1 from manager0", "node0 from host0 host1 manager0")])
-def test_storm_blames_a_small_fault(planted: bool, words: str, kind: str, enough: str,
-                                    too_few: str) -> None:
-    story = Story()
-    story.events += [Storm(1, 100, 110, failures=[words]),
-                     Fault("kill all", "etcd0 etcd1 etcd2 host0 host1".split(), 50, 51),
-                     Fault(kind, (too_few if planted else enough).split(), 90, 105)]
-    story.expect(Promise.STORM, planted)
-
-
-@both
-def test_storm_that_is_cut_short_has_read_a_wrong_byte(planted: bool) -> None:
-    story = Story()
-    story.events.append(
-        Storm(1, 0, failures=[NO_SPACE], remarks=["storm: wrong bytes, first in b"] * planted))
-    story.expect(Promise.STORM, planted)
-
-
-@both
-def test_storm_leaves_its_disks(planted: bool) -> None:
-    story = Story()
-    story.command("disk ls storm- --json", output='[{"name": "storm-1f-0-image0"}]')
-    story.events += [Storm(1, 100, 110), Fault("kill", ["manager0"], 90, 105 if planted else 115)]
-    story.expect(Promise.SPACE, planted)
-
-
-@both
-@pytest.mark.parametrize("failure", ["a request to b failed: Input/output error", "it hung"])
-def test_storm_fails(planted: bool, failure: str) -> None:
-    story = Story()
-    story.events.append(
-        Storm(1, 0, failures=[failure if planted else f"a request to b failed: {NO_SPACE}"]))
-    story.expect(Promise.STORM, planted)
 
 
 @both

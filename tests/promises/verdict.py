@@ -3,13 +3,16 @@
 import dataclasses
 from collections.abc import Iterable
 
-from .answers import check_copies, check_errors, check_storm, check_storms_left
+from .answers import check_copies, check_errors
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
 from .ledger import Ledger
+from .outages import Outages
 from .ownership import Ownership
-from .record import EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
+from .presence import Presence
+from .record import AWAY, EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
+from .storm_verdict import check_storm, check_storms_left
 from .upkeep import check_holds, check_idle_disks
 
 SKEW = 0.25  # Machines' clocks must agree within this.
@@ -22,7 +25,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
     spans = []
     for events in records:
         shape = only(Shape, events)[0]
-        history = History([*events, *_certain(only(Fault, machines or []), shape.epoch)])
+        history = History([*events, *_shifted(only(Fault, machines or []), shape.epoch)])
         contents = Contents(history, findings)
         for lives in history.lives.values():
             ownership = Ownership(history, lives)
@@ -32,28 +35,32 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
                 contents.check(life, fences)
         check_errors(history, findings)
         check_copies(history, shape, findings)
-        check_storms_left(only(Command, events), only(Storm, events), history.faults, findings)
+        Presence(history.spoken, history.faults, shape.copies).check(findings)
         check_holds(history, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
-        _tally(events, findings)
+        _tally(events, shape.epoch, findings)
         spans.append(history.commands[-1].end - history.commands[0].start)
-    _tally(machines or [], findings)
+    _tally(machines or [], 0.0, findings)
     findings.seconds = max(spans) if machines else sum(spans)
     return findings
 
 
-def _certain(faults: list[Fault], epoch: float) -> list[Fault]:
-    """The part of each fault that surely held, on a clock that read zero at `epoch`."""
-    return [dataclasses.replace(fault, start=fault.start - epoch + SKEW,
-                                end=fault.end - epoch - SKEW) for fault in faults]
+def _shifted(faults: list[Fault], epoch: float) -> list[Fault]:
+    """On a clock that read zero at `epoch`: the part that surely held, or all that may be AWAY."""
+    return [dataclasses.replace(fault, start=fault.start - epoch + skew,
+                                end=fault.end - epoch - skew)
+            for fault in faults for skew in [-SKEW if fault.kind == AWAY else SKEW]]
 
 
-def _tally(events: list[Event], findings: Findings) -> None:
+def _tally(events: list[Event], epoch: float, findings: Findings) -> None:
     for demand in only(Demand, events):
         promise = DEMANDED_BY.get(demand.what, Promise.PROGRESS)
         findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
-    for storm in only(Storm, events):
-        check_storm(storm, only(Fault, events), findings)
-    findings.faults.update(fault.kind for fault in only(Fault, events) if fault.kind != "absent")
+    faults, storms = only(Fault, events), only(Storm, events)
+    outages = Outages(faults)
+    for storm in storms:
+        check_storm(storm, outages, findings)
+    check_storms_left(only(Command, events), storms, outages, epoch, findings)
+    findings.faults.update(fault.kind for fault in faults if fault.kind not in ("absent", AWAY))

@@ -1,0 +1,101 @@
+"""Holds what commands said of who is up against when each process ran: promise 7c."""
+
+import bisect
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from .findings import Findings, Promise
+from .outages import Outages
+from .record import AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault
+
+FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
+SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
+
+
+class Presence:
+    """`faults` must surely have held. A process that is not AWAY must surely have run."""
+
+    def __init__(self, commands: list[Command], faults: list[Fault], copies: int) -> None:
+        self._commands, self._outages, self._copies = commands, Outages(faults), copies
+        self._served = sorted((command.start, command.end) for command in commands
+                              if command.words[0] == "disk" and command.outcome == DONE)
+        self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
+        self._stopped: dict[str, list[Fault]] = defaultdict(list)
+        for fault in faults:
+            for name in fault.targets:
+                if fault.kind == AWAY:
+                    self._away[name].append((fault.start, self._heard(fault.end)))
+                elif fault.kind in (*ENDING, "freeze"):
+                    self._stopped[name].append(fault)
+
+    def check(self, findings: Findings) -> None:
+        known: dict[str, dict[str, float]] = {"node": {}, "host": {}}  # And since when.
+        for command in sorted(self._commands, key=lambda command: command.end):
+            if command.outcome == REFUSED and NO_SOCKET in command.output:
+                findings.check(Promise.PRESENCE, all(self._was_away(host, command)
+                                                     for host in known["host"]), command)
+            if command.outcome != DONE or command.words not in ROLL_CALLS:
+                continue
+            answer = json.loads(command.output)
+            if command.words[0] == "status":
+                self._check_health(command, answer, findings)
+            for role, entries in self._lists(command, answer):
+                said = {_name(role, entry["name"]): entry["up"] for entry in entries}
+                for name in said:
+                    known[role].setdefault(name, command.end)
+                for name, since in known[role].items():
+                    if name in said or since < command.start:
+                        self._check_one(command, name, said.get(name), findings)
+
+    def _lists(self, command: Command, answer: Any) -> Iterator[tuple[str, list[Any]]]:
+        """In an outage of etcd, `status` may say that it does not know."""
+        if command.words[0] != "status":
+            yield command.words[0], answer
+        elif not (answer["health"] == "unavailable"
+                  and any(UNKNOWN in " ".join(problem.values()) for problem in answer["problems"])
+                  and self._outages.no_manager(self._last_served(command.start - SETTLE),
+                                               command.end)):
+            yield from (("node", answer["nodes"]), ("host", answer["hosts"]))
+
+    def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
+        kept = not self._was_stopped(name, command) if up else self._was_away(name, command)
+        findings.check(Promise.PRESENCE, kept, name,
+                       {True: "was called up", False: "was called down", None: "was left out"}[up],
+                       f"from {command.start:.3f} to {command.end:.3f} by", *command.words)
+
+    def _check_health(self, command: Command, status: Any, findings: Findings) -> None:
+        """`ok` means that one more node may stop."""
+        if status["health"] == "ok":
+            running = [node["name"] for node in status["nodes"]
+                       if not self._was_stopped(_name("node", node["name"]), command)]
+            findings.check(Promise.PRESENCE, len(running) > self._copies,
+                           "health was ok with only", running, "for", command)
+
+    def _was_stopped(self, name: str, command: Command) -> bool:
+        return any(fault.start < command.start - FRESH and command.end < fault.end
+                   for fault in self._stopped[name])
+
+    def _was_away(self, name: str, command: Command) -> bool:
+        return any(start < command.end and command.start < end for start, end in self._away[name])
+
+    def _heard(self, back: float) -> float:
+        """A process that starts needs the metadata, and nothing bounds how long etcd takes."""
+        while self._outages.no_manager(back, heard := self._next_served(back) + SETTLE):
+            back += 0.25
+        return heard
+
+    def _next_served(self, time: float) -> float:
+        """By when the managers had shown that they work, after `time`."""
+        later = self._served[bisect.bisect(self._served, (time,)) :]
+        return min((end for _, end in later), default=time)
+
+    def _last_served(self, time: float) -> float:
+        return max((start for start, end in self._served if end < time), default=-math.inf)
+
+
+def _name(role: str, name: str) -> str:
+    """As faults give it. A machine's node and host may have one name."""
+    return name if role == "host" or name.startswith(role) else f"{role} {name}"

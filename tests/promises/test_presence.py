@@ -1,0 +1,88 @@
+"""The checker finds listings that were wrong about who is up."""
+
+import json
+
+import pytest
+
+from .findings import Promise
+from .presence import FRESH, SETTLE
+from .record import AWAY, DONE, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
+from .story import Story, both
+
+NODES = {"node0": True, "node1": True, "node2": True}
+
+
+def ask(story: Story, at: float, line: str, nodes: dict[str, bool], hosts: dict[str, bool],
+        health: str = "degraded", problem: str = "") -> None:
+    lists = {role: [{"name": name, "up": up} for name, up in said.items()]
+             for role, said in (("nodes", nodes), ("hosts", hosts))}
+    status = {"health": health, "problems": [{"what": problem}], **lists}
+    answer = status if line == "status" else lists[f"{line.split()[0]}s"]
+    story.events.append(Command([*line.split(), "--json"], at, at + 1, DONE, json.dumps(answer)))
+
+
+def seen_whole(*faults: Fault) -> Story:
+    story = Story()
+    ask(story, 10, "status", NODES, {"host0": True}, "ok")
+    story.events += faults
+    return story
+
+
+@both
+@pytest.mark.parametrize("line", ["status", "host ls"])
+@pytest.mark.parametrize("hosts", [{}, {"host0": False}])
+def test_running_host_is_missed_by_a_new_manager(planted: bool, line: str,
+                                                 hosts: dict[str, bool]) -> None:
+    story = seen_whole(Fault("power loss", ["manager0", "etcd0"], 90, 99),
+                       Fault(AWAY, ["manager0", "host1" if planted else "host0"], 90, 99))
+    ask(story, 100, line, NODES, hosts)
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_node_stays_down_after_it_is_back(planted: bool) -> None:
+    story = seen_whole(Fault(AWAY, ["node0"], 90, 100))
+    ask(story, 100 + SETTLE + (0.1 if planted else -0.1), "node ls", NODES | {"node0": False}, {})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_node_that_is_back_waits_for_no_etcd(planted: bool) -> None:
+    story = seen_whole(Fault(AWAY, ["node0"], 90, 100),
+                       Fault("kill", ["etcd0"], 110 if planted else 90, 120))
+    ask(story, 115, "node ls", NODES | {"node0": False}, {})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+@pytest.mark.parametrize("kind", ["kill", "freeze"])
+def test_stopped_host_is_called_up(planted: bool, kind: str) -> None:
+    story = seen_whole(Fault(kind, ["host0"], 100 - FRESH - (0.1 if planted else -0.1), 120))
+    ask(story, 100, "host ls", {}, {"host0": True})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_health_is_ok_with_no_node_to_spare(planted: bool) -> None:
+    story = seen_whole(Fault("kill", ["node0"], 90, 120), Fault(AWAY, ["node0"], 90, 120))
+    ask(story, 100, "status", NODES | {"node0": False}, {"host0": True},
+        "ok" if planted else "degraded")
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+@pytest.mark.parametrize("flaw", ["no outage", "not said"])
+def test_status_knows_nobody(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    story = seen_whole(Fault("kill", ["etcd0"], 50, 60))
+    if flaw == "no outage":
+        story.events.append(Command("disk ls a".split(), 80, 81, DONE))
+    ask(story, 100, "status", {}, {}, "unavailable", "" if flaw == "not said" else UNKNOWN)
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_export_finds_no_host(planted: bool) -> None:
+    story = seen_whole(Fault(AWAY, ["host0"], 50, 60 if planted else 120))
+    story.events.append(Command("disk export a@s f".split(), 100, 101, REFUSED, NO_SOCKET))
+    story.expect(Promise.PRESENCE, planted)

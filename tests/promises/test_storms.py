@@ -1,0 +1,100 @@
+"""The checker finds storms that failed, or left disks, with no outage to explain it."""
+
+import json
+
+import pytest
+
+from .findings import Promise
+from .record import NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, Fault, Storm
+from .story import Story, both
+
+EVERYONE = "etcd0 etcd1 etcd2 manager0 manager1 host0 host1 host2 node0"
+MANAGERS = ["manager0", "manager1"]
+
+
+def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
+    """The storm gives up at 130, and has removed its disks at 160."""
+    story = Story()
+    storm = Storm(1, 100, 160, ["host0", "host1"], stopped=130, failures=[failure])
+    story.events += [storm, Fault("kill all", EVERYONE.split(), 50, 51), *faults]
+    return story, storm
+
+
+@both
+def test_storm_reads_a_wrong_byte(planted: bool) -> None:
+    story = Story()
+    story.events.append(Storm(1, 0, wrong=["b: the sector at byte 0 holds zeros"] * planted))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_storm_that_is_cut_short_has_read_a_wrong_byte(planted: bool) -> None:
+    story, storm = failed(NO_SPACE)
+    storm.remarks = ["storm: wrong bytes, first in b"] * planted
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("failure", ["a request to b failed: Input/output error", "it hung"])
+def test_storm_fails(planted: bool, failure: str) -> None:
+    story, _ = failed(failure if planted else f"a request to b failed: {NO_SPACE}",
+                      Fault("kill all", EVERYONE.split(), 120, 140))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("words, targets, lately", [(NO_HOST, "host0 host1", 120),
+                                                    (NO_MANAGER, "manager0 manager1", 105),
+                                                    (NO_ETCD, "etcd0 etcd1", 105)])
+@pytest.mark.parametrize("flaw", ["booted", "other role", "earlier", "later"])
+def test_storm_gives_up_with_no_excuse(planted: bool, words: str, targets: str, lately: float,
+                                       flaw: str) -> None:
+    flaw *= planted
+    start, end = {"earlier": (90, lately), "later": (131, 150)}.get(flaw, (90, 129))
+    story, storm = failed(
+        words, Fault("kill", ["node0"] if flaw == "other role" else targets.split(), start, end))
+    storm.booted = 101 * (flaw == "booted")
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("words, enough, too_few", [
+    (NO_MANAGER, "etcd0 etcd1", "etcd0"),
+    (NO_MANAGER, "etcd0, etcd1 from etcd2", "etcd0 from etcd1 etcd2"),
+    (NO_MANAGER, "manager0 manager1 from etcd0 etcd1 etcd2", "manager0 manager1 from etcd0"),
+    (NO_MANAGER, "manager1, etcd0 etcd1 etcd2 from manager0", "etcd0 etcd1 etcd2 from manager0"),
+    (NO_MANAGER, "etcd0 etcd1 from etcd2, etcd0", "etcd0 etcd1 from etcd2"),
+    (NO_HOST, "host0 host1", "host0 host2"),
+    (NO_HOST, "host0 host1", "manager0 manager1 etcd0 etcd1 etcd2"),
+    (NO_HOST, "manager0 manager1 from host0 host1", "host0 host1 host2 from manager0"),
+    (NO_HOST, "manager1, host0 host1 from manager0", "host0 host1 from host0 host1"),
+    (NO_HOST, "host0, host1 from manager0 manager1", "node0 from host0 host1 manager0")])
+def test_storm_blames_a_small_fault(planted: bool, words: str, enough: str, too_few: str) -> None:
+    story, _ = failed(words, *(Fault("cut" if "from" in targets else "freeze", targets.split(), 90,
+                                     135)
+                               for targets in (too_few if planted else enough).split(",")))
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("flaw", ["other error", "other time"])
+@pytest.mark.parametrize("what", ["clone", "snapshot b@storm"])
+def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str) -> None:
+    flaw *= planted
+    story, storm = failed(f"{what}: {'exists' if flaw == 'other error' else NO_MANAGER}",
+                          Fault("kill", MANAGERS, 100, 105 if flaw == "other time" else 115))
+    storm.booted = 110
+    story.expect(Promise.STORM, planted)
+
+
+@both
+@pytest.mark.parametrize("named", [False, True])
+def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) -> None:
+    story, (name, made) = Story(), ("storm-1f", 101) if planted else ("storm-2e", 111)
+    listing = story.command("disk ls storm- --json",
+                            output=json.dumps([{"name": f"{name}-0-image0", "created": made}]))
+    listing.start = listing.end = 200
+    story.events += [Storm(1, 100, 110, name="storm-1f" * named, stopped=108),
+                     Storm(1, 110, 120, name="storm-2e" * named, stopped=118),
+                     Fault("kill", MANAGERS, 115, 125)]
+    story.expect(Promise.SPACE, planted)
