@@ -1,9 +1,11 @@
 """Whether faults had taken out enough of a cluster to explain a refusal."""
 
+import bisect
 import itertools
+import math
 from collections.abc import Iterator
 
-from .record import ENDING, Fault
+from .record import DONE, ENDING, Command, Fault
 
 RESTART = 2.0  # A role that is started again does not serve at once.
 
@@ -38,8 +40,10 @@ class Moment:
 class Outages:
     """A process that no fault names is not known, and one of each role stands for all such."""
 
-    def __init__(self, faults: list[Fault]) -> None:
+    def __init__(self, faults: list[Fault], commands: list[Command]) -> None:
         self._faults = faults
+        self._served = sorted((command.start, command.end) for command in commands
+                              if command.words[0] == "disk" and command.outcome == DONE)
         self._everyone = {name for fault in faults for name in fault.targets}
         self._everyone |= {role for role in ("manager", "etcd")
                            if not any(name.startswith(role) for name in self._everyone)}
@@ -49,6 +53,19 @@ class Outages:
 
     def no_manager(self, start: float, end: float) -> bool:
         return not all(moment.has_manager() for moment in self._moments(start, end))
+
+    def unserved(self, start: float, end: float) -> bool:
+        """Whether no command shows an outage to have ended by `start`, or one began by `end`.
+
+        Nothing bounds how long etcd takes to find its quorum again.
+        """
+        return self.no_manager(max((began for began, ended in self._served if ended < start),
+                                   default=-math.inf), end)
+
+    def next_served(self, time: float) -> float:
+        """By when the managers had shown that they work, after `time`."""
+        later = self._served[bisect.bisect(self._served, (time,)) :]
+        return min((end for _, end in later), default=time)
 
     def _moments(self, start: float, end: float) -> Iterator[Moment]:
         near = [fault for fault in self._faults

@@ -1,8 +1,6 @@
 """Holds what commands said of who is up against when each process ran: promise 7c."""
 
-import bisect
 import json
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
@@ -19,9 +17,7 @@ class Presence:
     """`faults` must surely have held. A process that is not AWAY must surely have run."""
 
     def __init__(self, commands: list[Command], faults: list[Fault], copies: int) -> None:
-        self._commands, self._outages, self._copies = commands, Outages(faults), copies
-        self._served = sorted((command.start, command.end) for command in commands
-                              if command.words[0] == "disk" and command.outcome == DONE)
+        self._commands, self._outages, self._copies = commands, Outages(faults, commands), copies
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
@@ -56,8 +52,7 @@ class Presence:
             yield command.words[0], answer
         elif not (answer["health"] == "unavailable"
                   and any(UNKNOWN in " ".join(problem.values()) for problem in answer["problems"])
-                  and self._outages.no_manager(self._last_served(command.start - SETTLE),
-                                               command.end)):
+                  and self._outages.unserved(command.start - SETTLE, command.end)):
             yield from (("node", answer["nodes"]), ("host", answer["hosts"]))
 
     def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
@@ -82,18 +77,10 @@ class Presence:
         return any(start < command.end and command.start < end for start, end in self._away[name])
 
     def _heard(self, back: float) -> float:
-        """A process that starts needs the metadata, and nothing bounds how long etcd takes."""
-        while self._outages.no_manager(back, heard := self._next_served(back) + SETTLE):
+        """A process that starts needs the metadata."""
+        while self._outages.no_manager(back, heard := self._outages.next_served(back) + SETTLE):
             back += 0.25
         return heard
-
-    def _next_served(self, time: float) -> float:
-        """By when the managers had shown that they work, after `time`."""
-        later = self._served[bisect.bisect(self._served, (time,)) :]
-        return min((end for _, end in later), default=time)
-
-    def _last_served(self, time: float) -> float:
-        return max((start for start, end in self._served if end < time), default=-math.inf)
 
 
 def _name(role: str, name: str) -> str:

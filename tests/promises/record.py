@@ -28,7 +28,7 @@ IN_USE = "in use"
 NO_HOST = "no host is up"
 NO_SOCKET = "no host's socket is open"
 NO_ETCD = "etcd does not answer"
-UNKNOWN = "unknown"  # What `status` says of nodes and hosts before it has read etcd.
+UNKNOWN = "knows no node or host"  # What `status` says before its manager has read etcd.
 NO_SPACE = "No space left on device"
 
 LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.

@@ -5,7 +5,7 @@ import re
 from operator import itemgetter
 
 from .findings import Findings, Promise
-from .outages import Outages
+from .outages import RESTART, Outages
 from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, STORM_NAME, STORMS, Command,
                      Storm)
 
@@ -47,6 +47,7 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
 
     A storm that never said its name is known by when its first disk was made.
     """
+    left = {}
     for command in commands:
         if command.words[:3] != ["disk", "ls", STORMS] or command.outcome != DONE:
             continue
@@ -58,5 +59,7 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
                 storm for storm in storms
                 if not storm.name and storm.start < second + 1 and second < storm.stopped]
             if not any(storm.wrong or command.start < storm.end
-                       or outages.no_manager(storm.end, storm.end) for storm in makers):
-                findings.broken(Promise.SPACE, name, "was left behind by", makers)
+                       or outages.unserved(storm.end - RESTART, storm.end) for storm in makers):
+                left[name] = makers
+    for name, makers in left.items():
+        findings.broken(Promise.SPACE, name, "was left behind by", makers)

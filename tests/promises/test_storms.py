@@ -5,7 +5,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, Fault, Storm
+from .record import DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, Command, Fault, Storm
 from .story import Story, both
 
 EVERYONE = "etcd0 etcd1 etcd2 manager0 manager1 host0 host1 host2 node0"
@@ -97,4 +97,15 @@ def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) ->
     story.events += [Storm(1, 100, 110, name="storm-1f" * named, stopped=108),
                      Storm(1, 110, 120, name="storm-2e" * named, stopped=118),
                      Fault("kill", MANAGERS, 115, 125)]
+    story.expect(Promise.SPACE, planted)
+
+
+@both
+def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool) -> None:
+    story, served = Story(), 115 if planted else 119
+    listing = story.command("disk ls storm- --json",
+                            output='[{"name": "storm-1f-0-image0", "created": 101}]')
+    listing.start = listing.end = 200
+    story.events += [Storm(1, 100, 120, name="storm-1f"), Fault("kill", ["etcd0"], 105, 112),
+                     Command("disk detach a".split(), served, served + 1, DONE)]
     story.expect(Promise.SPACE, planted)

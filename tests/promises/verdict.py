@@ -23,6 +23,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
     """With `machines`, what those recorded in Unix time while all the `records` were made."""
     findings = Findings()
     spans = []
+    commands: list[Command] = []  # In Unix time.
     for events in records:
         shape = only(Shape, events)[0]
         history = History([*events, *_shifted(only(Fault, machines or []), shape.epoch)])
@@ -39,9 +40,12 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         check_holds(history, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
-        _tally(events, shape.epoch, findings)
+        _tally(events, history.spoken, shape.epoch, findings)
+        commands += [dataclasses.replace(command, start=command.start + shape.epoch,
+                                         end=command.end + shape.epoch)
+                     for command in history.spoken if machines]
         spans.append(history.commands[-1].end - history.commands[0].start)
-    _tally(machines or [], 0.0, findings)
+    _tally(machines or [], commands, 0.0, findings)
     findings.seconds = max(spans) if machines else sum(spans)
     return findings
 
@@ -53,13 +57,13 @@ def _shifted(faults: list[Fault], epoch: float) -> list[Fault]:
             for fault in faults for skew in [-SKEW if fault.kind == AWAY else SKEW]]
 
 
-def _tally(events: list[Event], epoch: float, findings: Findings) -> None:
+def _tally(events: list[Event], commands: list[Command], epoch: float, findings: Findings) -> None:
     for demand in only(Demand, events):
         promise = DEMANDED_BY.get(demand.what, Promise.PROGRESS)
         findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
     faults, storms = only(Fault, events), only(Storm, events)
-    outages = Outages(faults)
+    outages = Outages(faults, commands)
     for storm in storms:
         check_storm(storm, outages, findings)
     check_storms_left(only(Command, events), storms, outages, epoch, findings)
