@@ -30,6 +30,10 @@ with so few anyway. `status` still shows what the manager hears.
 Each process relies on one manager, and drops it, with its calls in flight, when a heartbeat goes unanswered
 for 500 ms. We did not hedge commits across managers: the sender must know that a copy went unanswered.
 
+Heartbeats vouch only for their own connection. A cut in the promise check missed one by accident, and so blocked only
+new connections. That host went on choosing the manager, no destage commit ever reached it, and its writes stopped
+with nothing logged. A call that fails on the second connection now sends such calls elsewhere for 30 s.
+
 ## Which manager an operator asks
 
 Commands went to the first manager to answer. The promise check then cut one of two managers off from the hosts.

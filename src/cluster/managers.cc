@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kPulseTimeout = 500ms;
 constexpr Duration kCatchUpInterval = 50ms;
 constexpr Duration kCallTimeout = 10s;
+constexpr Duration kShunTime = 30s;
 
 // Heartbeats and urgent calls never queue behind a long listing.
 constexpr int kUrgentLane = 0;
@@ -115,8 +116,23 @@ void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
 // Ties go to the first in our own order, so load spreads again when a manager comes back.
 void Managers::choose() { chosen_ = &*std::ranges::max_element(managers_, {}, &Manager::rank); }
 
+// These calls have a connection of their own, which can fail while heartbeats get through.
+Managers::Manager& Managers::choose_for_normal_call() {
+  const Time now = network_.env().now();
+  return *std::ranges::max_element(managers_, {}, [now](const Manager& each) {
+    return std::tuple(each.usefulness(), now - std::max(now, each.shunned_until), each.rank());
+  });
+}
+
+void Managers::shun(Manager& manager, const Error& error) {
+  const Time now = network_.env().now();
+  if (std::exchange(manager.shunned_until, now + kShunTime) > now) return;
+  probe("cluster.manager_shunned");
+  spdlog::warn("a call to the manager at {} failed: {}", manager.address, error.what());
+}
+
 Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
-  const Manager& manager = *chosen_;
+  Manager& manager = urgent ? *chosen_ : choose_for_normal_call();
   rpc::Caller& peer = network_.peer(manager.address, urgent ? kUrgentLane : kNormalLane);
   std::optional<Result<Bytes>> answer;
   const auto changed = calls_.emplace(calls_.end());
@@ -124,6 +140,9 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   TaskGroup call(network_.env());
   call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
   while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
+  if (!urgent && answer && !*answer && answer->error().code() == Code::kUnavailable) {
+    shun(manager, answer->error());
+  }
   if (answer) co_return unwrap(std::move(*answer));
   probe("cluster.manager_abandoned");
   throw Error(Code::kUnavailable, "the manager at {} stopped serving", manager.address);

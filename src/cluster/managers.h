@@ -42,6 +42,7 @@ class Managers : public meta::Store {
     bool pulsing = false;  // a heartbeat awaits its answer
     bool failed = false;   // the last one got none
     pb::PulseReply standing;
+    Time shunned_until = Time::min();  // since a call that was not urgent got no answer
 
     std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
     auto rank() const {
@@ -53,6 +54,8 @@ class Managers : public meta::Store {
   Task<> pulse(Manager& manager, pb::Heartbeat heartbeat);
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
   void choose();
+  Manager& choose_for_normal_call();
+  void shun(Manager& manager, const Error& error);
   Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent);
 
   rpc::Network& network_;

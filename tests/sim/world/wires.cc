@@ -60,7 +60,8 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address)
     co_await world_.sleep(delay(from, port.process != nullptr ? *port.process : from));
     const bool local = address.starts_with('/') || port.process == &from;
     if (port.process != nullptr && !local &&
-        !(reaches(from, *port.process) && reaches(*port.process, from))) {
+        (!reaches(from, *port.process) || !reaches(*port.process, from) ||
+         blocked_.contains({&from, port.process}))) {
       co_await world_.sleep(kConnectRetry);
       continue;
     }
@@ -96,6 +97,7 @@ void Wires::rejoin(const Process& process) { erase_one(isolated_, &process); }
 
 void Wires::heal_all() {
   cuts_.clear();
+  blocked_.clear();
   isolated_.clear();
 }
 

@@ -34,6 +34,8 @@ class Wires {
   void heal_one_way(const Process& from, const Process& to);
   void cut(const Process& a, const Process& b);
   void heal(const Process& a, const Process& b);
+  // Connections that are open go on, as behind a firewall whose rules have changed.
+  void block_new(const Process& from, const Process& to) { blocked_.emplace(&from, &to); }
   // From every other process, in both directions.
   void isolate(const Process& process) { isolated_.insert(&process); }
   void rejoin(const Process& process);
@@ -69,6 +71,7 @@ class Wires {
 
   World& world_;
   std::multiset<std::pair<const Process*, const Process*>> cuts_;
+  std::multiset<std::pair<const Process*, const Process*>> blocked_;
   std::multiset<const Process*> isolated_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::map<std::string, Port> ports_;

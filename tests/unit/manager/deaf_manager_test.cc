@@ -50,6 +50,12 @@ TEST_P(DeafManager, KeepsNoDiskFromBeingAttached) {
   EXPECT_EQ(disk("a").owner(), "h1");
 }
 
+TEST_P(DeafManager, ThatTakesOnlyHeartbeatsHoldsUpNoHost) {
+  world.wires().block_new(process("h0"), process(GetParam().manager));
+  meta::Reader reader(hosts["h0"].uplink->meta());
+  EXPECT_TRUE(world.run(process("h0"), reader.get(meta::cluster_key()), 5s));
+}
+
 TEST_P(DeafManager, RemovesNoHost) {
   cut_off({"h0", "h1"});
   EXPECT_EQ(refusal(admin::kRemoveHost, about<pb::MemberRequest>("h1")), Code::kBusy);
