@@ -30,8 +30,8 @@ class DevPond(Pond):
         self._left: dict[str, float] = {}  # When each that is away was last surely there.
         self._starters: list[subprocess.Popen[bytes]] = []
 
-    def up(self, nodes: int, options: list[str]) -> None:
-        """The last host is reached over TLS."""
+    def make(self, nodes: int, options: list[str]) -> None:
+        """Leaves it stopped. The last host is reached over TLS."""
         self._dev("up", *options, "--nodes", str(nodes))
         self._options = options
         self._note_ports()
@@ -39,7 +39,6 @@ class DevPond(Pond):
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
         self._offer_tls(self.names("host")[-1])
         self.leave(self.names())
-        self.start(self.names())
 
     def add_node(self) -> str:
         """Makes a new one, which is stopped again."""

@@ -5,6 +5,7 @@ nodes or one member of etcd at a time, and only in a cluster that has called its
 """
 
 import contextlib
+import functools
 import math
 import random
 import shutil
@@ -43,7 +44,8 @@ class Faults:
                     deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
                             *[self._long_outage] * 2, self._hosts_apart, self._full_pool,
-                            self._replace_node, *[self._staggered] * 2]
+                            self._replace_node, *[self._staggered] * 2,
+                            *[self._manager_lost] * 2]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
                 deck.pop()()
@@ -70,6 +72,20 @@ class Faults:
             with self._rng.choice([self._down("kill", managers), self._frozen(managers)]):
                 self._linger()
             self._linger()
+
+    def _manager_lost(self) -> None:
+        """The other must do for as long as it takes, even for hosts that have only just started."""
+        hosts, lost = self._pond.names("host"), self._take("manager", 1)
+        with self._down("kill", self._rng.choice([hosts, self._pond.names()])):
+            pass
+        demand_health(self._pond)
+        harms = [self._frozen(lost)]
+        if self._network:
+            harms += [self._cut(kind, lost, hosts) for kind in ("cut out", "cut new")]
+        with self._rng.choice(harms):
+            for host in hosts:
+                demand(self._pond, f"{host} destages with one manager lost",
+                       functools.partial(self._site.destages, host))
 
     def _late_orders(self) -> None:
         """What a manager tells the hosts is held up, while the other carries the commands out."""
@@ -193,7 +209,8 @@ class Faults:
 
     def _disturb(self, names: list[str]) -> Harm:
         kinds = ["kill", "kill", "stop", "freeze", "freeze"]
-        kind = self._rng.choice(kinds + (["cut", "cut in", "cut out"] if self._network else []))
+        kinds += ["cut", "cut in", "cut out", "cut new"] if self._network else []
+        kind = self._rng.choice(kinds)
         if kind.startswith("cut"):
             others = [name for name in self._pond.names() if name not in names]
             return self._cut(kind, names,
@@ -218,10 +235,11 @@ class Faults:
     def _cut(self, kind: str, names: list[str], others: list[str]) -> Iterator[None]:
         assert self._network
         start = time.monotonic()
+        cut = self._network.cut_new if kind == "cut new" else self._network.cut
         if kind != "cut in":
-            self._network.cut(names, others)
+            cut(names, others)
         if kind != "cut out":
-            self._network.cut(others, names)
+            cut(others, names)
         with self._noted(kind, [*names, "from", *others]):
             yield
         self._network.heal()

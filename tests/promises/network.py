@@ -24,7 +24,7 @@ def enter_namespace() -> bool:
 
 
 class Network:
-    """Only for a process in which `enter_namespace` has succeeded.
+    """Only for a process in which `enter_namespace` has succeeded, and before the pond starts.
 
     Each connection is marked with its client's group id, and its server is known by the port.
     Packets are dropped on arrival, so that their sender is told nothing.
@@ -42,16 +42,21 @@ class Network:
 
     def cut(self, senders: list[str], receivers: list[str]) -> None:
         """Loses all that `senders` send to `receivers`."""
-        rules = []
-        for clients, side, servers in ((senders, "dport", receivers),
-                                       (receivers, "sport", senders)):
-            groups = ",".join(str(self._pond.group(name)) for name in clients)
-            ports = ",".join(str(port) for name in servers for port in self._pond.ports[name])
-            rules.append(f"ct mark {{ {groups} }} tcp {side} {{ {ports} }} drop")
-        self._apply([f"add rule ip cuts arriving {rule}" for rule in rules])
+        self._drop(senders, "dport", receivers)
+        self._drop(receivers, "sport", senders)
+
+    def cut_new(self, clients: list[str], servers: list[str]) -> None:
+        """Spares the connections that are open, as a change to a firewall does."""
+        self._drop(clients, "dport", servers, "ct state new")
 
     def heal(self) -> None:
         self._apply(["flush chain ip cuts arriving"])
+
+    def _drop(self, clients: list[str], side: str, servers: list[str], only: str = "") -> None:
+        groups = ",".join(str(self._pond.group(name)) for name in clients)
+        ports = ",".join(str(port) for name in servers for port in self._pond.ports[name])
+        self._apply([f"add rule ip cuts arriving {only} ct mark {{ {groups} }} "
+                     f"tcp {side} {{ {ports} }} drop"])
 
     @staticmethod
     def _apply(lines: list[str]) -> None:

@@ -39,9 +39,11 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
     # With the node that is absent.
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
-        pond.up(shape.nodes, _options(shape, desktops, rng))
+        pond.make(shape.nodes, _options(shape, desktops, rng))
+        network = Network(pond) if cuts else None
+        pond.start(pond.names())
         site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
-        faults = Faults(site, pond, Network(pond) if cuts else None, shape.copies, rng.random())
+        faults = Faults(site, pond, network, shape.copies, rng.random())
         storms = [Storms(pond, desktops, list(pond.hosts), site.end)] if desktops else []
         with contextlib.suppress(Stuck):  # The record says why.
             with _working(site, rng, True, *storms):

@@ -1,5 +1,6 @@
 """What a run's operators share."""
 
+import itertools
 import random
 import threading
 import time
@@ -9,6 +10,8 @@ from pathlib import Path
 from .guest import sweep
 from .pond import Pond
 from .record import DONE, MISSING, REFUSED, TAKEN, Command
+
+_numbers = itertools.count()
 
 
 def any_of(names: list[str], rng: random.Random) -> list[str]:
@@ -47,6 +50,15 @@ class Site:
         """Whether the old name is gone, through this command or an unanswered try of it."""
         command = self.insist(*words)
         return command.outcome == DONE or (command.outcome == REFUSED and MISSING in command.output)
+
+    def destages(self, host: str) -> bool:
+        """Whether a new disk can be written there, and detached."""
+        disk, deadline = f"{self.prefix}probe-{next(_numbers)}", time.monotonic() + 30
+        if not self.make("disk", "create", disk, "--size", "65536"):
+            return False
+        written = sweep(self.pond, disk, host, "write", lambda: time.monotonic() > deadline)
+        detached = self.pond.command("disk", "detach", disk, "--force").outcome
+        return self.unmake("disk", "rm", disk) and written == detached == DONE
 
     def read_whole(self, export: str, host: str, patience: float) -> bool:
         deadline = time.monotonic() + patience
