@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from .record import DONE, ENDING, Command, Fault
 
 RESTART = 2.0  # A role that is started again does not serve at once.
+ROLL_CALL = 20.0  # The longest that etcd may take to find its quorum again.
 
 
 class Moment:
@@ -17,20 +18,20 @@ class Moment:
         self._out = {name for fault in faults if fault.kind in (*ENDING, "freeze")
                      for name in fault.targets}
         self._parted = {frozenset(pair) for fault in faults for pair in _parted(fault)}
-        self._managers = [name for name in everyone if name.startswith("manager")]
-        self._members = [name for name in everyone if name.startswith("etcd")]
+        self.managers = [name for name in everyone - self._out if name.startswith("manager")]
+        members = [name for name in everyone if name.startswith("etcd")]
+        self.voters = {name for majority in itertools.combinations(members, len(members) // 2 + 1)
+                       if self._together(*majority) for name in majority}
 
     def has_manager(self) -> bool:
         """One that reaches a majority of etcd's members, through any of them."""
-        majorities = itertools.combinations(self._members, len(self._members) // 2 + 1)
-        voters = {name for members in majorities if self._together(*members) for name in members}
-        return any(self._together(manager, voter) for manager in self._managers for voter in voters)
+        return any(self._together(*pair) for pair in itertools.product(self.managers, self.voters))
 
     def has_host(self, hosts: list[str]) -> bool:
         """One that runs, and is not cut off from every manager that does."""
-        managers = [name for name in self._managers if name not in self._out]
-        return any(any(self._together(host, manager) for manager in managers) if managers
-                   else host not in self._out for host in hosts)
+        if not self.managers:
+            return not self._out.issuperset(hosts)
+        return any(self._together(*pair) for pair in itertools.product(hosts, self.managers))
 
     def _together(self, *names: str) -> bool:
         return self._out.isdisjoint(names) and self._parted.isdisjoint(
@@ -42,34 +43,40 @@ class Outages:
 
     def __init__(self, faults: list[Fault], commands: list[Command]) -> None:
         self._faults = faults
-        self._served = sorted((command.start, command.end) for command in commands
-                              if command.words[0] == "disk" and command.outcome == DONE)
         self._everyone = {name for fault in faults for name in fault.targets}
         self._everyone |= {role for role in ("manager", "etcd")
                            if not any(name.startswith(role) for name in self._everyone)}
+        served = sorted((command.end, command.start) for command in commands
+                        if command.words[0] in ("disk", "snapshot", "clone")
+                        and command.outcome == DONE)
+        self._ends = [end for end, _ in served]
+        self._latest_starts = list(
+            itertools.accumulate((start for _, start in served), max, initial=-math.inf))
 
     def no_host(self, hosts: list[str], start: float, end: float) -> bool:
-        return not all(moment.has_host(hosts) for moment in self._moments(start, end))
+        """A host's open connection outlasts a cut of new ones."""
+        return not all(moment.has_host(hosts) for moment in self._moments(start, end, "cut new"))
 
     def no_manager(self, start: float, end: float) -> bool:
         return not all(moment.has_manager() for moment in self._moments(start, end))
 
-    def unserved(self, start: float, end: float) -> bool:
-        """Whether no command shows an outage to have ended by `start`, or one began by `end`.
+    def no_etcd(self, start: float, end: float) -> bool:
+        return any(not moment.voters or (moment.managers and not moment.has_manager())
+                   for moment in self._moments(start, end))
 
-        Nothing bounds how long etcd takes to find its quorum again.
+    def unserved(self, start: float, end: float, worked: float = -math.inf) -> bool:
+        """Also if etcd had lately lost its quorum, and nothing had been served since.
+
+        `worked` is a time at which the caller knows that it had one.
         """
-        return self.no_manager(max((began for began, ended in self._served if ended < start),
-                                   default=-math.inf), end)
+        since = max(worked, start - ROLL_CALL,
+                    self._latest_starts[bisect.bisect_left(self._ends, start)])
+        return self.no_manager(start, end) or not all(
+            moment.voters for moment in self._moments(since, end))
 
-    def next_served(self, time: float) -> float:
-        """By when the managers had shown that they work, after `time`."""
-        later = self._served[bisect.bisect(self._served, (time,)) :]
-        return min((end for _, end in later), default=time)
-
-    def _moments(self, start: float, end: float) -> Iterator[Moment]:
+    def _moments(self, start: float, end: float, ignored: str = "") -> Iterator[Moment]:
         near = [fault for fault in self._faults
-                if fault.start <= end and start < fault.end + RESTART]
+                if fault.start <= end and start < fault.end + RESTART and fault.kind != ignored]
         for instant in {max(start, fault.start) for fault in near}:
             yield Moment([fault for fault in near if fault.start <= instant < fault.end + RESTART],
                          self._everyone)

@@ -78,9 +78,9 @@ class Presence:
 
     def _heard(self, back: float) -> float:
         """A process that starts needs the metadata."""
-        while self._outages.no_manager(back, heard := self._outages.next_served(back) + SETTLE):
+        while self._outages.unserved(back, back + SETTLE):
             back += 0.25
-        return heard
+        return back + SETTLE
 
 
 def _name(role: str, name: str) -> str:

@@ -57,8 +57,8 @@ class Site:
         if not self.make("disk", "create", disk, "--size", "65536"):
             return False
         written = sweep(self.pond, disk, host, "write", lambda: time.monotonic() > deadline)
-        detached = self.pond.command("disk", "detach", disk, "--force").outcome
-        return self.unmake("disk", "rm", disk) and written == detached == DONE
+        return (self.pond.command("disk", "detach", disk, "--force").outcome == DONE
+                and self.pond.command("disk", "rm", disk).outcome == written == DONE)
 
     def read_whole(self, export: str, host: str, patience: float) -> bool:
         deadline = time.monotonic() + patience

@@ -1,8 +1,8 @@
 """Holds how storms ended, and what they left, against the outages of their time: promise 9."""
 
 import json
+import math
 import re
-from operator import itemgetter
 
 from .findings import Findings, Promise
 from .outages import RESTART, Outages
@@ -27,39 +27,49 @@ def check_storm(storm: Storm, outages: Outages, findings: Findings) -> None:
 
 def _is_excused(storm: Storm, failure: str, outages: Outages) -> bool:
     """ENOSPC may end it. An outage may keep it from booting, or fail its clones and snapshots."""
-    def since(seconds: float) -> tuple[float, float]:
-        return max(storm.start, storm.stopped - seconds), storm.stopped
+    def since(seconds: float) -> float:
+        return max(storm.start, storm.stopped - seconds)
 
-    unserved = NO_MANAGER in failure or NO_ETCD in failure
+    def blames_an_outage(start: float) -> bool:
+        return (NO_MANAGER in failure and outages.no_manager(start, storm.stopped)
+                or NO_ETCD in failure and outages.no_etcd(start, storm.stopped))
+
     if failure.endswith(NO_SPACE):
         return True
     if storm.booted:
-        return (unserved and failure.startswith(("clone", "snapshot "))
-                and outages.no_manager(storm.booted, storm.stopped))
+        return failure.startswith(("clone", "snapshot ")) and blames_an_outage(storm.booted)
     if NO_HOST in failure:
-        return outages.no_host(storm.hosts, *since(LOOKING))
-    return unserved and outages.no_manager(*since(TRYING))
+        return outages.no_host(storm.hosts, since(LOOKING), storm.stopped)
+    return blames_an_outage(since(TRYING))
 
 
 def check_storms_left(commands: list[Command], storms: list[Storm], outages: Outages,
                       epoch: float, findings: Findings) -> None:
-    """Disks stay only of a storm that found wrong bytes, or ended in an outage.
-
-    A storm that never said its name is known by when its first disk was made.
-    """
-    left = {}
+    """A storm that never said its name is known by when its first disk was made."""
+    made: dict[str, float] = {}
+    seen: dict[str, float] = {}
     for command in commands:
-        if command.words[:3] != ["disk", "ls", STORMS] or command.outcome != DONE:
-            continue
-        made: dict[str, float] = {}
-        for disk in sorted(json.loads(command.output), key=itemgetter("created")):
-            made.setdefault(re.findall(STORM_NAME, disk["name"])[0], disk["created"] - epoch)
-        for name, second in made.items():
-            makers = [storm for storm in storms if storm.name == name] or [
-                storm for storm in storms
-                if not storm.name and storm.start < second + 1 and second < storm.stopped]
-            if not any(storm.wrong or command.start < storm.end
-                       or outages.unserved(storm.end - RESTART, storm.end) for storm in makers):
-                left[name] = makers
-    for name, makers in left.items():
-        findings.broken(Promise.SPACE, name, "was left behind by", makers)
+        if command.words[:3] == ["disk", "ls", STORMS] and command.outcome == DONE:
+            for disk in json.loads(command.output):
+                name = re.findall(STORM_NAME, disk["name"])[0]
+                made[name] = min(made.get(name, math.inf), disk["created"] - epoch)
+                seen[name] = max(seen.get(name, -math.inf), command.start)
+    nameless = [storm for storm in storms if not storm.name]
+    for name in sorted(made, key=seen.__getitem__, reverse=True):
+        makers = [storm for storm in storms if storm.name == name] or [
+            storm for storm in nameless if storm.start - 1 < made[name] < storm.stopped]
+        excused = [storm for storm in makers
+                   if seen[name] < storm.end or _may_leave_disks(storm, outages)]
+        if excused:
+            spent = min(excused, key=lambda storm: _may_leave_disks(storm, outages))
+            nameless = [storm for storm in nameless if storm is not spent]
+        else:
+            findings.broken(Promise.SPACE, name, "was left behind by", makers)
+
+
+def _may_leave_disks(storm: Storm, outages: Outages) -> bool:
+    """If it found wrong bytes, or ended in an outage. While etcd recovers, it must say so."""
+    said = any(remark.startswith(("storm: disks remain", "millpond:"))
+               and (NO_MANAGER in remark or NO_ETCD in remark) for remark in storm.remarks)
+    return (bool(storm.wrong) or outages.no_manager(storm.end, storm.end)
+            or said and outages.unserved(storm.end - RESTART, storm.end, storm.booted))

@@ -42,6 +42,7 @@ def test_running_host_is_missed_by_a_new_manager(planted: bool, line: str,
 @both
 def test_node_stays_down_after_it_is_back(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["node0"], 90, 100))
+    story.events.append(Command("disk ls a".split(), 200, 201, DONE))
     ask(story, 100 + SETTLE + (0.1 if planted else -0.1), "node ls", NODES | {"node0": False}, {})
     story.expect(Promise.PRESENCE, planted)
 
@@ -74,9 +75,9 @@ def test_health_is_ok_with_no_node_to_spare(planted: bool) -> None:
 @pytest.mark.parametrize("flaw", ["no outage", "not said"])
 def test_status_knows_nobody(planted: bool, flaw: str) -> None:
     flaw *= planted
-    story = seen_whole(Fault("kill", ["etcd0"], 50, 60))
+    story = seen_whole(Fault("kill", ["etcd0"], 50, 85))
     if flaw == "no outage":
-        story.events.append(Command("disk ls a".split(), 80, 81, DONE))
+        story.events.append(Command("disk ls a".split(), 90, 91, DONE))
     ask(story, 100, "status", {}, {}, "unavailable", "" if flaw == "not said" else UNKNOWN)
     story.expect(Promise.PRESENCE, planted)
 

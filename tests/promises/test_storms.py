@@ -20,6 +20,11 @@ def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
     return story, storm
 
 
+def list_left(story: Story, *storms: tuple[str, int]) -> None:
+    disks = [{"name": f"{name}-0-image0", "created": made} for name, made in storms]
+    story.events.append(Command("disk ls storm- --json".split(), 200, 201, DONE, json.dumps(disks)))
+
+
 @both
 def test_storm_reads_a_wrong_byte(planted: bool) -> None:
     story = Story()
@@ -90,10 +95,8 @@ def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str
 @both
 @pytest.mark.parametrize("named", [False, True])
 def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) -> None:
-    story, (name, made) = Story(), ("storm-1f", 101) if planted else ("storm-2e", 111)
-    listing = story.command("disk ls storm- --json",
-                            output=json.dumps([{"name": f"{name}-0-image0", "created": made}]))
-    listing.start = listing.end = 200
+    story = Story()
+    list_left(story, ("storm-1f", 101) if planted else ("storm-2e", 111))
     story.events += [Storm(1, 100, 110, name="storm-1f" * named, stopped=108),
                      Storm(1, 110, 120, name="storm-2e" * named, stopped=118),
                      Fault("kill", MANAGERS, 115, 125)]
@@ -101,11 +104,35 @@ def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) ->
 
 
 @both
-def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool) -> None:
-    story, served = Story(), 115 if planted else 119
-    listing = story.command("disk ls storm- --json",
-                            output='[{"name": "storm-1f-0-image0", "created": 101}]')
-    listing.start = listing.end = 200
-    story.events += [Storm(1, 100, 120, name="storm-1f"), Fault("kill", ["etcd0"], 105, 112),
-                     Command("disk detach a".split(), served, served + 1, DONE)]
+@pytest.mark.parametrize("flaw", ["silent", "served", "booted", "long ago", "only managers"])
+def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool, flaw: str) -> None:
+    story, flaw = Story(), flaw * planted
+    list_left(story, ("storm-1f", 101))
+    remarks = [f"storm: disks remain: {NO_MANAGER}"] * (flaw != "silent")
+    story.events += [
+        Storm(1, 100, 150, name="storm-1f", booted=145 if flaw == "booted" else 102,
+              remarks=remarks),
+        Fault("kill", MANAGERS if flaw == "only managers" else ["etcd0"], 105,
+              120 if flaw == "long ago" else 142),
+        Command("snapshot create a@s".split(), 145, 146 if flaw == "served" else 149, DONE)]
     story.expect(Promise.SPACE, planted)
+
+
+@both
+def test_one_storm_excuses_the_disks_of_two(planted: bool) -> None:
+    story = Story()
+    list_left(story, ("storm-1f", 101), *[("storm-2e", 101)] * planted)
+    story.events += [Storm(1, 100, 110, stopped=108), Storm(1, 100, 120, stopped=118),
+                     Fault("kill", MANAGERS, 115, 125)]
+    story.expect(Promise.SPACE, planted)
+
+
+@both
+@pytest.mark.parametrize("words, enough, too_little", [
+    (NO_ETCD, Fault("kill", ["etcd0", "etcd1"], 120, 135), Fault("kill", MANAGERS, 120, 135)),
+    (NO_HOST, *(Fault(kind, [*MANAGERS, "from", "host0", "host1"], 120, 135)
+                for kind in ("cut", "cut new")))])
+def test_storm_blames_another_fault(planted: bool, words: str, enough: Fault,
+                                    too_little: Fault) -> None:
+    story, _ = failed(words, too_little if planted else enough)
+    story.expect(Promise.STORM, planted)
