@@ -10,6 +10,7 @@ from .outages import Outages
 from .record import AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
+LEAVING = 1.5  # A process that is AWAY so soon before it stops was not cut off.
 SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
 
 
@@ -19,10 +20,12 @@ class Presence:
     def __init__(self, commands: list[Command], faults: list[Fault], copies: int) -> None:
         self._commands, self._outages, self._copies = commands, Outages(faults, commands), copies
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
+        self._spans: dict[str, list[Fault]] = defaultdict(list)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
             for name in fault.targets:
                 if fault.kind == AWAY:
+                    self._spans[name].append(fault)
                     self._away[name].append((fault.start, self._heard(fault.end)))
                 elif fault.kind in (*ENDING, "freeze"):
                     self._stopped[name].append(fault)
@@ -71,7 +74,15 @@ class Presence:
 
     def _was_stopped(self, name: str, command: Command) -> bool:
         return any(fault.start < command.start - FRESH and command.end < fault.end
+                   and not self._echoes(name, fault.start, command.start)
                    for fault in self._stopped[name])
+
+    def _echoes(self, name: str, stopped: float, asked: float) -> bool:
+        """Whether a cut may have held a heartbeat up: TCP's pauses grow to the cut's length."""
+        return any(cut.start < stopped and asked < cut.end + (cut.end - cut.start)
+                   and not any(stop.start - LEAVING < cut.start < stop.end
+                               for stop in self._stopped[name])
+                   for cut in self._spans[name])
 
     def _was_away(self, name: str, command: Command) -> bool:
         return any(start < command.end and command.start < end for start, end in self._away[name])

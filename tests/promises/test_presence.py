@@ -64,6 +64,18 @@ def test_stopped_host_is_called_up(planted: bool, kind: str) -> None:
 
 
 @both
+@pytest.mark.parametrize("flaw", ["short cut", "no cut", "later cut"])
+def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    start, end = {"short cut": (92, 94), "later cut": (97, 99)}.get(flaw, (80, 94))
+    story = seen_whole(Fault(AWAY, ["host0"], start, end), Fault("freeze", ["host0"], 95, 120),
+                       Fault(AWAY, ["host0"], 94.9, 120.1),
+                       *[Fault("kill", ["host0"], 80.1, 93)] * (flaw == "no cut"))
+    ask(story, 100, "host ls", {}, {"host0": True})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
 def test_health_is_ok_with_no_node_to_spare(planted: bool) -> None:
     story = seen_whole(Fault("kill", ["node0"], 90, 120), Fault(AWAY, ["node0"], 90, 120))
     ask(story, 100, "status", NODES | {"node0": False}, {"host0": True},
