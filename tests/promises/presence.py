@@ -5,12 +5,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+from .echoes import Echoes
 from .findings import Findings, Promise
 from .outages import Outages
 from .record import AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
-LEAVING = 1.5  # A process that is AWAY so soon before it stops was not cut off.
 SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
 
 
@@ -20,12 +20,11 @@ class Presence:
     def __init__(self, commands: list[Command], faults: list[Fault], copies: int) -> None:
         self._commands, self._outages, self._copies = commands, Outages(faults, commands), copies
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
-        self._spans: dict[str, list[Fault]] = defaultdict(list)
+        self._echoes = Echoes(faults)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
             for name in fault.targets:
                 if fault.kind == AWAY:
-                    self._spans[name].append(fault)
                     self._away[name].append((fault.start, self._heard(fault.end)))
                 elif fault.kind in (*ENDING, "freeze"):
                     self._stopped[name].append(fault)
@@ -59,7 +58,7 @@ class Presence:
             yield from (("node", answer["nodes"]), ("host", answer["hosts"]))
 
     def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
-        kept = not self._was_stopped(name, command) if up else self._was_away(name, command)
+        kept = self._may_be_up(name, command) if up else self._was_away(name, command)
         findings.check(Promise.PRESENCE, kept, name,
                        {True: "was called up", False: "was called down", None: "was left out"}[up],
                        f"from {command.start:.3f} to {command.end:.3f} by", *command.words)
@@ -68,21 +67,13 @@ class Presence:
         """`ok` means that one more node may stop."""
         if status["health"] == "ok":
             running = [node["name"] for node in status["nodes"]
-                       if not self._was_stopped(_name("node", node["name"]), command)]
+                       if node["up"] and self._may_be_up(_name("node", node["name"]), command)]
             findings.check(Promise.PRESENCE, len(running) > self._copies,
                            "health was ok with only", running, "for", command)
 
-    def _was_stopped(self, name: str, command: Command) -> bool:
-        return any(fault.start < command.start - FRESH and command.end < fault.end
-                   and not self._echoes(name, fault.start, command.start)
-                   for fault in self._stopped[name])
-
-    def _echoes(self, name: str, stopped: float, asked: float) -> bool:
-        """Whether a cut may have held a heartbeat up: TCP's pauses grow to the cut's length."""
-        return any(cut.start < stopped and asked < cut.end + (cut.end - cut.start)
-                   and not any(stop.start - LEAVING < cut.start < stop.end
-                               for stop in self._stopped[name])
-                   for cut in self._spans[name])
+    def _may_be_up(self, name: str, command: Command) -> bool:
+        return all(self._echoes.explain(name, stop, command) for stop in self._stopped[name]
+                   if stop.start < command.start - FRESH and command.end < stop.end)
 
     def _was_away(self, name: str, command: Command) -> bool:
         return any(start < command.end and command.start < end for start, end in self._away[name])

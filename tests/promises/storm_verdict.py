@@ -68,8 +68,8 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
 
 
 def _may_leave_disks(storm: Storm, outages: Outages) -> bool:
-    """If it found wrong bytes, or ended in an outage. While etcd recovers, it must say so."""
+    """If it found wrong bytes, or ended in an outage and said so."""
     said = any(remark.startswith(("storm: disks remain", "millpond:"))
                and (NO_MANAGER in remark or NO_ETCD in remark) for remark in storm.remarks)
-    return (bool(storm.wrong) or outages.no_manager(storm.end, storm.end)
-            or said and outages.unserved(storm.end - RESTART, storm.end, storm.booted))
+    return bool(storm.wrong) or said and outages.unserved(storm.end - RESTART, storm.end,
+                                                          storm.booted)

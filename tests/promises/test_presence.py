@@ -64,20 +64,27 @@ def test_stopped_host_is_called_up(planted: bool, kind: str) -> None:
 
 
 @both
-@pytest.mark.parametrize("flaw", ["short cut", "no cut", "later cut"])
+@pytest.mark.parametrize("flaw", ["short cut", "later cut", "lasting cut", "cut new", "no cut",
+                                  "restart", "power loss", "again"])
 def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> None:
     flaw *= planted
-    start, end = {"short cut": (92, 94), "later cut": (97, 99)}.get(flaw, (80, 94))
-    story = seen_whole(Fault(AWAY, ["host0"], start, end), Fault("freeze", ["host0"], 95, 120),
-                       Fault(AWAY, ["host0"], 94.9, 120.1),
-                       *[Fault("kill", ["host0"], 80.1, 93)] * (flaw == "no cut"))
-    ask(story, 100, "host ls", {}, {"host0": True})
+    cuts = {"short cut": (92, 94), "later cut": (97, 99), "lasting cut": (70, 110)}
+    others = {"cut new": Fault("cut new", ["host0", "from", "manager0"], 70.1, 89.9),
+              "no cut": Fault("freeze", ["host0"], 70.1, 89.9),
+              "restart": Fault("kill", ["host0"], 91, 92)}
+    story = seen_whole(Fault(AWAY, ["host0"], *cuts.get(flaw, (70, 90))),
+                       Fault("power loss" if flaw == "power loss" else "kill", ["host0"], 95, 120),
+                       Fault(AWAY, ["host0"], 94.9, 120.1))
+    story.events += [others[flaw]] if flaw in others else []
+    for at in (100, 103 if flaw == "again" else 101):
+        ask(story, at, "host ls", {}, {"host0": True})
     story.expect(Promise.PRESENCE, planted)
 
 
 @both
 def test_health_is_ok_with_no_node_to_spare(planted: bool) -> None:
-    story = seen_whole(Fault("kill", ["node0"], 90, 120), Fault(AWAY, ["node0"], 90, 120))
+    story = seen_whole(Fault("kill", ["node0"], 90, 120), Fault(AWAY, ["node0"], 90, 120),
+                       Fault(AWAY, ["node0"], 60, 89))
     ask(story, 100, "status", NODES | {"node0": False}, {"host0": True},
         "ok" if planted else "degraded")
     story.expect(Promise.PRESENCE, planted)

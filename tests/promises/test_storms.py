@@ -10,6 +10,7 @@ from .story import Story, both
 
 EVERYONE = "etcd0 etcd1 etcd2 manager0 manager1 host0 host1 host2 node0"
 MANAGERS = ["manager0", "manager1"]
+REMAIN = [f"storm: disks remain: {NO_MANAGER}"]
 
 
 def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
@@ -97,8 +98,8 @@ def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str
 def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) -> None:
     story = Story()
     list_left(story, ("storm-1f", 101) if planted else ("storm-2e", 111))
-    story.events += [Storm(1, 100, 110, name="storm-1f" * named, stopped=108),
-                     Storm(1, 110, 120, name="storm-2e" * named, stopped=118),
+    story.events += [Storm(1, 100, 110, name="storm-1f" * named, stopped=108, remarks=REMAIN),
+                     Storm(1, 110, 120, name="storm-2e" * named, stopped=118, remarks=REMAIN),
                      Fault("kill", MANAGERS, 115, 125)]
     story.expect(Promise.SPACE, planted)
 
@@ -108,10 +109,9 @@ def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) ->
 def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool, flaw: str) -> None:
     story, flaw = Story(), flaw * planted
     list_left(story, ("storm-1f", 101))
-    remarks = [f"storm: disks remain: {NO_MANAGER}"] * (flaw != "silent")
     story.events += [
         Storm(1, 100, 150, name="storm-1f", booted=145 if flaw == "booted" else 102,
-              remarks=remarks),
+              remarks=REMAIN * (flaw != "silent")),
         Fault("kill", MANAGERS if flaw == "only managers" else ["etcd0"], 105,
               120 if flaw == "long ago" else 142),
         Command("snapshot create a@s".split(), 145, 146 if flaw == "served" else 149, DONE)]
@@ -122,7 +122,8 @@ def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool, flaw: str) -> N
 def test_one_storm_excuses_the_disks_of_two(planted: bool) -> None:
     story = Story()
     list_left(story, ("storm-1f", 101), *[("storm-2e", 101)] * planted)
-    story.events += [Storm(1, 100, 110, stopped=108), Storm(1, 100, 120, stopped=118),
+    story.events += [Storm(1, 100, 110, stopped=108, remarks=REMAIN),
+                     Storm(1, 100, 120, stopped=118, remarks=REMAIN),
                      Fault("kill", MANAGERS, 115, 125)]
     story.expect(Promise.SPACE, planted)
 
