@@ -66,12 +66,19 @@ def demand_tidy(pond: Pond, prefixes: list[str], since: float) -> None:
 def demand_empty(pond: Pond, prefixes: list[str]) -> None:
     def empty() -> bool:
         for prefix in prefixes:
-            for name in _list(pond, prefix) or []:
-                pond.command("snapshot" if "@" in name else "disk", "rm", name)
+            remove_all(pond, prefix)
         status = pond.command("status", "--json")
         return status.outcome == DONE and not json.loads(status.output)["pool"]["used_bytes"]
 
     demand(pond, EMPTY, empty)
+
+
+def remove_all(pond: Pond, prefix: str) -> bool:
+    """One try. Returns whether there was nothing to remove."""
+    names = _list(pond, prefix)
+    for name in names or []:
+        pond.command("snapshot" if "@" in name else "disk", "rm", name)
+    return names == []
 
 
 def _list(pond: Pond, prefix: str) -> list[str] | None:

@@ -9,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+from .demands import remove_all
 from .pond import PROGRAM, Pond
 from .record import STORM_NAME, STORMS, Recorder, Storm
 
@@ -31,8 +32,16 @@ class Storms(threading.Thread):
             self._pond.recorder.add(storm)
             if storm.wrong:
                 return  # Its disks are kept, and take the next one's room.
+            self._clear(storm)
             if not storm.read_back:
                 time.sleep(2)
+
+    def _clear(self, storm: Storm) -> None:
+        """What it left is listed for the checker, and removed: repair may need the room."""
+        while storm.name and self._pond.clock() < self._end:
+            if remove_all(self._pond, storm.name):
+                return
+            time.sleep(0.3)
 
     def _boot(self, seconds: float) -> Storm:
         words = f"""bench storm --json --desktops {self._desktops} --seconds {seconds:.1f}

@@ -10,6 +10,7 @@ from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, STORM_NAME, S
                      Storm)
 
 WRONG = "wrong bytes"  # A storm that is cut short says so only on its standard error.
+NO_STORE = "the metadata store is unavailable"
 LOOKING = 3.0  # The longest that a manager takes to say who is up.
 TRYING = 20.0  # For how long a command tries to reach a manager.
 
@@ -49,7 +50,7 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
     made: dict[str, float] = {}
     seen: dict[str, float] = {}
     for command in commands:
-        if command.words[:3] == ["disk", "ls", STORMS] and command.outcome == DONE:
+        if " ".join(command.words).startswith(f"disk ls {STORMS}") and command.outcome == DONE:
             for disk in json.loads(command.output):
                 name = re.findall(STORM_NAME, disk["name"])[0]
                 made[name] = min(made.get(name, math.inf), disk["created"] - epoch)
@@ -70,6 +71,7 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
 def _may_leave_disks(storm: Storm, outages: Outages) -> bool:
     """If it found wrong bytes, or ended in an outage and said so."""
     said = any(remark.startswith(("storm: disks remain", "millpond:"))
-               and (NO_MANAGER in remark or NO_ETCD in remark) for remark in storm.remarks)
+               and any(words in remark for words in (NO_MANAGER, NO_ETCD, NO_STORE))
+               for remark in storm.remarks)
     return bool(storm.wrong) or said and outages.unserved(storm.end - RESTART, storm.end,
                                                           storm.booted)
