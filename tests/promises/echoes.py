@@ -30,8 +30,9 @@ class Echoes:
     def _cuts(self, name: str, stop: Fault) -> list[Fault]:
         """Those that blocked a connection which the process still had when it stopped."""
         own = [fault for fault in self._faults if name in fault.targets]
-        return [cut for cut in own
-                if cut.kind == AWAY and cut.start < stop.start and stop.kind != "power loss"
+        spans = sorted((fault for fault in own if fault.kind == AWAY), key=lambda span: span.start)
+        return [cut for cut in spans[1:]  # In the first, it had not yet been started.
+                if cut.start < stop.start and stop.kind != "power loss"
                 and not any(_rules_out(fault, cut, stop) for fault in own)]
 
 
@@ -39,4 +40,6 @@ def _rules_out(fault: Fault, cut: Fault, stop: Fault) -> bool:
     if fault.kind in (*ENDING, "freeze", "cut new") and (
             fault.start - LEAVING < cut.start < fault.end):
         return True  # It was away for this reason.
+    if fault.kind == "add node":
+        return fault.start < cut.end < fault.end
     return fault.kind in ENDING and cut.start < fault.start < stop.start

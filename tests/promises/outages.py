@@ -64,15 +64,17 @@ class Outages:
         return any(not moment.voters or (moment.managers and not moment.has_manager())
                    for moment in self._moments(start, end))
 
-    def unserved(self, start: float, end: float, worked: float = -math.inf) -> bool:
-        """Also if etcd had lately lost its quorum, and nothing had been served since.
+    def unserved(self, start: float, end: float) -> bool:
+        return self.no_manager(start, end) or self.recovering(start, end)
+
+    def recovering(self, start: float, end: float, worked: float = -math.inf) -> bool:
+        """Whether etcd had lately lost its quorum, and nothing had been served since.
 
         `worked` is a time at which the caller knows that it had one.
         """
         since = max(worked, start - ROLL_CALL,
                     self._latest_starts[bisect.bisect_left(self._ends, start)])
-        return self.no_manager(start, end) or not all(
-            moment.voters for moment in self._moments(since, end))
+        return not all(moment.voters for moment in self._moments(since, end))
 
     def _moments(self, start: float, end: float, ignored: str = "") -> Iterator[Moment]:
         near = [fault for fault in self._faults

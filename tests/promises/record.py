@@ -28,6 +28,7 @@ IN_USE = "in use"
 NO_HOST = "no host is up"
 NO_SOCKET = "no host's socket is open"
 NO_ETCD = "etcd does not answer"
+NO_STORE = "the metadata store is unavailable"
 UNKNOWN = "knows no node or host"  # What `status` says before its manager has read etcd.
 NO_SPACE = "No space left on device"
 
@@ -42,6 +43,7 @@ ROLL_CALLS = [["status", "--json"], ["host", "ls", "--json"], ["node", "ls", "--
 
 CALM = "every guest writes"  # The demand after which nothing but commands moves a disk.
 TIDY = "nothing temporary is left"
+CLEARED = "no disk of a storm is left, or it can be removed"
 EMPTY = "the pool is empty once all is removed"
 
 Run = tuple[int, int, int]  # First sector, end sector, and the stamp that they all bear.

@@ -1,6 +1,7 @@
 """Boot storms, one after another. Each checks its own bytes, and the record keeps its verdict."""
 
 import argparse
+import contextlib
 import json
 import re
 import subprocess
@@ -9,9 +10,9 @@ import threading
 import time
 from pathlib import Path
 
-from .demands import remove_all
+from .demands import PATIENCE, Stuck, demand, remove_all
 from .pond import PROGRAM, Pond
-from .record import STORM_NAME, STORMS, Recorder, Storm
+from .record import CLEARED, STORM_NAME, STORMS, Recorder, Storm
 
 BOOT = 30.0
 BYTES_A_DESKTOP = 12 << 20  # One copy of what it writes in a boot, with room for the cleaner.
@@ -27,21 +28,27 @@ class Storms(threading.Thread):
         self.wanted = True
 
     def run(self) -> None:
+        clearers = []
         while self.wanted and (left := self._end - self._pond.clock()) > 0:
             storm = self._boot(min(BOOT, left + 1))
             self._pond.recorder.add(storm)
             if storm.wrong:
-                return  # Its disks are kept, and take the next one's room.
-            self._clear(storm)
+                break  # Its disks are kept, and take the next one's room.
+            if storm.name:  # The next one does not wait, so that it may start in an outage.
+                clearers.append(threading.Thread(target=self._clear, args=[storm.name]))
+                clearers[-1].start()
             if not storm.read_back:
                 time.sleep(2)
+        for clearer in clearers:
+            clearer.join()
+        self._pond.command("disk", "ls", STORMS, "--json")
 
-    def _clear(self, storm: Storm) -> None:
+    def _clear(self, name: str) -> None:
         """What it left is listed for the checker, and removed: repair may need the room."""
-        while storm.name and self._pond.clock() < self._end:
-            if remove_all(self._pond, storm.name):
-                return
-            time.sleep(0.3)
+        deadline = time.monotonic() + max(0, self._end - self._pond.clock()) + PATIENCE
+        with contextlib.suppress(Stuck):
+            demand(self._pond, CLEARED, lambda: remove_all(self._pond, name) or not self.wanted,
+                   deadline)
 
     def _boot(self, seconds: float) -> Storm:
         words = f"""bench storm --json --desktops {self._desktops} --seconds {seconds:.1f}
@@ -100,7 +107,6 @@ def main() -> None:
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record), time.time)
     Storms(pond, options.desktops, options.hosts, time.time() + options.seconds).run()
-    pond.command("disk", "ls", STORMS, "--json")
 
 
 if __name__ == "__main__":

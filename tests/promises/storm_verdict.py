@@ -6,11 +6,10 @@ import re
 
 from .findings import Findings, Promise
 from .outages import RESTART, Outages
-from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, STORM_NAME, STORMS, Command,
-                     Storm)
+from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, STORM_NAME, STORMS,
+                     Command, Storm)
 
 WRONG = "wrong bytes"  # A storm that is cut short says so only on its standard error.
-NO_STORE = "the metadata store is unavailable"
 LOOKING = 3.0  # The longest that a manager takes to say who is up.
 TRYING = 20.0  # For how long a command tries to reach a manager.
 
@@ -70,8 +69,9 @@ def check_storms_left(commands: list[Command], storms: list[Storm], outages: Out
 
 def _may_leave_disks(storm: Storm, outages: Outages) -> bool:
     """If it found wrong bytes, or ended in an outage and said so."""
-    said = any(remark.startswith(("storm: disks remain", "millpond:"))
-               and any(words in remark for words in (NO_MANAGER, NO_ETCD, NO_STORE))
-               for remark in storm.remarks)
-    return bool(storm.wrong) or said and outages.unserved(storm.end - RESTART, storm.end,
-                                                          storm.booted)
+    said = " ".join(remark for remark in storm.remarks
+                    if remark.startswith(("storm: disks remain", "millpond:")))
+    lately = storm.end - RESTART, storm.end
+    recovering = outages.recovering(*lately, storm.booted)
+    return (bool(storm.wrong) or NO_MANAGER in said and (recovering or outages.no_manager(*lately))
+            or (NO_ETCD in said or NO_STORE in said) and (recovering or outages.no_etcd(*lately)))

@@ -3,8 +3,8 @@
 import pytest
 
 from .findings import Promise
-from .record import (DONE, EMPTY, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED, Demand, Event,
-                     Fault, Shape)
+from .record import (CLEARED, DONE, EMPTY, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
+                     Demand, Event, Fault, Shape)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import SKEW, judge
@@ -263,7 +263,8 @@ def test_read_fails(planted: bool) -> None:
 
 @both
 @pytest.mark.parametrize("what, promise", [("health is ok", Promise.PROGRESS),
-                                           (TIDY, Promise.LEFTOVERS), (EMPTY, Promise.SPACE)])
+                                           (TIDY, Promise.LEFTOVERS), (EMPTY, Promise.SPACE),
+                                           (CLEARED, Promise.SPACE)])
 def test_demand_is_not_met(planted: bool, what: str, promise: Promise) -> None:
     story = Story()
     story.events.append(Demand(what, 0, 120, met=not planted))

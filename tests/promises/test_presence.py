@@ -65,17 +65,19 @@ def test_stopped_host_is_called_up(planted: bool, kind: str) -> None:
 
 @both
 @pytest.mark.parametrize("flaw", ["short cut", "later cut", "lasting cut", "cut new", "no cut",
-                                  "restart", "power loss", "again"])
+                                  "restart", "power loss", "again", "first start", "added"])
 def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> None:
     flaw *= planted
     cuts = {"short cut": (92, 94), "later cut": (97, 99), "lasting cut": (70, 110)}
     others = {"cut new": Fault("cut new", ["host0", "from", "manager0"], 70.1, 89.9),
               "no cut": Fault("freeze", ["host0"], 70.1, 89.9),
+              "added": Fault("add node", ["host0"], 89, 91),
               "restart": Fault("kill", ["host0"], 91, 92)}
     story = seen_whole(Fault(AWAY, ["host0"], *cuts.get(flaw, (70, 90))),
                        Fault("power loss" if flaw == "power loss" else "kill", ["host0"], 95, 120),
                        Fault(AWAY, ["host0"], 94.9, 120.1))
     story.events += [others[flaw]] if flaw in others else []
+    story.events += [Fault(AWAY, ["host0"], 0, 1)] * (flaw != "first start")
     for at in (100, 103 if flaw == "again" else 101):
         ask(story, at, "host ls", {}, {"host0": True})
     story.expect(Promise.PRESENCE, planted)
@@ -84,7 +86,7 @@ def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> No
 @both
 def test_health_is_ok_with_no_node_to_spare(planted: bool) -> None:
     story = seen_whole(Fault("kill", ["node0"], 90, 120), Fault(AWAY, ["node0"], 90, 120),
-                       Fault(AWAY, ["node0"], 60, 89))
+                       Fault(AWAY, ["node0"], 60, 89), Fault(AWAY, ["node0"], 0, 1))
     ask(story, 100, "status", NODES | {"node0": False}, {"host0": True},
         "ok" if planted else "degraded")
     story.expect(Promise.PRESENCE, planted)

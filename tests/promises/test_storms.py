@@ -5,7 +5,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, Command, Fault, Storm
+from .record import DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, Command, Fault, Storm
 from .story import Story, both
 
 EVERYONE = "etcd0 etcd1 etcd2 manager0 manager1 host0 host1 host2 node0"
@@ -21,9 +21,10 @@ def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
     return story, storm
 
 
-def list_left(story: Story, *storms: tuple[str, int]) -> None:
+def list_left(story: Story, *storms: tuple[str, int], prefix: str = "storm-") -> None:
     disks = [{"name": f"{name}-0-image0", "created": made} for name, made in storms]
-    story.events.append(Command("disk ls storm- --json".split(), 200, 201, DONE, json.dumps(disks)))
+    story.events.append(
+        Command(["disk", "ls", prefix, "--json"], 200, 201, DONE, json.dumps(disks)))
 
 
 @both
@@ -115,6 +116,16 @@ def test_storm_leaves_its_disks_when_etcd_is_back(planted: bool, flaw: str) -> N
         Fault("kill", MANAGERS if flaw == "only managers" else ["etcd0"], 105,
               120 if flaw == "long ago" else 142),
         Command("snapshot create a@s".split(), 145, 146 if flaw == "served" else 149, DONE)]
+    story.expect(Promise.SPACE, planted)
+
+
+@both
+@pytest.mark.parametrize("words", [NO_ETCD, NO_STORE])
+def test_storm_blames_etcd_for_its_disks(planted: bool, words: str) -> None:
+    story = Story()
+    list_left(story, ("storm-1f", 101), prefix="storm-1f")
+    story.events += [Storm(1, 100, 120, name="storm-1f", remarks=[f"millpond: {words}"]),
+                     Fault("kill", MANAGERS if planted else ["etcd0"], 115, 125)]
     story.expect(Promise.SPACE, planted)
 
 

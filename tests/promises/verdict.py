@@ -11,12 +11,12 @@ from .ledger import Ledger
 from .outages import Outages
 from .ownership import Ownership
 from .presence import Presence
-from .record import AWAY, EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
+from .record import AWAY, CLEARED, EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
 from .storm_verdict import check_storm, check_storms_left
 from .upkeep import check_holds, check_idle_disks
 
 SKEW = 0.25  # Machines' clocks must agree within this.
-DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE}
+DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE, CLEARED: Promise.SPACE}
 
 
 def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -> Findings:
