@@ -31,8 +31,12 @@ class Echoes:
         """Those that blocked a connection which the process still had when it stopped."""
         own = [fault for fault in self._faults if name in fault.targets]
         spans = sorted((fault for fault in own if fault.kind == AWAY), key=lambda span: span.start)
-        return [cut for cut in spans[1:]  # In the first, it had not yet been started.
-                if cut.start < stop.start and stop.kind != "power loss"
+        first_heard = spans[0].end if spans else 0.0
+        for span in spans:
+            if span.start <= first_heard:
+                first_heard = max(first_heard, span.end)
+        return [cut for cut in spans
+                if first_heard < cut.start < stop.start and stop.kind != "power loss"
                 and not any(_rules_out(fault, cut, stop) for fault in own)]
 
 

@@ -10,6 +10,7 @@ from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, STO
                      Command, Storm)
 
 WRONG = "wrong bytes"  # A storm that is cut short says so only on its standard error.
+HOST_DOWN = re.compile(r"snapshot \S+ host (\S+) is down;")
 LOOKING = 3.0  # The longest that a manager takes to say who is up.
 TRYING = 20.0  # For how long a command tries to reach a manager.
 
@@ -36,6 +37,8 @@ def _is_excused(storm: Storm, failure: str, outages: Outages) -> bool:
 
     if failure.endswith(NO_SPACE):
         return True
+    if storm.booted and (down := HOST_DOWN.match(failure)):
+        return down[1] in storm.hosts and outages.no_host(storm.hosts, storm.booted, storm.stopped)
     if storm.booted:
         return failure.startswith(("clone", "snapshot ")) and blames_an_outage(storm.booted)
     if NO_HOST in failure:

@@ -65,7 +65,8 @@ def test_stopped_host_is_called_up(planted: bool, kind: str) -> None:
 
 @both
 @pytest.mark.parametrize("flaw", ["short cut", "later cut", "lasting cut", "cut new", "no cut",
-                                  "restart", "power loss", "again", "first start", "added"])
+                                  "restart", "power loss", "again", "first start", "slow start",
+                                  "added"])
 def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> None:
     flaw *= planted
     cuts = {"short cut": (92, 94), "later cut": (97, 99), "lasting cut": (70, 110)}
@@ -77,7 +78,8 @@ def test_late_heartbeat_has_no_cut_to_explain_it(planted: bool, flaw: str) -> No
                        Fault("power loss" if flaw == "power loss" else "kill", ["host0"], 95, 120),
                        Fault(AWAY, ["host0"], 94.9, 120.1))
     story.events += [others[flaw]] if flaw in others else []
-    story.events += [Fault(AWAY, ["host0"], 0, 1)] * (flaw != "first start")
+    story.events += [Fault(AWAY, ["host0"], 0, 70 if flaw == "slow start" else 1)] * (
+        flaw != "first start")
     for at in (100, 103 if flaw == "again" else 101):
         ask(story, at, "host ls", {}, {"host0": True})
     story.expect(Promise.PRESENCE, planted)

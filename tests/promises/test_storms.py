@@ -95,6 +95,17 @@ def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str
 
 
 @both
+@pytest.mark.parametrize("flaw", ["other host", "other time", "one manager", "one host"])
+def test_storms_snapshot_blames_a_host(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    cut = [*MANAGERS[flaw == "one manager" :], "from", *["host0", "host1"][flaw == "one host" :]]
+    story, storm = failed(f"snapshot b@storm: host host{1 + (flaw == 'other host')} is down; start",
+                          Fault("cut out", cut, 100, 105 if flaw == "other time" else 115))
+    storm.booted = 110
+    story.expect(Promise.STORM, planted)
+
+
+@both
 @pytest.mark.parametrize("named", [False, True])
 def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) -> None:
     story = Story()
