@@ -64,7 +64,25 @@ and 6.7 against 6.2), and by arithmetic costs 29% more commits.
 
 With 9,000 disks on 24 hosts, in two pairs of 60 s runs, the worst seconds were −17% to +22% and −14% to +23% before this
 change, and −25% to +29% and −14% to +9% after it. A run of 170 s after it reached +56%, in waves that began after the first
-minute. Neither rule acts while a log stays near its set point, so I take the waves for an older swing, but have not shown it.
+minute.
+
+## Waves with 9,000 disks
+
+The waves need an idle machine. Their period is the time that the log takes to turn over, and a trace shows the fill
+swinging from 0.70 to 0.90 as the release speed swings from 21 to 32 MiB/s. My reading is that disks fall into cohorts
+which destage together, and that noise breaks these up. The throttle is not lifted in them, so the rule above for lifting it is not the cause.
+
+Each figure is one run's worst second, above or below the mean, over 100 s. The variants were temporary patches.
+
+| | Alone on the machine | Three clusters side by side |
+|---|---|---|
+| As it is | 37%, 20%, 23%; then, in turns with the last row, 36%, 57%, 40% | 11%, 15%, 12% |
+| Release speed taken over three quarters of the log, not one | | 23%, 13%, 13% |
+| That, with the dead part averaged over 10 s and jumps of 12% | 27%, 50%, 29% | 11%, 24%, 11% |
+
+I ran them side by side to save time, which hid the fault. The last row is a little better and still misses, and it
+would be slower to see a pool slow down, so it was not kept. One thing is untried: a node whose grant is not the lowest
+winds its share up to its bound, and may take seconds to come down when it next becomes the lowest.
 
 ## A few hogs never reach the log's limit
 

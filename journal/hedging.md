@@ -56,5 +56,7 @@ All three nodes were frozen for 0.4 s in storms of 1,100 desktops for 14 s, in t
 
 The hypervisor was busy in the old rule's third run and the new rule's first. With no freeze, at 1,350 desktops, the old rule
 gave 12, 11 and 13 ms, and the new one 12, 20 and 1,376. In those last two the cores waited 7 and 18 s for the
-hypervisor, against 2 to 4 in the old rule's runs, and the one that fell behind hedged under 4% of its writes. So the
-rule removes a feedback, and does not raise the load that the device carries.
+hypervisor, against 2 to 4 in the old rule's runs, and the one that fell behind hedged under 4% of its writes. At 1,200
+for 20 s, the old rule (a4e999f) gave 9,437, 12, 9.0 and 11 ms, and the new one 4,653, 9.2, 2,015 and 9.9. So it removes
+a feedback, and does not raise the load that the device carries. It fell behind in three runs of seven, against one
+for the old rule. That is too few to tell from chance, and I keep it for the freezes.
