@@ -70,7 +70,8 @@ minute.
 
 The waves need an idle machine. Their period is the time that the log takes to turn over, and a trace shows the fill
 swinging from 0.70 to 0.90 as the release speed swings from 21 to 32 MiB/s. My reading is that disks fall into cohorts
-which destage together, and that noise breaks these up. The throttle is not lifted in them, so the rule above for lifting it is not the cause.
+which destage together, and that noise breaks these up. One traced run swung by 20% with no grant ever lifted. In the
+other two one node lifted its own, so the rule above for lifting is not cleared of making the waves worse.
 
 Each figure is one run's worst second, above or below the mean, over 100 s. The variants were temporary patches.
 
