@@ -1,6 +1,7 @@
 """Managers and etcd fail; guests and operators carry on."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
@@ -119,6 +120,18 @@ def test_a_manager_that_never_reached_etcd_gives_no_empty_list(cluster: Cluster)
     assert "etcd does not answer" in cluster.refused("host", "ls")
     status = cluster.cli("status").stdout
     assert "knows no node or host" in status and "0 of 0" not in status
+
+
+def test_a_host_that_was_removed_while_frozen_joins_again(cluster: Cluster) -> None:
+    def hosts_up() -> set[str]:
+        return {host["name"] for host in cluster.json("host", "ls") if host["up"]}
+
+    cluster.signal(signal.SIGSTOP, "host1")
+    wait_until(lambda: "host1" not in hosts_up(), "host1 being down")
+    cluster.cli("host", "remove", "host1")
+    cluster.signal(signal.SIGCONT, "host1")
+    wait_until(lambda: "host1" in hosts_up(), "host1 joining again")
+    exercise(cluster, "a")
 
 
 def test_a_backup_says_when_no_quorum_vouches_for_it(
