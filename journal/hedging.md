@@ -43,8 +43,8 @@ stand in for one copy only. Since 0cb2854 a write is hedged early only when one 
 lacks. It was otherwise hedged after 50 ms. In the site's storm, in which some machines were saturated too, 5.6%
 were hedged. No run compared the two rules on the same machines.
 
-Those 50 ms were a trap of their own. In a storm that had filled the device, latency passed them, and then nearly
-every write went to three logs. The timer bought nothing, since a write whose two nodes are both silent cannot finish
+Those 50 ms were a trap of their own. In a storm that had filled the device, latency passed them, and each write
+that took so long went to three logs. The timer bought nothing, since a write whose two nodes are both silent cannot finish
 on the spare alone. So it is gone, and a late copy gets at least as long again as the first one took.
 
 All three nodes were frozen for 0.4 s in storms of 1,100 desktops for 14 s, in turns:

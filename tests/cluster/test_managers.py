@@ -1,7 +1,6 @@
 """Managers and etcd fail; guests and operators carry on."""
 
 import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
@@ -126,10 +125,10 @@ def test_a_host_that_was_removed_while_frozen_joins_again(cluster: Cluster) -> N
     def hosts_up() -> set[str]:
         return {host["name"] for host in cluster.json("host", "ls") if host["up"]}
 
-    cluster.signal(signal.SIGSTOP, "host1")
+    cluster.freeze("host1")
     wait_until(lambda: "host1" not in hosts_up(), "host1 being down")
     cluster.cli("host", "remove", "host1")
-    cluster.signal(signal.SIGCONT, "host1")
+    cluster.thaw("host1")
     wait_until(lambda: "host1" in hosts_up(), "host1 joining again")
     exercise(cluster, "a")
 
