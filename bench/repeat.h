@@ -4,9 +4,9 @@
 #include <ctime>
 #include <functional>
 
-#include "base/histogram.h"
-#include "io/env.h"
-#include "io/task_group.h"
+#include "runtime/base/histogram.h"
+#include "runtime/io/env.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond {
 

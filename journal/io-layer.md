@@ -85,7 +85,7 @@ and no more after the reads. That was with a threshold for `mmap` of 16 MiB; the
 ## Where the time goes
 
 In the storm, the kernel has 70% of the samples: 15% in switching to a thread that has been woken, 9% in
-waking one, and most of the rest in TCP. The code in `src/os` has 3%. What is left to gain is in fewer
+waking one, and most of the rest in TCP. The code in `src/runtime/os` has 3%. What is left to gain is in fewer
 messages, not in a cheaper loop.
 
 ## The handshake's curve

@@ -1,7 +1,7 @@
 // What maps and views cost in memory, pool writes and CPU time, over a pool in memory.
 #include <ctime>
 
-#include "map/chain.h"
+#include "storage/map/chain.h"
 #include "unit/map/fixture.h"
 
 namespace millpond::map {

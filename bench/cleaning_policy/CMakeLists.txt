@@ -1,2 +1,2 @@
 add_executable(cleaning_policy main.cc)
-target_link_libraries(cleaning_policy PRIVATE cleaner)
+target_link_libraries(cleaning_policy PRIVATE storage_cleaner)

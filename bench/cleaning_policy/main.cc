@@ -6,8 +6,8 @@
 #include <map>
 #include <random>
 
-#include "cleaner/policy.h"
-#include "pool/space.h"
+#include "protocol/pool/space.h"
+#include "storage/cleaner/policy.h"
 
 namespace millpond::cleaner {
 namespace {

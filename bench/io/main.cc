@@ -1,8 +1,8 @@
 // Measures the I/O layer alone: `io_bench streams|tls|files|etcd`. $MILLPOND_IO picks the driver,
 // and $TMPDIR the file system. CPU is that of this process, so of both ends of a stream.
 #include "../repeat.h"
-#include "base/ids.h"
-#include "tls/context.h"
+#include "runtime/base/ids.h"
+#include "runtime/tls/context.h"
 #include "unit/etcd/cluster.h"
 
 namespace millpond {

@@ -1,2 +1,2 @@
 add_executable(metadata_commits main.cc)
-target_link_libraries(metadata_commits PRIVATE cluster config os)
+target_link_libraries(metadata_commits PRIVATE protocol_cluster tools_config runtime_os)

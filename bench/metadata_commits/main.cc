@@ -6,11 +6,11 @@
 #include <cstdlib>
 #include <deque>
 
-#include "base/histogram.h"
-#include "cluster/uplink.h"
-#include "config/config.h"
-#include "io/task_group.h"
-#include "os/os.h"
+#include "protocol/cluster/uplink.h"
+#include "runtime/base/histogram.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
+#include "tools/config/config.h"
 
 namespace millpond {
 namespace {

@@ -5,10 +5,10 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/histogram.h"
-#include "bench/nbd_link.h"
-#include "io/task_group.h"
-#include "os/os.h"
+#include "runtime/base/histogram.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
+#include "tools/storm/nbd_link.h"
 
 namespace millpond::bench {
 namespace {

@@ -1,11 +1,11 @@
 // Measures one pool on a real file in $TMPDIR: `pool_bench transfers|beside-log|restart`. The node
 // and its client share one thread, so CPU is that of both ends.
 #include "../repeat.h"
-#include "pool/client.h"
-#include "pool/writer.h"
-#include "poolstore/service.h"
-#include "poolstore/store.h"
+#include "node/pool/service.h"
+#include "node/pool/store.h"
 #include "sim/world/open_handshake.h"
+#include "storage/pool/client.h"
+#include "storage/pool/writer.h"
 #include "unit/os/fixture.h"
 
 namespace millpond {

@@ -1,6 +1,6 @@
 // `millpond bench storm`, aimed at Ceph: the same workload, checks and report.
-#include "cli/storm_command.h"
 #include "rbd_site.h"
+#include "tools/cli/storm_command.h"
 
 int main(int argc, char** argv) try {
   using namespace millpond;

@@ -7,9 +7,9 @@
 #include <array>
 #include <system_error>
 
-#include "io/sync.h"
-#include "io/task_group.h"
-#include "os/os.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
 
 namespace millpond::bench {
 namespace {

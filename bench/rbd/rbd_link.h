@@ -3,7 +3,7 @@
 
 #include <rbd/librbd.h>
 
-#include "bench/site.h"
+#include "tools/storm/site.h"
 
 namespace millpond::bench {
 

@@ -2,8 +2,8 @@
 
 #include <rbd/librbd.hpp>
 
-#include "io/task_group.h"
 #include "rbd_link.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::bench {
 namespace {

@@ -1,12 +1,12 @@
 // The parsers that take plain bytes, each given arbitrary ones or a valid encoding with a few
 // changes. A parser may throw an Error, and must do nothing worse.
 #include "input.h"
-#include "log/protocol.h"
-#include "map/page.h"
-#include "meta/records.pb.h"
-#include "meta/value.h"
-#include "pool/protocol.h"
-#include "rpc/frame.h"
+#include "protocol/log/protocol.h"
+#include "protocol/meta/records.pb.h"
+#include "protocol/meta/value.h"
+#include "protocol/pool/protocol.h"
+#include "runtime/rpc/frame.h"
+#include "storage/map/page.h"
 
 namespace millpond::fuzz {
 namespace {

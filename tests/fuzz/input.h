@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/bytes.h"
+#include "runtime/base/bytes.h"
 
 namespace millpond::fuzz {
 

@@ -1,8 +1,8 @@
 // A client that says anything to the NBD server. The server must pass on only valid requests, and
 // let go of the export once the client has gone.
-#include "base/units.h"
+#include "host/nbd/server.h"
 #include "input.h"
-#include "nbd/server.h"
+#include "runtime/base/units.h"
 #include "sim/world/world.h"
 
 namespace millpond::fuzz {

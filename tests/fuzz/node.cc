@@ -2,10 +2,10 @@
 // wrong requests, lose power, find their devices changed, and get more requests. Any request may be
 // refused, and so may a start; the process must survive, and finish each start.
 #include "input.h"
-#include "log/protocol.h"
-#include "logstore/service.h"
-#include "pool/protocol.h"
-#include "poolstore/service.h"
+#include "node/log/service.h"
+#include "node/pool/service.h"
+#include "protocol/log/protocol.h"
+#include "protocol/pool/protocol.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 

@@ -1,7 +1,7 @@
 // For tests that must show that they reached a rare path.
 #pragma once
 
-#include "base/probe.h"
+#include "runtime/base/probe.h"
 
 namespace millpond {
 

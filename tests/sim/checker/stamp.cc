@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/units.h"
+#include "runtime/base/units.h"
 
 namespace millpond::sim {
 

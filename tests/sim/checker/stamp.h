@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "base/bytes.h"
+#include "runtime/base/bytes.h"
 
 namespace millpond::sim {
 

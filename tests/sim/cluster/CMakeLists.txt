@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-millpond_library(sim_cluster sim_world sim_checker admin nbd host node manager)
+millpond_library(sim_cluster sim_world sim_checker protocol_admin host_nbd host_role node_role manager_role)
 
 add_executable(millpond_sim main.cc)
 set_target_properties(millpond_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

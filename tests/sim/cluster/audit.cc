@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "meta/keys.h"
+#include "protocol/meta/keys.h"
 #include "sim/cluster/workload.h"
 
 namespace millpond::sim {

@@ -14,8 +14,8 @@
 #include <memory>
 #include <span>
 
-#include "base/error.h"
-#include "base/probe.h"
+#include "runtime/base/error.h"
+#include "runtime/base/probe.h"
 #include "sim/cluster/scenario.h"
 
 namespace millpond::sim {

@@ -4,12 +4,12 @@
 
 #include <bit>
 
-#include "base/probe.h"
-#include "host/host.h"
-#include "manager/manager.h"
-#include "meta/keys.h"
-#include "meta/value.h"
-#include "node/node.h"
+#include "host/role/host.h"
+#include "manager/role/manager.h"
+#include "node/role/node.h"
+#include "protocol/meta/keys.h"
+#include "protocol/meta/value.h"
+#include "runtime/base/probe.h"
 #include "sim/world/remote_store.h"
 
 namespace millpond::sim {

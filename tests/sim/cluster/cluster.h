@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/sync.h"
+#include "runtime/io/sync.h"
 #include "sim/checker/stamp.h"
 #include "sim/cluster/plan.h"
 #include "sim/world/memory_store.h"

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
-#include "meta/keys.h"
+#include "protocol/meta/keys.h"
+#include "runtime/base/probe.h"
 
 #include "sim/checker/contents.h"
 #include "sim/cluster/guest.h"

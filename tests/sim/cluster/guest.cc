@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::sim {
 

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "base/probe.h"
+#include "runtime/base/probe.h"
 #include "sim/cluster/campaign.h"
 #include "sim/cluster/scenario.h"
 

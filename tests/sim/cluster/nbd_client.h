@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "io/env.h"
-#include "nbd/protocol.h"
+#include "host/nbd/protocol.h"
+#include "runtime/io/env.h"
 
 namespace millpond::sim {
 

@@ -1,7 +1,7 @@
 // Faults that cost a node its data, and changes to the set of nodes.
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
+#include "runtime/base/probe.h"
 #include "sim/cluster/nemesis.h"
 
 namespace millpond::sim {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/outcome.h"
-#include "base/probe.h"
+#include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"
 
 namespace millpond::sim {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/units.h"
+#include "runtime/base/units.h"
 
 namespace millpond::sim {
 

@@ -1,7 +1,7 @@
 // What the actors of one run share: guests, the operator, the faults and the final audit.
 #pragma once
 
-#include "admin/client.h"
+#include "protocol/admin/client.h"
 #include "sim/checker/history.h"
 #include "sim/cluster/cluster.h"
 

@@ -1,8 +1,8 @@
 #include "sim/cluster/transfers.h"
 
-#include "admin/renewal.h"
-#include "base/probe.h"
-#include "meta/keys.h"
+#include "protocol/admin/renewal.h"
+#include "protocol/meta/keys.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/world/drive.h"
 
-#include "io/sync.h"
+#include "runtime/io/sync.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {

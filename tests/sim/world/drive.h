@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/env.h"
+#include "runtime/io/env.h"
 #include "sim/world/random.h"
 
 namespace millpond::sim {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "io/sync.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::sim {
 

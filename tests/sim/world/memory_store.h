@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
-#include "meta/client.h"
+#include "protocol/meta/client.h"
+#include "runtime/base/ids.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {

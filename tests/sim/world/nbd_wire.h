@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "base/bytes.h"
-#include "nbd/protocol.h"
+#include "host/nbd/protocol.h"
+#include "runtime/base/bytes.h"
 
 namespace millpond::nbd {
 

@@ -1,7 +1,7 @@
 // A handshake that trusts everyone, for tests that are not about TLS.
 #pragma once
 
-#include "rpc/network.h"
+#include "runtime/rpc/network.h"
 
 namespace millpond::sim {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <string>
 
-#include "io/env.h"
-#include "io/task_group.h"
+#include "runtime/io/env.h"
+#include "runtime/io/task_group.h"
 #include "sim/world/drive.h"
 #include "sim/world/random.h"
 

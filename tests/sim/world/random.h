@@ -7,8 +7,8 @@
 #include <random>
 #include <span>
 
-#include "base/error.h"
-#include "base/units.h"
+#include "runtime/base/error.h"
+#include "runtime/base/units.h"
 
 namespace millpond::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/world/socket.h"
 
-#include "base/checksum.h"
+#include "runtime/base/checksum.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <utility>
 
-#include "io/env.h"
+#include "runtime/io/env.h"
 
 namespace millpond::sim {
 

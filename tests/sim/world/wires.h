@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "io/env.h"
+#include "runtime/io/env.h"
 #include "sim/world/random.h"
 
 namespace millpond::sim {

@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <tuple>
 
-#include "io/sync.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::sim {
 

@@ -1,1 +1,1 @@
-millpond_test(admission admission logstore sim_world)
+millpond_test(admission storage_admission node_log sim_world)

@@ -1,4 +1,4 @@
-#include "admission/governor.h"
+#include "storage/admission/governor.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "base/checksum.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::admission {
 namespace {

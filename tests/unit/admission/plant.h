@@ -3,11 +3,11 @@
 
 #include <deque>
 
-#include "admission/credits.h"
-#include "log/protocol.h"
-#include "logstore/service.h"
+#include "node/log/service.h"
+#include "protocol/log/protocol.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
+#include "storage/admission/credits.h"
 
 namespace millpond::admission {
 

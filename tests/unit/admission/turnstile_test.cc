@@ -1,4 +1,4 @@
-#include "admission/turnstile.h"
+#include "storage/admission/turnstile.h"
 
 #include <gmock/gmock.h>
 

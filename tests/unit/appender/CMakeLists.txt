@@ -1,1 +1,1 @@
-millpond_test(appender appender)
+millpond_test(appender host_appender)

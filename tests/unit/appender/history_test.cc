@@ -1,4 +1,4 @@
-#include "appender/history.h"
+#include "host/appender/history.h"
 
 #include <gtest/gtest.h>
 

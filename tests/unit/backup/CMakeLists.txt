@@ -1,1 +1,1 @@
-millpond_test(backup backup)
+millpond_test(backup tools_backup)

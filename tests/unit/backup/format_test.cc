@@ -1,4 +1,4 @@
-#include "backup/format.h"
+#include "tools/backup/format.h"
 
 #include <gtest/gtest.h>
 

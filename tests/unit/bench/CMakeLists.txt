@@ -1,1 +1,1 @@
-millpond_test(bench bench nbd sim_world)
+millpond_test(bench tools_storm host_nbd sim_world)

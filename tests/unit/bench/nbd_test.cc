@@ -1,11 +1,11 @@
 // The storm's libnbd client on real sockets, against the real NBD server and a lesser one.
 #include <gmock/gmock.h>
 
-#include "bench/nbd_link.h"
-#include "bench/storm.h"
-#include "bench/uri_site.h"
-#include "nbd/protocol.h"
-#include "nbd/server.h"
+#include "host/nbd/protocol.h"
+#include "host/nbd/server.h"
+#include "tools/storm/nbd_link.h"
+#include "tools/storm/storm.h"
+#include "tools/storm/uri_site.h"
 #include "unit/nbd/memory_exports.h"
 #include "unit/os/fixture.h"
 

@@ -1,11 +1,11 @@
-#include "bench/workload.h"
+#include "tools/storm/workload.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "bench/histogram.h"
-#include "bench/plan.h"
+#include "tools/storm/histogram.h"
+#include "tools/storm/plan.h"
 
 namespace millpond::bench {
 namespace {

@@ -1,6 +1,6 @@
-#include "cleaner/census.h"
-#include "pool/writer.h"
 #include "site.h"
+#include "storage/cleaner/census.h"
+#include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {

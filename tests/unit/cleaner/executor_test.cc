@@ -1,5 +1,5 @@
 // The checks that stand between a plan and the metadata, for when the plan is out of date.
-#include "cleaner/executor.h"
+#include "storage/cleaner/executor.h"
 
 #include <gtest/gtest.h>
 

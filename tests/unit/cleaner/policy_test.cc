@@ -1,4 +1,4 @@
-#include "cleaner/policy.h"
+#include "storage/cleaner/policy.h"
 
 #include <gmock/gmock.h>
 

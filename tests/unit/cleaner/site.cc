@@ -1,7 +1,7 @@
 #include "site.h"
 
-#include "cleaner/census.h"
-#include "pool/writer.h"
+#include "storage/cleaner/census.h"
+#include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {

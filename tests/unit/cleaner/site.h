@@ -1,10 +1,10 @@
 // Real pools and cleaners in the simulator, with the test playing hosts and operators.
 #pragma once
 
-#include "cleaner/cleaner.h"
-#include "cleaner/rewrite.h"
-#include "map/chain.h"
-#include "meta/catalog.h"
+#include "protocol/meta/catalog.h"
+#include "storage/cleaner/cleaner.h"
+#include "storage/cleaner/rewrite.h"
+#include "storage/map/chain.h"
 #include "unit/pool/rig.h"
 
 namespace millpond::cleaner {

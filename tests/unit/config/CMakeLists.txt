@@ -1,1 +1,1 @@
-millpond_test(config config)
+millpond_test(config tools_config)

@@ -1,9 +1,9 @@
-#include "config/config.h"
+#include "tools/config/config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "config/draft.h"
+#include "tools/config/draft.h"
 
 namespace millpond::config {
 namespace {

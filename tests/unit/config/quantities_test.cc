@@ -1,9 +1,9 @@
-#include "config/quantities.h"
+#include "tools/config/quantities.h"
 
 #include <gtest/gtest.h>
 
-#include "base/error.h"
-#include "base/wording.h"
+#include "runtime/base/error.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::config {
 namespace {

@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-millpond_test(disk disk sim_world rapidcheck)
+millpond_test(disk host_disk sim_world rapidcheck)

@@ -1,4 +1,4 @@
-#include "disk/batch.h"
+#include "host/disk/batch.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

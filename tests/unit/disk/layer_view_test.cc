@@ -1,4 +1,4 @@
-#include "disk/layer_view.h"
+#include "host/disk/layer_view.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "disk/tail.h"
+#include "host/disk/tail.h"
 
 #include <gtest/gtest.h>
 

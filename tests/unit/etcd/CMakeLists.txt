@@ -1,4 +1,4 @@
-millpond_test(etcd etcd)
+millpond_test(etcd manager_etcd)
 
 # These tests mostly wait for etcd's elections, so ctest runs them in shares, side by side.
 set(shares 4)

@@ -8,11 +8,11 @@
 
 #include <csignal>
 
-#include "etcd/certificates.h"
-#include "etcd/member.h"
-#include "etcd/store.h"
-#include "io/task_group.h"
-#include "tls/handshake.h"
+#include "manager/etcd/certificates.h"
+#include "manager/etcd/member.h"
+#include "manager/etcd/store.h"
+#include "runtime/io/task_group.h"
+#include "runtime/tls/handshake.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::etcd {

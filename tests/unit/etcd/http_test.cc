@@ -1,11 +1,11 @@
-#include "etcd/http.h"
+#include "manager/etcd/http.h"
 
 #include <dlfcn.h>
 #include <netdb.h>
 
 #include <semaphore>
 
-#include "etcd/certificates.h"
+#include "manager/etcd/certificates.h"
 #include "unit/os/fixture.h"
 
 namespace {

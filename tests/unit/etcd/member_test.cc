@@ -1,8 +1,8 @@
 #include <fstream>
 
-#include "etcd/membership.h"
-#include "etcd/roll_call.h"
-#include "io/task_group.h"
+#include "manager/etcd/membership.h"
+#include "manager/etcd/roll_call.h"
+#include "runtime/io/task_group.h"
 #include "unit/etcd/cluster.h"
 
 namespace millpond::etcd {

@@ -1,7 +1,7 @@
 #include <set>
 
-#include "base/probe.h"
-#include "etcd/gateway.h"
+#include "manager/etcd/gateway.h"
+#include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
 
 namespace millpond::etcd {

@@ -1,6 +1,6 @@
 // What a host may still do with a disk that has been taken from it.
-#include "control/host_methods.h"
-#include "meta/catalog.h"
+#include "protocol/control/host_methods.h"
+#include "protocol/meta/catalog.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 

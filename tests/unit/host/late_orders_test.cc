@@ -1,7 +1,7 @@
 // Orders that are held up, on their way or half done, until their command has failed.
 #include <gmock/gmock.h>
 
-#include "meta/keys.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 

@@ -1,7 +1,7 @@
 // Nodes that lose their pool, or are given up.
 #include <gmock/gmock.h>
 
-#include "pool/protocol.h"
+#include "protocol/pool/protocol.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 

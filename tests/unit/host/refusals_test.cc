@@ -1,8 +1,8 @@
 // A plain refusal means that nothing was done. One that follows some of the work must say so.
 #include <gmock/gmock.h>
 
-#include "meta/barring.h"
-#include "meta/catalog.h"
+#include "protocol/meta/barring.h"
+#include "protocol/meta/catalog.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {

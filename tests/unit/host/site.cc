@@ -1,6 +1,6 @@
 #include "unit/host/site.h"
 
-#include "meta/keys.h"
+#include "protocol/meta/keys.h"
 
 #include "sim/cluster/audit.h"
 

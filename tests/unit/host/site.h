@@ -6,8 +6,8 @@
 
 #include <optional>
 
-#include "admin/methods.h"
-#include "meta/records.pb.h"
+#include "protocol/admin/methods.h"
+#include "protocol/meta/records.pb.h"
 #include "sim/cluster/nbd_client.h"
 #include "sim/cluster/stage.h"
 

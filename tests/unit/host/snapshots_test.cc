@@ -1,5 +1,5 @@
 // Where a snapshot cuts its disk's writes, and what its removal does to those who use it.
-#include "meta/keys.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {

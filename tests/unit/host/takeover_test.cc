@@ -1,5 +1,5 @@
 // Which writes a new owner finds, and when it must wait or stay down.
-#include "meta/client.h"
+#include "protocol/meta/client.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {

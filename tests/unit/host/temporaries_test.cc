@@ -1,8 +1,8 @@
 // Temporary disks and snapshots go when their command does, and nothing else ever goes with them.
 #include <gmock/gmock.h>
 
-#include "admin/renewal.h"
-#include "meta/keys.h"
+#include "protocol/admin/renewal.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 

@@ -1,1 +1,1 @@
-millpond_test(io io sim_world)
+millpond_test(io runtime_io sim_world)

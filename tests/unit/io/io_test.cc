@@ -1,8 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
-#include "io/sync.h"
-#include "io/task_group.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
 #include "sim/world/world.h"
 
 namespace millpond {

@@ -1,1 +1,1 @@
-millpond_test(logstore logstore sim_world)
+millpond_test(logstore node_log sim_world)

@@ -1,5 +1,5 @@
-#include "base/probe.h"
 #include "rig.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::logstore {
 namespace {

@@ -1,6 +1,6 @@
-#include "base/checksum.h"
-#include "base/probe.h"
 #include "rig.h"
+#include "runtime/base/checksum.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::logstore {
 namespace {

@@ -1,7 +1,7 @@
 #include "rig.h"
 
-#include "base/checksum.h"
-#include "meta/value.h"
+#include "protocol/meta/value.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::logstore {
 namespace {

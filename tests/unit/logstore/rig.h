@@ -6,9 +6,9 @@
 #include <map>
 #include <set>
 
-#include "log/protocol.h"
-#include "logstore/format.h"
-#include "logstore/service.h"
+#include "node/log/format.h"
+#include "node/log/service.h"
+#include "protocol/log/protocol.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 

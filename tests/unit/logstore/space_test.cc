@@ -1,4 +1,4 @@
-#include "logstore/space.h"
+#include "node/log/space.h"
 
 #include <gtest/gtest.h>
 

@@ -1,1 +1,1 @@
-millpond_test(manager manager sim_world)
+millpond_test(manager manager_role sim_world)

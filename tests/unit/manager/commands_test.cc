@@ -1,7 +1,7 @@
 // Operators' commands: what they do, what they refuse, and that each takes effect once.
 #include <gmock/gmock.h>
 
-#include "base/probe.h"
+#include "runtime/base/probe.h"
 #include "unit/manager/site.h"
 
 namespace millpond::manager {

@@ -1,7 +1,7 @@
 // Registration, the view, and what managers conclude from silence.
-#include "base/probe.h"
-#include "cluster/methods.h"
-#include "meta/catalog.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/meta/catalog.h"
+#include "runtime/base/probe.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 

@@ -1,4 +1,4 @@
-#include "manager/log_deal.h"
+#include "manager/membership/log_deal.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "cluster/figures.h"
-#include "manager/manager.h"
+#include "manager/role/manager.h"
+#include "protocol/cluster/figures.h"
 #include "sim/world/remote_store.h"
 
 namespace millpond::manager {

@@ -7,9 +7,9 @@
 #include <map>
 #include <set>
 
-#include "admin/client.h"
-#include "cluster/uplink.h"
-#include "control/host_methods.h"
+#include "protocol/admin/client.h"
+#include "protocol/cluster/uplink.h"
+#include "protocol/control/host_methods.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 

@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-millpond_test(map map sim_world rapidcheck)
+millpond_test(map storage_map sim_world rapidcheck)

@@ -1,10 +1,10 @@
-#include "map/chain.h"
+#include "storage/map/chain.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
 #include "fixture.h"
-#include "meta/catalog.h"
+#include "protocol/meta/catalog.h"
 #include "sim/world/memory_store.h"
 
 namespace millpond::map {

@@ -4,8 +4,8 @@
 #include <map>
 #include <random>
 
-#include "map/layer_map.h"
 #include "sim/world/world.h"
+#include "storage/map/layer_map.h"
 
 namespace millpond::map {
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "base/probe.h"
 #include "fixture.h"
-#include "io/task_group.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::map {
 namespace {

@@ -1,4 +1,4 @@
-#include "map/page.h"
+#include "storage/map/page.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

@@ -1,1 +1,1 @@
-millpond_test(meta meta sim_world)
+millpond_test(meta protocol_meta sim_world)

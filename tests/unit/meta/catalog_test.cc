@@ -1,4 +1,4 @@
-#include "meta/catalog.h"
+#include "protocol/meta/catalog.h"
 
 #include <gtest/gtest.h>
 

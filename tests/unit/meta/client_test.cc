@@ -1,9 +1,9 @@
-#include "meta/client.h"
+#include "protocol/meta/client.h"
 
 #include <gtest/gtest.h>
 
-#include "base/probe.h"
-#include "meta/mirror.h"
+#include "protocol/meta/mirror.h"
+#include "runtime/base/probe.h"
 #include "sim/world/memory_store.h"
 #include "unit/probe_count.h"
 

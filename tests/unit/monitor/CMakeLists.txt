@@ -1,1 +1,1 @@
-millpond_test(monitor monitor disk)
+millpond_test(monitor tools_monitor host_disk)

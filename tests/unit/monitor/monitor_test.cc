@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "disk/meter.h"
-#include "monitor/activity.h"
-#include "monitor/http.h"
-#include "monitor/metrics.h"
+#include "host/disk/meter.h"
+#include "tools/monitor/activity.h"
+#include "tools/monitor/http.h"
+#include "tools/monitor/metrics.h"
 
 namespace millpond::monitor {
 namespace {

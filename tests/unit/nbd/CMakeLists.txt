@@ -1,1 +1,1 @@
-millpond_test(nbd nbd sim_world)
+millpond_test(nbd host_nbd sim_world)

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "nbd/server.h"
+#include "host/nbd/server.h"
 #include "sim/world/nbd_wire.h"
 #include "sim/world/world.h"
 #include "unit/nbd/memory_exports.h"

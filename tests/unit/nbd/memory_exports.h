@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "base/units.h"
-#include "io/sync.h"
-#include "nbd/export.h"
+#include "host/nbd/export.h"
+#include "runtime/base/units.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::nbd {
 

@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
-#include "os/descriptor.h"
-#include "os/files.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {

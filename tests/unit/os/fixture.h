@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <random>
 
-#include "io/task_group.h"
-#include "os/os.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
 
 namespace millpond::os {
 

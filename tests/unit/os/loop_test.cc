@@ -9,7 +9,7 @@
 #include <set>
 #include <thread>
 
-#include "os/descriptor.h"
+#include "runtime/os/descriptor.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {

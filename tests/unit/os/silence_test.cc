@@ -1,10 +1,10 @@
-#include "os/silence.h"
+#include "runtime/os/silence.h"
 
 #include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "os/socket.h"
+#include "runtime/os/socket.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {

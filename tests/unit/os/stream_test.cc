@@ -5,9 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "os/descriptor.h"
-#include "os/endpoint.h"
-#include "os/files.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/os/endpoint.h"
+#include "runtime/os/files.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {

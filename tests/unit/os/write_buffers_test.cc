@@ -1,4 +1,4 @@
-#include "os/write_buffers.h"
+#include "runtime/os/write_buffers.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "pool/read_through.h"
 #include "sim/world/world.h"
+#include "storage/pool/read_through.h"
 #include "unit/pool/contents.h"
 
 namespace millpond::pool {

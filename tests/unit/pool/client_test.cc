@@ -1,4 +1,4 @@
-#include "pool/space.h"
+#include "protocol/pool/space.h"
 #include "unit/pool/rig.h"
 
 namespace millpond::pool {

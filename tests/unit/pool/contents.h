@@ -1,7 +1,7 @@
 // Blocks whose bytes follow from a seed and a slot, so that any read can be checked.
 #pragma once
 
-#include "pool/seal.h"
+#include "protocol/pool/seal.h"
 #include "unit/probe_count.h"
 
 namespace millpond::pool {

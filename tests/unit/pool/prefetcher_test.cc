@@ -1,4 +1,4 @@
-#include "pool/prefetcher.h"
+#include "storage/pool/prefetcher.h"
 
 #include "unit/pool/rig.h"
 

@@ -6,14 +6,14 @@
 
 #include <deque>
 
-#include "pool/client.h"
-#include "pool/copy_reader.h"
-#include "pool/writer.h"
-#include "poolstore/service.h"
-#include "repair/check.h"
-#include "repair/repair.h"
+#include "manager/repair/check.h"
+#include "manager/repair/repair.h"
+#include "node/pool/service.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
+#include "storage/pool/client.h"
+#include "storage/pool/copy_reader.h"
+#include "storage/pool/writer.h"
 #include "unit/pool/contents.h"
 
 namespace millpond::pool {

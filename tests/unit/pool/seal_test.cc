@@ -1,4 +1,4 @@
-#include "pool/seal.h"
+#include "protocol/pool/seal.h"
 
 #include <gtest/gtest.h>
 

@@ -1,1 +1,1 @@
-millpond_test(poolstore poolstore sim_world)
+millpond_test(poolstore node_pool sim_world)

@@ -1,4 +1,4 @@
-#include "poolstore/routes.h"
+#include "node/pool/routes.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "poolstore/store.h"
+#include "node/pool/store.h"
 
 #include <gmock/gmock.h>
 

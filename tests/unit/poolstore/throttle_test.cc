@@ -1,4 +1,4 @@
-#include "poolstore/throttle.h"
+#include "node/pool/throttle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,1 +1,1 @@
-millpond_test(repair poolstore repair sim_world)
+millpond_test(repair node_pool manager_repair sim_world)

@@ -1,6 +1,6 @@
-#include "pool/space.h"
-#include "pool/writer.h"
-#include "repair/settle.h"
+#include "manager/repair/settle.h"
+#include "protocol/pool/space.h"
+#include "storage/pool/writer.h"
 #include "unit/pool/rig.h"
 #include "unit/probe_count.h"
 

@@ -1,1 +1,1 @@
-millpond_test(rpc rpc sim_world)
+millpond_test(rpc runtime_rpc sim_world)

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "io/sync.h"
-#include "meta/store.pb.h"
-#include "rpc/frame.h"
-#include "rpc/network.h"
+#include "protocol/meta/store.pb.h"
+#include "runtime/io/sync.h"
+#include "runtime/rpc/frame.h"
+#include "runtime/rpc/network.h"
 #include "sim/world/open_handshake.h"
 #include "sim/world/world.h"
 #include "unit/probe_count.h"

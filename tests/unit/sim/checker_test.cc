@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/units.h"
+#include "runtime/base/units.h"
 
 namespace millpond::sim {
 namespace {

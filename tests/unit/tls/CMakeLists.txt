@@ -1,1 +1,1 @@
-millpond_test(tls tls)
+millpond_test(tls runtime_tls)

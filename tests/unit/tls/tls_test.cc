@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
-#include "os/files.h"
-#include "tls/handshake.h"
+#include "runtime/os/files.h"
+#include "runtime/tls/handshake.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::tls {

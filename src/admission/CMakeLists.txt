@@ -1,1 +1,0 @@
-millpond_library(admission log pool absl::flat_hash_map)

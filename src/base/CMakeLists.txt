@@ -1,2 +1,0 @@
-millpond_library(base absl::btree absl::flat_hash_map absl::inlined_vector fmt::fmt spdlog::spdlog
-                 PkgConfig::isal Threads::Threads)

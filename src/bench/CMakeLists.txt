@@ -1,4 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET GLOBAL libnbd)
-millpond_library(bench admin config dev os absl::flat_hash_map nlohmann_json::nlohmann_json
-                 PkgConfig::libnbd)

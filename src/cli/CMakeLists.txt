@@ -1,9 +1,0 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-millpond_library(cli admin backup bench config dev etcd host manager monitor node os process setup CLI11::CLI11
-                 nlohmann_json::nlohmann_json)
-target_compile_definitions(cli PRIVATE MILLPOND_VERSION="${PROJECT_VERSION}")
-
-add_executable(millpond main.cc)
-set_target_properties(millpond PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-target_link_libraries(millpond PRIVATE cli)

@@ -1,1 +1,0 @@
-millpond_library(dev admin config os process)

@@ -1,1 +1,0 @@
-millpond_library(disk appender cleaner nbd)

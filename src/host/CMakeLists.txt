@@ -1,1 +1,0 @@
-millpond_library(host disk control nbd)

@@ -1,0 +1,1 @@
+millpond_library(host_appender storage_admission)

@@ -1,0 +1,271 @@
+#include "host/appender/appender.h"
+
+#include <algorithm>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::appender {
+namespace {
+
+constexpr uint64_t kMostPendingBytes = 8 * kMiB;
+constexpr size_t kMostPendingRecords = 512;
+constexpr Duration kResendEvery = 50ms;
+constexpr Duration kWedgedAfter = 5s;
+
+Bytes preamble(const BootId& boot, const log::RecordHeader& header) {
+  Bytes bytes = Bytes::allocate(log::kBootIdBytes + sizeof header);
+  std::copy_n(boot.data(), log::kBootIdBytes, bytes.mutable_data());
+  std::memcpy(bytes.mutable_data() + log::kBootIdBytes, &header, sizeof header);
+  return bytes;
+}
+
+}  // namespace
+
+Appender::Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknowledged,
+                   Events events)
+    : links_(links),
+      disk_(disk),
+      copies_(links.copies()),
+      events_(std::move(events)),
+      acknowledged_(acknowledged),
+      tasks_(links.env()) {
+  CHECK(links_.tenants().emplace(disk_, static_cast<Tenant*>(this)).second);
+  use_epoch(epoch);
+  tasks_.spawn(keep_hedging());
+}
+
+Appender::~Appender() { stop(); }
+
+void Appender::stop() {
+  if (std::exchange(stopped_, true)) return;
+  links_.tenants().erase(disk_);
+  for (Pending& pending : pending_) pending.done.notify_all();
+  pending_.clear();
+  leased_.notify_all();
+}
+
+bool Appender::wants_new_epoch() const {
+  return links_.outdated(epoch_.members()) || (wedged_ && links_.has_log_set());
+}
+
+void Appender::use_epoch(const pb::Epoch& epoch) {
+  CHECK(static_cast<size_t>(epoch.members_size()) <= MemberSet().size());
+  std::vector<Member> members;
+  for (const pb::Member& named : epoch.members()) {
+    Member member{.link = links_.to(named.node()), .boot = named.boot()};
+    // A lease is for a disk and a term, and so outlasts the epoch.
+    const size_t before = index_of(*member.link);
+    if (before < members_.size() && members_[before].boot == member.boot) {
+      member.lease_until = members_[before].lease_until;
+    } else {
+      member.link->renew_now();
+    }
+    members.push_back(std::move(member));
+  }
+  members_ = std::move(members);
+  epoch_ = epoch;
+  front_refused_since_ = kNever;
+  wedged_ = false;
+  update_lease();
+  for (Pending& pending : pending_) {
+    probe("appender.resent_in_new_epoch");
+    launch(pending);
+  }
+}
+
+uint64_t Appender::window() const {
+  uint64_t window = kMostPendingBytes;
+  for (const Member& member : members_) window = std::min(window, member.link->window());
+  return window;
+}
+
+bool Appender::has_room() const {
+  return pending_bytes_ < window() && pending_.size() < kMostPendingRecords;
+}
+
+Seq Appender::append(log::Record record) {
+  check_running();
+  if (pending_.empty()) busy_or_idle_.notify_all();
+  record.header.disk = disk_;
+  record.header.seq = numbered() + 1;
+  record.header.data_checksum = checksum(record.data);
+  pending_bytes_ += record.data.size();
+  Pending& pending = pending_.emplace_back();
+  pending.record = std::move(record);
+  launch(pending);
+  return numbered();
+}
+
+Task<> Appender::wait_for(Seq seq) {
+  if (seq > acknowledged_ && !stopped_) co_await pending_[seq - acknowledged_ - 1].done.wait();
+  if (seq > acknowledged_) check_running();
+}
+
+Task<> Appender::wait_for_lease() {
+  while (!has_lease()) {
+    check_running();
+    co_await leased_.wait();
+  }
+}
+
+void Appender::check_running() const {
+  if (stopped_) throw Error(Code::kFenced, "this host no longer owns the disk");
+}
+
+size_t Appender::index_of(const NodeLink& link) const {
+  const auto is_link = [&](const Member& member) { return member.link.get() == &link; };
+  return std::ranges::find_if(members_, is_link) - members_.begin();
+}
+
+void Appender::on_lease(const NodeLink& link, Time until) {
+  const size_t index = index_of(link);
+  if (index == members_.size() || members_[index].boot != link.boot()) return;
+  members_[index].lease_until = until;
+  update_lease();
+}
+
+// The lease lasts while `copies` members' grants do.
+void Appender::update_lease() {
+  absl::InlinedVector<Time, 4> grants;
+  for (const Member& member : members_) grants.push_back(member.lease_until);
+  std::ranges::sort(grants, std::greater());
+  lease_until_ = grants[copies_ - 1];
+  leased_.notify_all();
+}
+
+void Appender::on_fenced() {
+  probe("appender.fenced");
+  stop();
+  events_.fenced();
+}
+
+void Appender::launch(Pending& pending) {
+  log::RecordHeader& header = pending.record.header;
+  header.epoch = epoch_.id();
+  header.mark = acknowledged_;
+  log::seal(header);
+  pending.sent = pending.durable = {};
+  pending.sent_at = links_.env().now();
+  pending.hedge_at = pending.sent_at + links_.hedge_delay();
+  send_until(pending, copies_);
+  pending.first_choices = pending.sent;
+}
+
+// Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
+void Appender::send_until(Pending& pending, size_t wanted) {
+  // A full log still takes the record that follows its own mark.
+  log::RecordHeader& header = pending.record.header;
+  if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
+  const Time now = links_.env().now();
+  for (const bool take_laggards : {false, true}) {
+    for (size_t i = 0; i < members_.size() && pending.sent.count() < wanted; ++i) {
+      const Member& member = members_[i];
+      if (pending.sent[i] || !member.reachable()) continue;
+      if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
+      member.link->append(preamble(member.boot, pending.record.header), pending.record.data);
+      pending.sent.set(i);
+    }
+  }
+}
+
+void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
+  const size_t index = index_of(link);
+  if (ack.epoch != epoch_.id() || index == members_.size()) return;
+  if (ack.verdict == log::Verdict::kFenced) return on_fenced();
+  if (ack.seq <= acknowledged_ || ack.seq > numbered()) return;
+  Pending& pending = pending_[ack.seq - acknowledged_ - 1];
+  if (ack.verdict != log::Verdict::kDurable) {
+    probe("appender.refused");
+    pending.sent[index] = pending.durable[index];
+    link.mark_late();
+    if (ack.verdict != log::Verdict::kFull) {
+      link.renew_now();
+    } else if (ack.seq == acknowledged_ + 1) {
+      note_front_refused();
+    }
+    return;
+  }
+  const Time now = links_.env().now();
+  if (pending.durable.none()) links_.note_first_copy(now - pending.sent_at);
+  pending.durable.set(index);
+  if (pending.durable.count() < copies_) {
+    // If this copy was late too, the delay was probably not the other node's, which gets as long
+    // again.
+    const Duration patience = std::max(links_.hedge_delay() / 2, now - pending.sent_at);
+    pending.hedge_at = std::max(pending.hedge_at, now + patience);
+    return;
+  }
+  const MemberSet overtaken = pending.first_choices & ~pending.durable;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (overtaken[i]) members_[i].link->mark_late();
+  }
+  advance();
+}
+
+// Logs can fill with records that each lack a copy, or follow one that does. Nothing can destage
+// those, but the end of their epoch releases them.
+void Appender::note_front_refused() {
+  const Time now = links_.env().now();
+  front_refused_since_ = std::min(front_refused_since_, now);
+  if (wedged_ || now < front_refused_since_ + kWedgedAfter) return;
+  wedged_ = std::ranges::any_of(pending_, [](const Pending& one) { return one.durable.any(); });
+  if (!wedged_) return;
+  probe("appender.wedged");
+  links_.log_set_changed().notify_all();
+}
+
+void Appender::advance() {
+  while (!pending_.empty() && pending_.front().durable.count() >= copies_) {
+    Pending& front = pending_.front();
+    log::Record record = std::move(front.record);
+    front.done.notify_all();
+    pending_.pop_front();
+    pending_bytes_ -= record.data.size();
+    ++acknowledged_;
+    front_refused_since_ = kNever;
+    wedged_ = false;
+    events_.acknowledged(std::move(record));
+  }
+  if (!pending_.empty() && pending_.front().sent.count() < copies_) {
+    send_until(pending_.front(), copies_);
+  }
+  // Withdraws the hedging timer, which would otherwise wake the host for nothing.
+  if (pending_.empty()) busy_or_idle_.notify_all();
+}
+
+void Appender::on_reconnect(const NodeLink& link) {
+  const size_t index = index_of(link);
+  if (index == members_.size()) return;
+  for (Pending& pending : pending_) {
+    pending.sent[index] = pending.durable[index];
+    send_until(pending, copies_);
+  }
+}
+
+Task<> Appender::keep_hedging() {
+  Env& env = links_.env();
+  for (;;) {
+    const Time now = env.now();
+    Time next = kNever;
+    for (Pending& pending : pending_) {
+      if (pending.durable.count() >= copies_) continue;
+      // The spare can stand in for one copy. While more are missing, it would only add to the load.
+      const bool all_late =
+          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
+      if (pending.hedge_at <= now && all_late) {
+        pending.hedge_at = now + links_.hedge_delay() / 2;
+      } else if (pending.hedge_at <= now) {
+        probe("appender.hedged");
+        send_until(pending, members_.size());
+        pending.hedge_at = now + kResendEvery;
+      }
+      next = std::min(next, pending.hedge_at);
+    }
+    // A record that is appended meanwhile is due no sooner than this.
+    if (!pending_.empty()) next = std::min(next, now + links_.hedge_delay());
+    co_await busy_or_idle_.wait_until(next);
+  }
+}
+
+}  // namespace millpond::appender

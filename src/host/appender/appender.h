@@ -1,0 +1,113 @@
+// Numbers one disk's writes, gets each onto enough logs, and holds the disk's read lease. Owned by
+// the host's thread.
+//
+// A record is acknowledged when `copies` members of the present epoch hold it and every earlier
+// record is acknowledged. Once numbered, it is sent again and again until then, or until stop().
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <functional>
+
+#include "host/appender/links.h"
+
+namespace millpond::appender {
+
+class Appender : private Tenant {
+ public:
+  struct Events {
+    std::function<void(log::Record)> acknowledged;  // in order, before any writer hears of it
+    std::function<void()> fenced;
+    std::function<void()> destage_wanted;
+  };
+
+  // The next record gets the number after `acknowledged`.
+  Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknowledged, Events events);
+  ~Appender() override;
+
+  Seq acknowledged() const { return acknowledged_; }
+  Seq numbered() const { return acknowledged_ + pending_.size(); }
+  const pb::Epoch& epoch() const { return epoch_; }
+
+  // Whether the epoch should be replaced. Links::log_set_changed() is notified when it should.
+  bool wants_new_epoch() const;
+  // From now on only the replies of `epoch` count, and what is unacknowledged is sent again in it.
+  void use_epoch(const pb::Epoch& epoch);
+
+  // The most unacknowledged bytes that the epoch's logs want of a disk.
+  uint64_t window() const;
+  // Whether the unacknowledged records are within the bound that keeps a takeover short.
+  bool has_room() const;
+  // Takes the kind, the range, `recovery` and the data from `record`, and returns its number.
+  Seq append(log::Record record);
+
+  // Both throw kFenced once stopped.
+  Task<> wait_for(Seq seq);
+  Task<> wait_for_lease();
+  bool has_lease() const { return !stopped_ && links_.env().now() < lease_until_; }
+
+  // Gives up the unacknowledged records and the lease, for good.
+  void stop();
+
+ private:
+  using MemberSet = std::bitset<8>;
+
+  struct Member {
+    std::shared_ptr<NodeLink> link;
+    BootId boot;
+    Time lease_until = Time::min();
+
+    bool reachable() const {
+      return link->connected() && (link->boot().empty() || link->boot() == boot);
+    }
+  };
+
+  struct Pending {
+    log::Record record;
+    MemberSet sent;  // and not refused
+    MemberSet durable;
+    MemberSet first_choices;
+    Time sent_at;
+    Time hedge_at;
+    Condition done;
+  };
+
+  uint32_t term() const override { return log::term_of(epoch_.id()); }
+  bool uses(const NodeLink& link) const override { return index_of(link) < members_.size(); }
+  void on_lease(const NodeLink& link, Time until) override;
+  void on_fenced() override;
+  void on_ack(NodeLink& link, const log::Ack& ack) override;
+  void on_reconnect(const NodeLink& link) override;
+  void on_destage_wanted() override { events_.destage_wanted(); }
+
+  size_t index_of(const NodeLink& link) const;
+  void update_lease();
+  void launch(Pending& pending);
+  void send_until(Pending& pending, size_t wanted);
+  void note_front_refused();
+  void advance();
+  Task<> keep_hedging();
+  void check_running() const;
+
+  Links& links_;
+  const DiskId disk_;
+  const size_t copies_;
+  Events events_;
+  pb::Epoch epoch_;
+  std::vector<Member> members_;
+
+  Seq acknowledged_;
+  std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
+  uint64_t pending_bytes_ = 0;
+  Condition busy_or_idle_;
+  Time front_refused_since_ = kNever;
+  bool wedged_ = false;
+
+  Time lease_until_ = Time::min();
+  Condition leased_;
+  bool stopped_ = false;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::appender

@@ -1,0 +1,83 @@
+#include "host/appender/history.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace millpond::appender {
+namespace {
+
+enum class Proof : uint8_t { kProved, kWaiting, kImpossible };
+
+// An acknowledged record is on some `copies` members, so every such choice needs a witness: one
+// complete member or, failing that, all of them accounted for and one at least undamaged.
+Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testimonies) {
+  int silent = 0;
+  int unsure = 0;   // restarted, and so possibly on an old copy of its disk
+  int useless = 0;  // damaged or gone
+  for (const pb::Member& member : epoch.members()) {
+    const auto found = testimonies.find(member.node());
+    if (found == testimonies.end()) {
+      ++silent;
+    } else if (found->second.gone || found->second.damaged) {
+      ++useless;
+    } else if (found->second.boot != member.boot()) {
+      ++unsure;
+    }
+  }
+  if (silent > 0 && silent + unsure + useless >= copies) return Proof::kWaiting;
+  return useless >= copies ? Proof::kImpossible : Proof::kProved;
+}
+
+History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
+  History history{.mark = disk.destaged()};
+  for (const pb::Epoch& epoch : disk.epochs()) history.mark = std::max(history.mark, epoch.end());
+  for (const pb::Cut& cut : disk.cuts()) history.mark = std::max(history.mark, cut.through());
+
+  absl::flat_hash_map<Seq, const log::RecordHeader*> found;
+  for (const auto& [node, testimony] : testimonies) {
+    for (const log::RecordHeader& header : testimony.headers) {
+      const auto epoch = std::ranges::find(disk.epochs(), header.epoch, &pb::Epoch::id);
+      if (header.disk != disk.id() || epoch == disk.epochs().end()) continue;
+      if (!counts(*epoch, header.seq)) continue;
+      found.emplace(header.seq, &header);
+      history.mark = std::max(history.mark, header.mark);
+    }
+  }
+  for (Seq seq = disk.destaged() + 1; found.contains(seq); ++seq) {
+    history.records.push_back(*found[seq]);
+  }
+  return history;
+}
+
+}  // namespace
+
+std::set<NodeId> members_of(const pb::Disk& disk) {
+  std::set<NodeId> nodes;
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    for (const pb::Member& member : epoch.members()) nodes.insert(member.node());
+  }
+  return nodes;
+}
+
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies) {
+  bool provable = true;
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    if (epoch.has_end()) continue;
+    const Proof proof = prove_absence(epoch, copies, testimonies);
+    if (proof == Proof::kWaiting) return std::nullopt;
+    provable &= proof == Proof::kProved;
+  }
+  History history = longest_sequence(disk, testimonies);
+  const Seq last = disk.destaged() + history.records.size();
+  if (last < history.mark) {
+    const auto has_testified = [&](NodeId node) { return testimonies.contains(node); };
+    if (!std::ranges::all_of(members_of(disk), has_testified)) return std::nullopt;
+    history.loss = fmt::format("no node has acknowledged write {} of {}", last + 1, history.mark);
+  } else if (!provable) {
+    history.loss = "every log that may have held its last writes is damaged or gone";
+  }
+  return history;
+}
+
+}  // namespace millpond::appender

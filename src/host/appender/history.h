@@ -1,0 +1,45 @@
+// What a disk's history is, judged from the answers of its log nodes. Pure logic, with no I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/log/record.h"
+#include "protocol/meta/records.pb.h"
+
+namespace millpond::appender {
+
+// What a survey has learned of one node. A node with no entry has not answered.
+struct Testimony {
+  bool gone = false;  // wiped or removed, and so will never answer
+  BootId boot;
+  bool damaged = false;
+  std::vector<log::RecordHeader> headers;
+};
+using Testimonies = std::map<NodeId, Testimony>;
+
+struct History {
+  // Known to have been acknowledged. Records past it may have been, or may have a single copy.
+  Seq mark = 0;
+  // The unbroken sequence that follows the destaged records.
+  std::vector<log::RecordHeader> records;
+  // If not empty, why acknowledged records may be missing from it.
+  std::string loss;
+};
+
+// Whether record `seq` counts if it is found in `epoch`.
+inline bool counts(const pb::Epoch& epoch, Seq seq) {
+  return !epoch.has_end() || seq <= epoch.end();
+}
+
+// The members of all the disk's epochs.
+std::set<NodeId> members_of(const pb::Disk& disk);
+
+// Nothing while a node that has not answered could hold an acknowledged record that the others
+// lack, or could still help the old owner to acknowledge one.
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies);
+
+}  // namespace millpond::appender

@@ -1,0 +1,118 @@
+#include "host/appender/links.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "host/appender/history.h"
+#include "runtime/base/checksum.h"
+#include "runtime/base/mix.h"
+
+namespace millpond::appender {
+namespace {
+
+constexpr Duration kLeastHedgeDelay = 3ms;
+constexpr Duration kMostHedgeDelay = 50ms;
+
+}  // namespace
+
+bool same_members(const LogSet& a, const LogSet& b) {
+  return std::ranges::equal(a, b, [](const pb::Member& x, const pb::Member& y) {
+    return x.node() == y.node() && x.boot() == y.boot();
+  });
+}
+
+Links::Links(rpc::Network& network, cluster::Directory& directory, const std::string& host,
+             SessionId session)
+    : shared_{.network = network, .directory = directory, .session = session},
+      rank_seed_(checksum(bytes_in(host))),
+      tasks_(network.env()) {
+  tasks_.spawn(keep_choosing());
+}
+
+std::shared_ptr<NodeLink> Links::to(NodeId node) {
+  std::shared_ptr<NodeLink>& link = links_[node];
+  if (!link) link = std::make_shared<NodeLink>(shared_, node);
+  return link;
+}
+
+bool Links::responsive(NodeId node) const {
+  if (const auto found = links_.find(node); found != links_.end()) {
+    const NodeLink& link = *found->second;
+    return link.alive() && link.connected() && !link.lagging(env().now(), hedge_delay());
+  }
+  const pb::NodeView* view = directory().node(node);
+  return view != nullptr && view->up();
+}
+
+void Links::release(const pb::Disk& before, const pb::Disk& after) {
+  const pb::Release release = log::release_for(after);
+  for (const NodeId node : members_of(before)) {
+    if (const auto found = links_.find(node); found != links_.end())
+      found->second->release(release);
+  }
+}
+
+Duration Links::hedge_delay() const {
+  return std::clamp(4 * first_copy_, kLeastHedgeDelay, kMostHedgeDelay);
+}
+
+Task<> Links::keep_choosing() {
+  for (;;) {
+    choose();
+    std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    co_await shared_.news.wait_until(next_renewal(env().now()));
+  }
+}
+
+// The logs that the managers dealt to this host, and then the rest by rendezvous hashing, which
+// scatters the hosts of a failed node.
+std::vector<const pb::NodeView*> Links::ranked_nodes() const {
+  std::vector<const pb::NodeView*> nodes;
+  for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
+  std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
+    const pb::Node& node = view->node();
+    const auto& dealt = directory().view().logs();
+    const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
+    return std::tuple(node.draining(), place, mix(rank_seed_, node.id()));
+  });
+  return nodes;
+}
+
+void Links::choose() {
+  std::vector<std::shared_ptr<NodeLink>> candidates;
+  std::set<std::string_view> domains;
+  LogSet chosen;
+  std::vector<std::string> names;
+  bool settled = true;
+  for (const pb::NodeView* view : ranked_nodes()) {
+    const pb::Node& node = view->node();
+    // A draining node serves only to keep writes going, never as the spare.
+    if (std::ssize(domains) >= copies() + (node.draining() ? 0 : 1)) break;
+    if (domains.contains(node.domain()) || (!view->up() && !links_.contains(node.id()))) continue;
+    const NodeLink& link = *candidates.emplace_back(to(node.id()));
+    if (link.alive()) {
+      pb::Member& member = *chosen.Add();
+      member.set_node(node.id());
+      member.set_boot(link.boot());
+      names.push_back(node.name());
+    } else if (link.untried()) {
+      settled = false;
+    } else {
+      continue;
+    }
+    domains.insert(node.domain());
+  }
+  candidates_ = std::move(candidates);
+  if (settled && !same_members(chosen, log_set_)) {
+    if (!shared_.tenants.empty()) {
+      spdlog::info("its disks move to the logs of [{}]", fmt::join(names, ", "));
+    }
+    log_set_ = std::move(chosen);
+    log_set_changed_.notify_all();
+  }
+}
+
+}  // namespace millpond::appender

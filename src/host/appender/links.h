@@ -1,0 +1,75 @@
+// All of a host's links to logs, and the log set that it wants its disks to use. Owned by the
+// host's thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "host/appender/node_link.h"
+
+namespace millpond::appender {
+
+using LogSet = google::protobuf::RepeatedPtrField<pb::Member>;
+
+bool same_members(const LogSet& a, const LogSet& b);
+
+class Links {
+ public:
+  Links(rpc::Network& network, cluster::Directory& directory, const std::string& host,
+        SessionId session);
+
+  Env& env() const { return shared_.network.env(); }
+  cluster::Directory& directory() const { return shared_.directory; }
+  Tenants& tenants() { return shared_.tenants; }
+  admission::Credits& credits() { return shared_.credits; }
+  int copies() const { return static_cast<int>(directory().view().copies()); }
+
+  // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of
+  // the host uses the same ones, so that their records share messages.
+  const LogSet& log_set() const { return log_set_; }
+  bool has_log_set() const { return !log_set_.empty() && log_set_.size() >= copies(); }
+  // Whether a disk in an epoch of `members` should move to the log set.
+  bool outdated(const LogSet& members) const {
+    return has_log_set() && !same_members(members, log_set_);
+  }
+  Task<> wait_for_log_set() {
+    while (!has_log_set()) co_await log_set_changed_.wait();
+  }
+  Condition& log_set_changed() { return log_set_changed_; }
+
+  // The link stays up for as long as somebody holds it.
+  std::shared_ptr<NodeLink> to(NodeId node);
+  // For calls that must not delay renewals, which use lane zero.
+  enum class Lane : uint8_t { kSurvey = 1, kFetch };
+  rpc::Caller& log_of(NodeId node, Lane lane) const {
+    return shared_.network.peer(log_address(directory(), node), static_cast<int>(lane));
+  }
+  // Whether a call to this node's log is likely to be answered promptly.
+  bool responsive(NodeId node) const;
+
+  // Tells the logs that a disk used `before` a commit which records they may drop `after` it.
+  void release(const pb::Disk& before, const pb::Disk& after);
+
+  // How long a record waits for its first choices before it also goes to the spare. It follows the
+  // time that the quicker copy takes, so that one slow node does not raise it and a busy cluster is
+  // not made busier.
+  Duration hedge_delay() const;
+  void note_first_copy(Duration took) { first_copy_ += (took - first_copy_) / 8; }
+
+ private:
+  Task<> keep_choosing();
+  std::vector<const pb::NodeView*> ranked_nodes() const;
+  void choose();
+
+  NodeLink::Shared shared_;
+  const uint64_t rank_seed_;
+  std::map<NodeId, std::shared_ptr<NodeLink>> links_;
+  std::vector<std::shared_ptr<NodeLink>> candidates_;
+  LogSet log_set_;
+  Condition log_set_changed_;
+  Duration first_copy_{};
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::appender

@@ -1,0 +1,158 @@
+#include "host/appender/node_link.h"
+
+#include <algorithm>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::appender {
+namespace {
+
+constexpr Duration kSilenceIsFailure = 1s;
+constexpr Duration kRenewTimeout = 1s;
+constexpr Duration kAppendTimeout = 3s;
+constexpr Duration kReconnectPause = 100ms;
+constexpr Duration kLeastPenalty = 50ms;
+constexpr Duration kMostPenalty = 10s;
+// Allows this host's clock to run a tenth slower than the node's.
+constexpr Duration kUsableLease = log::kLease * 9 / 10;
+
+}  // namespace
+
+std::string log_address(const cluster::Directory& directory, NodeId node) {
+  const pb::NodeView* view = directory.node(node);
+  if (view == nullptr) throw Error(Code::kUnavailable, "node {:x} is not registered", node);
+  return view->node().log_address();
+}
+
+NodeLink::NodeLink(Shared& shared, NodeId node)
+    : shared_(shared), node_(node), created_(env().now()), tasks_(env()) {
+  router_.on(log::kAcks, [this](const auto& /*from*/, const Bytes& acks) { on_acks(acks); });
+  router_.on(log::kDestageWanted, [this](const auto& /*from*/, const pb::DestageWanted& wanted) {
+    for (const DiskId disk : wanted.disks()) {
+      const auto found = shared_.tenants.find(disk);
+      if (found != shared_.tenants.end()) found->second->on_destage_wanted();
+    }
+  });
+  tasks_.spawn(keep_connected());
+  tasks_.spawn(keep_renewing());
+}
+
+NodeLink::~NodeLink() {
+  shared_.credits.set_grant(node_, {});
+  if (connection_) connection_->close();
+}
+
+bool NodeLink::alive() const { return accepting_ && env().now() < heard_ + kSilenceIsFailure; }
+
+bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSilenceIsFailure; }
+
+bool NodeLink::lagging(Time now, Duration patience) const {
+  return now < late_until_ || (unanswered_ > 0 && now > progress_ + patience);
+}
+
+void NodeLink::mark_late() {
+  const Time now = env().now();
+  if (now < late_until_) return;
+  const bool relapse = now < late_until_ + std::max(penalty_, 4 * kLeastPenalty);
+  penalty_ = relapse ? std::min(2 * penalty_, kMostPenalty) : kLeastPenalty;
+  late_until_ = now + penalty_;
+  probe("appender.node_late");
+}
+
+void NodeLink::append(const Bytes& preamble, const Bytes& data) {
+  if (unanswered_++ == 0) progress_ = env().now();
+  connection_->notify(log::kAppend, data.empty() ? Rope{preamble} : Rope{preamble, data});
+}
+
+void NodeLink::release(const pb::Release& release) {
+  if (connected()) connection_->notify(log::kRelease, release);
+}
+
+void NodeLink::renew_now() {
+  renewal_wanted_ = true;
+  renewal_due_.notify_all();
+}
+
+Task<> NodeLink::keep_renewing() {
+  for (;;) {
+    renewal_wanted_ = false;
+    const Result<> renewed = co_await attempt(renew());
+    tried_ = true;
+    if (!renewed) {
+      shared_.credits.set_grant(node_, {});
+      co_await env().sleep(kReconnectPause);
+    } else if (!renewal_wanted_) {
+      co_await renewal_due_.wait_until(next_renewal(env().now()));
+    }
+  }
+}
+
+Task<> NodeLink::renew() {
+  pb::RenewRequest request;
+  request.set_session(shared_.session);
+  request.set_weight(shared_.credits.weight());
+  for (const auto& [disk, tenant] : shared_.tenants) {
+    if (!tenant->uses(*this)) continue;
+    pb::Tenure& tenure = *request.add_disks();
+    tenure.set_disk(disk);
+    tenure.set_term(tenant->term());
+  }
+  const Time asked = env().now();
+  const pb::RenewReply reply =
+      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
+  if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
+    throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
+  }
+  if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
+  boot_ = reply.boot();
+  accepting_ = reply.accepting();
+  if (reply.window() != 0) window_ = reply.window();
+  heard_ = env().now();
+  shared_.credits.set_grant(node_, {.share = reply.share(), .burst = reply.burst()});
+
+  const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
+    const auto found = shared_.tenants.find(tenure.disk());
+    const bool same = found != shared_.tenants.end() && found->second->term() == tenure.term();
+    return same ? found->second : nullptr;
+  };
+  // A fenced tenant leaves the table, and so gets no lease below.
+  for (const pb::Tenure& tenure : reply.fenced()) {
+    if (Tenant* tenant = tenant_of(tenure)) tenant->on_fenced();
+  }
+  for (const pb::Tenure& tenure : request.disks()) {
+    if (Tenant* tenant = tenant_of(tenure)) tenant->on_lease(*this, asked + kUsableLease);
+  }
+}
+
+Task<> NodeLink::keep_connected() {
+  for (;;) {
+    co_await attempt(watch_connection());
+    if (connection_) set_connection(nullptr);
+    co_await env().sleep(kReconnectPause);
+  }
+}
+
+Task<> NodeLink::watch_connection() {
+  set_connection(co_await shared_.network.connect(address(), &router_));
+  while (connected() && (unanswered_ == 0 || env().now() < progress_ + kAppendTimeout)) {
+    co_await env().sleep_until(next_renewal(env().now()));
+  }
+}
+
+void NodeLink::set_connection(std::shared_ptr<rpc::Connection> connection) {
+  if (connection_) connection_->close();
+  connection_ = std::move(connection);
+  unanswered_ = 0;
+  for (const auto& [disk, tenant] : shared_.tenants) tenant->on_reconnect(*this);
+}
+
+void NodeLink::on_acks(const Bytes& message) {
+  progress_ = env().now();
+  for (const log::Ack& ack : log::decode_acks(message)) {
+    if (unanswered_ > 0) --unanswered_;
+    const auto found = shared_.tenants.find(ack.disk);
+    if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
+  }
+}
+
+}  // namespace millpond::appender

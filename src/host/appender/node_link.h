@@ -1,0 +1,96 @@
+// A host's link to one node's log, shared by all its disks and owned by the host's thread.
+//
+// Appends and renewals use separate connections, so that a deep queue of writes cannot cost a
+// lease or make the host look silent.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "host/appender/tenant.h"
+#include "protocol/cluster/directory.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/network.h"
+#include "storage/admission/credits.h"
+
+namespace millpond::appender {
+
+inline constexpr Duration kRenewEvery = 200ms;
+
+// All of a host's periodic work falls on the same instants, and so shares its wake-ups.
+inline Time next_renewal(Time now) {
+  return now - now.time_since_epoch() % kRenewEvery + kRenewEvery;
+}
+
+// Throws kUnavailable if the directory does not know the node.
+std::string log_address(const cluster::Directory& directory, NodeId node);
+
+class NodeLink {
+ public:
+  struct Shared {
+    rpc::Network& network;
+    cluster::Directory& directory;
+    SessionId session;
+    admission::Credits credits{network.env()};
+    Tenants tenants;
+    Condition news;  // a node has been heard from after a silence, or under a new boot id
+  };
+
+  NodeLink(Shared& shared, NodeId node);
+  ~NodeLink();
+
+  NodeId node() const { return node_; }
+  // Empty until the node first answers.
+  const BootId& boot() const { return boot_; }
+
+  // The most unacknowledged bytes that a disk should have in this log.
+  uint64_t window() const { return window_; }
+  // The node has answered lately, and its log works.
+  bool alive() const;
+  // Too new to tell whether it is alive.
+  bool untried() const;
+  bool connected() const { return connection_ && connection_->is_open(); }
+  // It has been late recently, or has answered no append for `patience`.
+  bool lagging(Time now, Duration patience) const;
+  // Makes it lag for a while: for longer if this keeps happening.
+  void mark_late();
+
+  // `preamble` is the boot id and the record's header.
+  void append(const Bytes& preamble, const Bytes& data);
+  void release(const pb::Release& release);
+  void renew_now();
+
+ private:
+  Env& env() const { return shared_.network.env(); }
+  std::string address() const { return log_address(shared_.directory, node_); }
+
+  Task<> keep_renewing();
+  Task<> renew();
+  Task<> keep_connected();
+  Task<> watch_connection();
+  void set_connection(std::shared_ptr<rpc::Connection> connection);
+  void on_acks(const Bytes& message);
+
+  Shared& shared_;
+  const NodeId node_;
+  const Time created_;
+
+  BootId boot_;
+  uint64_t window_ = UINT64_MAX;
+  Time heard_ = Time::min();
+  bool accepting_ = false;
+  bool tried_ = false;
+  bool renewal_wanted_ = false;
+  Condition renewal_due_;
+
+  rpc::Router router_;
+  std::shared_ptr<rpc::Connection> connection_;
+  uint64_t unanswered_ = 0;
+  Time progress_;  // the last answer, or the first append after a time with none unanswered
+  Time late_until_ = Time::min();
+  Duration penalty_{};
+
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::appender

@@ -1,0 +1,82 @@
+#include "host/appender/survey.h"
+
+#include "runtime/base/probe.h"
+
+namespace millpond::appender {
+namespace {
+
+constexpr Duration kSurveyTimeout = log::kLease + 2s;
+constexpr Duration kRetryPause = 100ms;
+
+struct Inquiry {
+  Links& links;
+  meta::Client meta;
+  pb::SurveyRequest request;
+  const Unreadable& unreadable;
+  uint64_t& bytes_read;
+  Testimonies testimonies;
+  Condition heard;
+};
+
+Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
+  if (inquiry.links.directory().node(node) == nullptr &&
+      !(co_await registered_nodes(inquiry.meta)).contains(node)) {
+    probe("survey.node_gone");
+    co_return Testimony{.gone = true};
+  }
+  const pb::SurveyReply reply = co_await inquiry.links.log_of(node, Links::Lane::kSurvey)
+                                    .call(log::kSurvey, inquiry.request, kSurveyTimeout);
+  if (reply.node() != node) throw Error(Code::kUnavailable, "another node answered");
+  inquiry.bytes_read += reply.headers().size();
+  Testimony testimony{.boot = reply.boot(), .damaged = reply.damaged()};
+  const Bytes headers = Bytes::copy(reply.headers());
+  for (size_t at = 0; at < headers.size(); at += sizeof(log::RecordHeader)) {
+    const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));
+    if (inquiry.unreadable.contains({node, header.seq})) {
+      testimony.damaged = true;
+    } else {
+      testimony.headers.push_back(header);
+    }
+  }
+  co_return testimony;
+}
+
+Task<> keep_asking(Inquiry& inquiry, NodeId node) {
+  for (;;) {
+    Result<Testimony> testimony = co_await attempt(ask(inquiry, node));
+    if (testimony) {
+      inquiry.testimonies.emplace(node, std::move(*testimony));
+      inquiry.heard.notify_all();
+      co_return;
+    }
+    co_await inquiry.links.env().sleep(kRetryPause);
+  }
+}
+
+}  // namespace
+
+Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
+                     const Unreadable& unreadable, uint64_t& bytes_read) {
+  Inquiry inquiry{.links = links, .meta = meta, .unreadable = unreadable, .bytes_read = bytes_read};
+  inquiry.request.mutable_successor()->set_disk(disk.id());
+  inquiry.request.mutable_successor()->set_term(disk.term());
+  inquiry.request.set_after(disk.destaged());
+
+  TaskGroup askers(links.env());
+  for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));
+  for (;;) {
+    if (std::optional<History> history = judge(disk, links.copies(), inquiry.testimonies)) {
+      co_return std::move(*history);
+    }
+    co_await inquiry.heard.wait();
+  }
+}
+
+Task<std::set<NodeId>> registered_nodes(meta::Client meta) {
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  std::set<NodeId> nodes;
+  for (const auto& node : co_await reader.list(meta::nodes())) nodes.insert(node.record.id());
+  co_return nodes;
+}
+
+}  // namespace millpond::appender

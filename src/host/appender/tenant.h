@@ -1,0 +1,30 @@
+// A disk, as the links to the logs see it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/log/protocol.h"
+
+namespace millpond::appender {
+
+class NodeLink;
+
+// Any of these calls may remove the tenant from its table, but no other tenant.
+class Tenant {
+ public:
+  virtual ~Tenant() = default;
+
+  virtual uint32_t term() const = 0;
+  virtual bool uses(const NodeLink& link) const = 0;
+
+  virtual void on_lease(const NodeLink& link, Time until) = 0;
+  virtual void on_fenced() = 0;
+  virtual void on_ack(NodeLink& link, const log::Ack& ack) = 0;
+  // The link has lost its connection or made a new one: nothing sent before will be answered.
+  virtual void on_reconnect(const NodeLink& link) = 0;
+  virtual void on_destage_wanted() = 0;
+};
+
+using Tenants = absl::btree_map<DiskId, Tenant*>;
+
+}  // namespace millpond::appender

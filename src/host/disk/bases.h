@@ -1,0 +1,17 @@
+// Reads what lies under the blocks that a batch covers only in part.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "host/disk/layer_view.h"
+#include "storage/pool/client.h"
+
+namespace millpond::disk {
+
+// The contents of `blocks`, which are in order. It works through them a few hundred at a time, and
+// lets the loop turn in between.
+Task<std::vector<Bytes>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
+                                    std::span<const uint64_t> blocks);
+
+}  // namespace millpond::disk

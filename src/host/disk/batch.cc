@@ -1,0 +1,118 @@
+#include "host/disk/batch.h"
+
+#include <algorithm>
+
+namespace millpond::disk {
+namespace {
+
+// Blocks of longer writes are not worth a copy, or a place in the cache.
+constexpr uint64_t kLongestCachedWrite = 64 * kKiB;
+
+// Calls `visit(part)` for the run of whole blocks in `piece`, and for what is left at either end.
+template <class Visit>
+void split_at_blocks(Piece piece, Visit visit) {
+  const uint64_t whole_from = std::min(round_up(piece.offset, kBlockBytes), piece.end());
+  const uint64_t whole_to = std::max(round_down(piece.end(), kBlockBytes), whole_from);
+  uint64_t from = piece.offset;
+  for (const uint64_t to : {whole_from, whole_to, piece.end()}) {
+    if (to > from) visit(Piece{from, to - from, piece.seq});
+    from = to;
+  }
+}
+
+// Builds a Batch from parts that come in order.
+class Assembler {
+ public:
+  Assembler(const Survivors& survivors, const std::vector<Bytes>& bases)
+      : survivors_(survivors), bases_(bases) {}
+
+  void add(Piece part) {
+    const TailRecord& record = survivors_.records.at(part.seq);
+    const uint64_t block = part.offset / kBlockBytes;
+    if (!patched_.data.empty() && patched_.tag != block) close_patched();
+    if (part.length < kBlockBytes) {
+      patch(block, part, record);
+    } else if (record.zero) {
+      add_zeros({block, part.length / kBlockBytes});
+    } else {
+      add_whole(block, record.data_of(part), record.range.length <= kLongestCachedWrite);
+    }
+  }
+
+  Batch finish() {
+    if (!patched_.data.empty()) close_patched();
+    return std::move(batch_);
+  }
+
+ private:
+  void patch(uint64_t block, Piece part, const TailRecord& record) {
+    if (patched_.data.empty()) {
+      const std::vector<uint64_t>& partial = survivors_.partial_blocks;
+      const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
+      patched_ = {block,
+                  has_base ? Bytes::copy(bases_[next_base_++]) : Bytes::allocate(kBlockBytes)};
+    }
+    const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
+    std::memcpy(patched_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
+  }
+
+  void close_patched() { add_block(std::exchange(patched_, {}), true); }
+
+  void add_whole(uint64_t first, const Bytes& data, bool cacheable) {
+    for (uint64_t i = 0; i < data.size() / kBlockBytes; ++i) {
+      add_block({first + i, data.slice(i * kBlockBytes, kBlockBytes)}, cacheable);
+    }
+  }
+
+  void add_block(pool::Block block, bool cacheable) {
+    if (block.data == zero_block_) return add_zeros({block.tag, 1});
+    batch_.blocks.push_back(std::move(block));
+    batch_.cacheable.push_back(cacheable);
+  }
+
+  void add_zeros(map::BlockRange range) { map::append(batch_.zeros, {range, std::nullopt}); }
+
+  const Survivors& survivors_;
+  const std::vector<Bytes>& bases_;
+  const Bytes zero_block_ = Bytes::zeros(kBlockBytes);
+  size_t next_base_ = 0;
+  pool::Block patched_;
+  Batch batch_;
+};
+
+}  // namespace
+
+Survivors find_survivors(const std::vector<TailRecord>& records) {
+  Overlay overlay;
+  for (const TailRecord& record : records) overlay.add(record.range);
+  Survivors survivors{.pieces = overlay.find(0, UINT64_MAX)};
+  std::map<uint64_t, uint64_t> covered;
+  for (const Piece& piece : survivors.pieces) {
+    survivors.records.try_emplace(piece.seq, records[piece.seq - records.front().range.seq]);
+    split_at_blocks(piece, [&](Piece part) {
+      if (part.length < kBlockBytes) covered[part.offset / kBlockBytes] += part.length;
+    });
+  }
+  for (const auto& [block, bytes] : covered) {
+    if (bytes < kBlockBytes) survivors.partial_blocks.push_back(block);
+  }
+  return survivors;
+}
+
+Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases) {
+  Assembler assembler(survivors, bases);
+  for (const Piece& piece : survivors.pieces) {
+    split_at_blocks(piece, [&](Piece part) { assembler.add(part); });
+  }
+  return assembler.finish();
+}
+
+map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments) {
+  map::Extents data;
+  for (size_t i = 0; i < batch.blocks.size(); ++i) {
+    map::append(data, {{batch.blocks[i].tag, 1}, address_of(segments, i)});
+  }
+  return map::overlay(batch.zeros, data);
+}
+
+}  // namespace millpond::disk

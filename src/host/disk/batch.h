@@ -1,0 +1,39 @@
+// Turns a run of log records into whole blocks. Pure logic, which runs off the disk's thread.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "host/disk/log_data.h"
+#include "storage/map/extent.h"
+
+namespace millpond::disk {
+
+// What is left of a run of records once the later ones have overwritten the earlier.
+struct Survivors {
+  TailRecords records;
+  Pieces pieces;
+  // Blocks that the pieces cover only in part, in order.
+  std::vector<uint64_t> partial_blocks;
+};
+
+Survivors find_survivors(const std::vector<TailRecord>& records);
+
+struct Batch {
+  std::vector<pool::Block> blocks;  // in order, and none of them all zeros
+  std::vector<bool> cacheable;      // for each block: it is worth a place in the cache
+  map::Extents zeros;
+};
+
+// Every surviving write has its data, and `bases` has what each partial block held before the run.
+Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases);
+
+// The map entries for `batch`, whose blocks fill the segments at `segments` in order.
+map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments);
+
+// Where block `index` of a batch went.
+inline pool::Address address_of(const std::vector<pool::Address>& segments, size_t index) {
+  return segments[index / pool::kMaxSegmentBlocks] + index % pool::kMaxSegmentBlocks;
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,66 @@
+// What all the disks of one host share. Owned by the host's thread, and outlives its disks.
+#pragma once
+
+#include <string>
+
+#include "host/appender/links.h"
+#include "host/disk/budget.h"
+#include "host/disk/meter.h"
+#include "runtime/io/sync.h"
+#include "storage/admission/pool_guard.h"
+#include "storage/map/chain.h"
+#include "storage/pool/client.h"
+
+namespace millpond::disk {
+
+// Memory for records that are acknowledged and not yet destaged.
+struct TailMemory {
+  uint64_t limit = 0;
+  uint64_t used = 0;
+  uint64_t records = 0;
+  uint64_t holders = 0;  // disks that use some
+};
+
+struct Totals {
+  uint64_t written_bytes = 0;
+  uint64_t destaged_bytes = 0;
+  uint64_t cleaned_bytes = 0;
+};
+
+struct Context {
+  Context(rpc::Network& network, cluster::Directory& directory, meta::Client meta_client,
+          std::string host_name, SessionId host_session, uint64_t memory_bytes)
+      : env(network.env()),
+        meta(meta_client),
+        host(std::move(host_name)),
+        session(host_session),
+        budget(memory_bytes),
+        links(network, directory, host, session),
+        pool_guard(env, directory),
+        pool(network, directory, meta, budget.blocks),
+        pages(env, pool, budget.pages),
+        chains(pages),
+        tails{.limit = budget.tails},
+        destaging(budget.destaging()),
+        cleaning(budget.cleaning) {}
+
+  Env& env;
+  const meta::Client meta;
+  const std::string host;
+  const SessionId session;
+  const Budget budget;
+
+  appender::Links links;
+  admission::PoolGuard pool_guard;
+  pool::Client pool;
+  map::PageCache pages;
+  map::Chains chains;
+  TailMemory tails;
+  Semaphore destaging;  // both in bytes
+  Semaphore cleaning;
+  Totals totals;
+  Traffic reads;
+  Traffic writes;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,268 @@
+#include "host/disk/destager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/disk/bases.h"
+#include "protocol/meta/catalog.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::disk {
+namespace {
+
+// A takeover reads a header for each record of the tail, from each log.
+constexpr size_t kBatchRecords = 8192;
+constexpr size_t kMostTailRecords = 4 * kBatchRecords;
+constexpr uint64_t kMostTailBytes = 512 * kMiB;
+
+// Each destage is a commit, so a quiet disk waits one to two of these.
+constexpr Duration kLeastAge = 60s;
+// A disk that has done real work and then stopped gives its log space, and trimmed space, back.
+constexpr Duration kIdleTime = 5s;
+constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
+
+// A small batch spends its time waiting for syncs and its commit, so it takes many to fill a pool.
+// A migrating VM's first write on its new host waits for the whole tail to be destaged.
+constexpr uint64_t kMostMigratingBytes = kMiB;
+
+constexpr size_t kBatchesAtOnce = 32;
+// Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
+constexpr uint64_t kBatchBytesPerRecord = 400;
+constexpr size_t kBlocksBetweenRests = 64;
+constexpr Duration kLeastRetryPause = 10ms;
+constexpr Duration kMostRetryPause = 1s;
+
+}  // namespace
+
+Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail,
+                   std::function<void()> on_progress)
+    : context_(context),
+      tenure_(tenure),
+      stack_(stack),
+      tail_(tail),
+      on_progress_(std::move(on_progress)) {}
+
+void Destager::hurry() {
+  wanted_ = tail_.last();
+  wake_.notify_all();
+}
+
+void Destager::on_record() {
+  last_record_ = context_.env.now();
+  if (oldest_due_ == kNever) {
+    oldest_due_ = last_record_ + kLeastAge + Duration(context_.env.random() % kLeastAge.count());
+    wake_.notify_all();
+  } else if (is_pressing()) {
+    wake_.notify_all();
+  }
+}
+
+double Destager::tail_fill() const {
+  return std::max(static_cast<double>(tail_.size()) / kMostTailRecords,
+                  static_cast<double>(tail_.written_bytes()) / kMostTailBytes);
+}
+
+bool Destager::is_pressing() const {
+  const bool migrating = !tenure_.record().migration().to().empty();
+  if (migrating && tail_.written_bytes() >= kMostMigratingBytes) return true;
+  return tail_.destaged() < wanted_ || !tenure_.record().cuts().empty() ||
+         tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.budget.batch ||
+         (tail_.size() > 0 && tail_.crowds_memory());
+}
+
+Time Destager::due_at() const {
+  if (tail_.written_bytes() + tail_.zeroed_bytes() < kWorthIdleDestage) return oldest_due_;
+  return std::min(oldest_due_, last_record_ + kIdleTime);
+}
+
+Task<> Destager::run() {
+  Env& env = context_.env;
+  Duration pause = kLeastRetryPause;
+  while (!tenure_.has_ended()) {
+    if (!is_pressing() && env.now() < due_at()) {
+      co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : kNever);
+      continue;
+    }
+    const std::shared_ptr<const LayerView> view = stack_.view();
+    // If the last try ran out of room, a second batch could take what the first needs again.
+    const Result<> done = co_await attempt(run_flights(pause == kLeastRetryPause));
+    if (done) {
+      pause = kLeastRetryPause;
+      continue;
+    }
+    if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
+    if (pause < kMostRetryPause && 2 * pause >= kMostRetryPause && !tenure_.has_ended()) {
+      spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
+    }
+    co_await env.sleep(pause);
+    pause = std::min(2 * pause, kMostRetryPause);
+  }
+}
+
+bool Destager::has_batch_to_follow() const {
+  return flights_.size() < kMostFlights && flights_.back().end && tenure_.record().cuts().empty() &&
+         (tail_.size() >= 2 * kBatchRecords || tail_.written_bytes() >= 2 * context_.budget.batch);
+}
+
+// One batch, and as many as can follow it. None is cancelled, since it may hold the tenure's lock.
+Task<> Destager::run_flights(bool overlap) {
+  TaskGroup tasks(context_.env);
+  Result<> outcome;
+  for (launch(tasks); !flights_.empty();) {
+    if (flights_.front().committed.settled()) {
+      const auto done = co_await attempt(flights_.front().committed.get());
+      if (outcome && !done) outcome = std::unexpected(done.error());
+      flights_.pop_front();
+    } else if (overlap && outcome && has_batch_to_follow()) {
+      probe("disk.batches_overlapped");
+      launch(tasks);
+    } else {
+      co_await wake_.wait();
+    }
+  }
+  unwrap(std::move(outcome));
+}
+
+void Destager::launch(TaskGroup& tasks) {
+  Flight flight{.after = tail_.destaged(), .floor = stack_.next_segment().counter};
+  if (flights_.empty()) {
+    flight.earlier.set();
+  } else {
+    flight.after = *flights_.back().end;
+    flight.earlier = flights_.back().committed;
+  }
+  tasks.spawn(fly(flights_.emplace_back(std::move(flight))));
+}
+
+Task<> Destager::fly(Flight& flight) {
+  co_await relay(destage(flight), flight.committed);
+  wake_.notify_all();
+}
+
+// A batch stays within one layer, and within bounds that keep its memory and its time small.
+Seq Destager::batch_end(Seq after, uint64_t most_bytes) const {
+  const auto& cuts = tenure_.record().cuts();
+  const Seq limit =
+      std::min(cuts.empty() ? tail_.last() : cuts[0].through(), after + kBatchRecords);
+  Seq end = after;
+  for (uint64_t bytes = 0; end < limit && bytes < most_bytes;) {
+    const TailRecord& record = tail_.at(++end);
+    bytes += record.block_bytes() + kBatchBytesPerRecord;
+  }
+  return end;
+}
+
+Task<> Destager::destage(Flight& flight) {
+  const Budget& budget = context_.budget;
+  const Semaphore::Permit writing = co_await writing_.acquire();
+  // What arrives during the wait for memory joins the batch only as far as the permit covers it.
+  const uint64_t needed = tail_.block_bytes() + tail_.size() * kBatchBytesPerRecord;
+  const uint64_t share =
+      std::clamp(needed + needed / 4, budget.destaging() / kBatchesAtOnce, budget.batch);
+  const Semaphore::Permit memory = co_await context_.destaging.acquire(share);
+  {
+    // A snapshot holds the lock from fixing its cut to committing it.
+    const Tenure::Lock lock = co_await tenure_.lock();
+    tenure_.check();
+    flight.end = batch_end(flight.after, share);
+  }
+  wake_.notify_all();
+
+  const Batch batch = co_await build(flight);
+  pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
+  const std::vector<pool::Address> segments = co_await write(batch, writer);
+  if (const auto earlier = co_await attempt(flight.earlier.get()); !earlier) {
+    probe("disk.earlier_batch_failed");
+    writer.discard();
+    throw Error(earlier.error());
+  }
+  co_await remember(batch, segments);
+  map::LayerMap map = *stack_.view()->top;
+  if (map::Extents changes = extents_of(batch, segments); !changes.empty()) {
+    map = co_await map.apply(std::move(changes), writer);
+  }
+  if (!co_await commit(flight, map, writer)) {
+    probe("disk.destage_conflict");
+    writer.discard();
+    throw Error(Code::kBusy, "a placement group changed during the batch");
+  }
+
+  context_.totals.destaged_bytes += batch.blocks.size() * kBlockBytes;
+  oldest_due_ = kNever;
+  if (tail_.size() > 0) on_record();
+  on_progress_();
+}
+
+Task<Batch> Destager::build(const Flight& flight) {
+  std::vector<TailRecord> records;
+  records.reserve(*flight.end - flight.after);
+  for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) records.push_back(tail_.at(seq));
+  if (records.empty()) co_return {};
+  Survivors survivors = co_await compute(
+      context_.env, [records = std::move(records)] { return find_survivors(records); });
+  co_await load_data(context_, tenure_, survivors.records);
+
+  std::vector<Bytes> bases;
+  if (!survivors.partial_blocks.empty()) {
+    // What lies under them may be in the batch before.
+    co_await flight.earlier.get();
+    const std::shared_ptr<const LayerView> view = stack_.view();
+    bases = co_await read_bases(context_.env, context_.pool, *view, survivors.partial_blocks);
+  }
+  co_return co_await compute(context_.env,
+                             [survivors = std::move(survivors), bases = std::move(bases)] {
+                               return assemble(survivors, bases);
+                             });
+}
+
+Task<std::vector<pool::Address>> Destager::write(const Batch& batch, pool::SegmentSink& sink) {
+  std::vector<Task<pool::Address>> writes;
+  for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
+    const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
+    writes.push_back(sink.write({from, to}));
+    from = to;
+  }
+  co_return co_await gather(context_.env, std::move(writes));
+}
+
+Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& segments) {
+  for (size_t i = 0, copied = 0; i < batch.blocks.size(); ++i) {
+    if (!batch.cacheable[i]) continue;
+    context_.pool.remember(address_of(segments, i), batch.blocks[i]);
+    if (++copied % kBlocksBetweenRests == 0) co_await context_.env.sleep(0ns);
+  }
+}
+
+Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
+                            const pool::Writer& writer) {
+  const Seq end = *flight.end;
+  const Tenure::Lock lock = co_await tenure_.lock();
+  const auto& cuts = tenure_.record().cuts();
+  const bool finishes_layer = !cuts.empty() && cuts[0].through() == end;
+  pb::Layer layer;
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    disk.set_destaged(end);
+    layer = stack_.filling().record;
+    map.store_in(layer);
+    writer.prepare_commit(transaction, layer);
+    // A sweep would take the next batch's segments for garbage.
+    if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);
+    if (finishes_layer) {
+      disk.mutable_cuts()->DeleteSubrange(0, 1);
+      layer.clear_disk();
+      meta::next_term(layer);
+    }
+    stack_.put_filling(transaction, layer);
+  };
+  const std::optional<Revision> revision =
+      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+  if (!revision) co_return false;
+  if (finishes_layer) {
+    stack_.finish({std::move(layer), *revision});
+  } else {
+    stack_.update({std::move(layer), *revision}, map);
+  }
+  tail_.drop_through(end);
+  co_return true;
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,78 @@
+// Moves a disk's tail into its layers, in batches, and decides when.
+//
+// The order is: every copy durable; commit; switch the view and drop the tail, in one step. The
+// commit releases the log. A disk that is behind writes one batch's segments while the batch before
+// it waits for its syncs and its commit. Batches commit in order, and none after one that failed.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "host/disk/batch.h"
+#include "host/disk/stack.h"
+#include "storage/pool/writer.h"
+
+namespace millpond::disk {
+
+class Destager {
+ public:
+  // `on_progress` runs after each batch.
+  Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail,
+           std::function<void()> on_progress);
+
+  // Runs until the tenure ends.
+  Task<> run();
+
+  // Everything acknowledged so far is to be destaged without delay.
+  void hurry();
+  void on_record();
+  void on_cut() { wake_.notify_all(); }
+  // The tail is as long as a takeover, or the host's memory, can afford: writes must wait.
+  bool tail_is_full() const { return tail_fill() >= 1 || tail_.has_too_many_records(); }
+  double tail_fill() const;
+  bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
+
+  // Keeps batches out while somebody else writes segments for the filling layer.
+  Task<Semaphore::Permit> exclude() { return writing_.acquire(kMostFlights); }
+
+ private:
+  static constexpr size_t kMostFlights = 2;
+
+  // A batch on its way.
+  struct Flight {
+    Seq after = 0;
+    std::optional<Seq> end;  // chosen once it has its memory
+    uint32_t floor = 0;      // none of its segments has a lower counter
+    Promise<> earlier;       // the commit of everything through `after`
+    Promise<> committed;
+  };
+
+  bool is_pressing() const;
+  Time due_at() const;
+  bool has_batch_to_follow() const;
+  Seq batch_end(Seq after, uint64_t most_bytes) const;
+
+  Task<> run_flights(bool overlap);
+  void launch(TaskGroup& tasks);
+  Task<> fly(Flight& flight);
+  Task<> destage(Flight& flight);
+  Task<Batch> build(const Flight& flight);
+  Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
+  Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
+  Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
+
+  Context& context_;
+  Tenure& tenure_;
+  Stack& stack_;
+  Tail& tail_;
+  std::function<void()> on_progress_;
+
+  Semaphore writing_{kMostFlights};
+  std::deque<Flight> flights_;
+  Seq wanted_ = 0;
+  Time oldest_due_ = kNever;
+  Time last_record_;
+  Condition wake_;
+};
+
+}  // namespace millpond::disk

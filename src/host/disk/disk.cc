@@ -1,0 +1,239 @@
+#include "host/disk/disk.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/meta/catalog.h"
+#include "runtime/base/probe.h"
+#include "storage/cleaner/rewrite.h"
+#include "storage/pool/writer.h"
+
+namespace millpond::disk {
+
+Disk::Disk(Context& context, Claim claim)
+    : context_(context),
+      needs_recovery_(claim.needs_recovery),
+      meter_(context.env, context.reads, context.writes),
+      turnstile_(context.env, context.links.credits(), context.pool_guard),
+      tenure_(context, std::move(claim.disk), [this] { on_end(); }),
+      stack_(context, tenure_, std::move(claim.layers)),
+      tail_(context.tails, record().destaged()),
+      destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),
+      reading_{context, tenure_, stack_, tail_},
+      tasks_(context.env) {}
+
+Task<> Disk::open(bool accept_loss, meta::Era era) {
+  context_.pool.connect_ahead();
+  Recovered recovered;
+  if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss, era);
+  for (const log::Record& record : recovered.records) tail_.add(record);
+  co_await stack_.reload(nullptr);
+  tasks_.spawn(destager_.run());
+  if (needs_recovery_) {
+    co_await begin_first_epoch(context_, tenure_, recovered, [this] { destager_.hurry(); });
+  }
+  tenure_.check();
+  turnstile_.set_limits(record().limits());
+  appender_.emplace(
+      context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
+      appender::Appender::Events{
+          .acknowledged = [this](log::Record done) { on_acknowledged(std::move(done)); },
+          .fenced = [this] { tenure_.end_by_takeover(); },
+          .destage_wanted = [this] { destager_.hurry(); }});
+  // Recovered records may have lost a copy along with their host.
+  destager_.hurry();
+  tasks_.spawn(keep_epoch_current());
+}
+
+Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
+  Meter::Request request = meter_.begin_read();
+  if (!turnstile_.reads_are_free()) {
+    co_await turnstile_.admit_read(length);
+    request.note_admitted();
+  }
+  if (!appender_->has_lease()) co_await appender_->wait_for_lease();
+  Rope data = co_await reading_.read(offset, length);
+  request.finish(length);
+  co_return data;
+}
+
+Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
+  co_await appender_->wait_for_lease();
+  co_return co_await reading_.allocation(offset, length);
+}
+
+Task<> Disk::write(uint64_t offset, Bytes data) {
+  Meter::Request request = meter_.begin_write();
+  Seq last = 0;
+  for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
+    const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
+    last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
+                           request, {done, data.size() - done - length});
+  }
+  co_await appender_->wait_for(last);
+  request.finish(data.size());
+}
+
+Task<> Disk::zero(uint64_t offset, uint64_t length) {
+  Meter::Request request = meter_.begin_write();
+  const Seq seq = co_await append(
+      {.header = {.offset = offset, .length = length, .kind = log::Kind::kZero}}, request);
+  co_await appender_->wait_for(seq);
+  request.finish(0);
+}
+
+Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position) {
+  if (!turnstile_.try_admit_write(record.header)) {
+    co_await turnstile_.admit_write(record.header, position);
+    request.note_admitted();
+  }
+  while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
+    if (tail_.has_too_many_records()) destager_.hurry();
+    const bool backpressure = destager_.tail_is_full();
+    co_await progress_.wait();
+    if (backpressure) request.note_admitted();
+  }
+  // A request that is partly numbered can be neither refused nor finished.
+  if (leaving_) {
+    throw Error(position.before == 0 ? Code::kDenied : Code::kFenced,
+                "the disk is leaving this host");
+  }
+  co_return appender_->append(std::move(record));
+}
+
+void Disk::on_acknowledged(log::Record record) {
+  context_.totals.written_bytes += record.data.size();
+  tail_.add(std::move(record));
+  destager_.on_record();
+  progress_.notify_all();
+}
+
+void Disk::on_destaged() {
+  turnstile_.note_destaged(tail_.destaged(), destager_.tail_fill());
+  // The commit may have met new limits of which no order had told.
+  turnstile_.set_limits(record().limits());
+  progress_.notify_all();
+}
+
+void Disk::on_end() {
+  turnstile_.close();
+  if (appender_) appender_->stop();
+  progress_.notify_all();
+}
+
+Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
+  const Semaphore::Permit writing = co_await destager_.exclude();
+  const Semaphore::Permit memory = co_await context_.cleaning.acquire(cleaner::memory_for(order));
+  tenure_.check();
+  if (order.layer() != stack_.filling().record.id()) {
+    throw Error(Code::kStale, "disk {} is filling another layer", record().name());
+  }
+  pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kUpkeep);
+  meta::Transaction prepared(context_.meta);
+  cleaner::Rewritten next =
+      co_await cleaner::rewrite({context_.pool, context_.pages, context_.meta},
+                                stack_.filling().record, order, writer, prepared);
+  writer.prepare_commit(prepared, next.layer);
+  stack_.put_filling(prepared, next.layer);
+
+  const Tenure::Lock lock = co_await tenure_.lock();
+  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) {
+    transaction.include(prepared);
+  };
+  const std::optional<Revision> revision =
+      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+  if (!revision) {
+    writer.discard();
+    throw Error(Code::kStale, "the metadata changed during cleaning");
+  }
+  co_await stack_.replace(lock, {std::move(next.layer), *revision});
+  context_.totals.cleaned_bytes += next.cleaned.written_blocks() * kBlockBytes;
+  co_return std::move(next.cleaned);
+}
+
+Task<> Disk::refresh() {
+  co_await tenure_.refresh(co_await tenure_.lock());
+  turnstile_.set_limits(record().limits());
+}
+
+Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    change(disk);
+    meta::expect_era(transaction, era);
+  };
+  if (!co_await tenure_.commit(co_await tenure_.lock(), meta::Urgency::kUrgent, edit)) {
+    throw Error(Code::kStale, "the command has been interrupted");
+  }
+}
+
+Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
+  leaving_ = true;
+  const absl::Cleanup stay = [this] { leaving_ = tenure_.has_ended(); };
+  const auto settled = [this] {
+    return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
+  };
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
+    meta::check_not_withdrawn(disk, withdrawals);
+    meta::expect_era(transaction, era);
+    disk.set_term(disk.term() + 1);
+    disk.clear_owner();
+    disk.clear_owner_session();
+    disk.clear_epochs();
+    transaction.erase(meta::owned_by(context_.host) / disk.id());
+    pb::Layer layer = stack_.filling().record;
+    meta::next_term(layer);
+    stack_.put_filling(transaction, layer);
+  };
+  for (;;) {
+    while (!settled()) {
+      tenure_.check();
+      destager_.hurry();
+      co_await progress_.wait();
+    }
+    const Tenure::Lock lock = co_await tenure_.lock();
+    // A snapshot may have slipped in.
+    if (!settled()) continue;
+    if (co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit)) {
+      tenure_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
+      co_return;
+    }
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    co_await meta::check_era(reader, era);
+    tenure_.end(
+        Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
+    tenure_.check();
+  }
+}
+
+Task<> Disk::keep_epoch_current() {
+  while (!tenure_.has_ended()) {
+    if (appender_->wants_new_epoch()) {
+      co_await attempt(replace_epoch());
+    } else {
+      co_await context_.links.log_set_changed().wait();
+    }
+  }
+}
+
+// Between the two commits both epochs are open, so a takeover would search both.
+Task<> Disk::replace_epoch() {
+  const Tenure::Lock lock = co_await tenure_.lock();
+  if (!appender_->wants_new_epoch()) co_return;
+  probe("disk.epoch_replaced");
+  const pb::Epoch next = tenure_.draft_epoch();
+  const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    *disk.add_epochs() = next;
+  };
+  co_await tenure_.commit(lock, meta::Urgency::kNormal, begin);
+  tenure_.check();
+
+  appender_->use_epoch(next);
+  const Seq end = appender_->acknowledged();
+  const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
+  };
+  co_await tenure_.commit(lock, meta::Urgency::kNormal, end_previous);
+  // The old epoch's records may be down to one copy, and destage is the log's only repair.
+  destager_.hurry();
+}
+
+}  // namespace millpond::disk

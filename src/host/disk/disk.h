@@ -1,0 +1,84 @@
+// One attached disk, for one tenure. Owned by the host's thread.
+//
+// Reads and writes may be cancelled. Every other call commits, and must be left to finish unless
+// the Disk is destroyed. Once the tenure has ended, every call throws.
+#pragma once
+
+#include "host/appender/appender.h"
+#include "host/disk/destager.h"
+#include "host/disk/reading.h"
+#include "host/disk/shared_cut.h"
+#include "host/disk/takeover.h"
+#include "protocol/meta/withdrawal.h"
+#include "storage/admission/turnstile.h"
+#include "storage/cleaner/cleaner.pb.h"
+
+namespace millpond::disk {
+
+class Disk {
+ public:
+  Disk(Context& context, Claim claim);
+
+  // Recovers the log and loads the chain. Nothing else may be called before it returns.
+  Task<> open(bool accept_loss, meta::Era era);
+
+  const pb::Disk& record() const { return tenure_.record(); }
+  Revision revision() const { return tenure_.revision(); }
+  bool has_lease() const { return appender_->has_lease(); }
+  bool has_ended() const { return tenure_.has_ended(); }
+  pb::DiskFigures figures() const { return meter_.figures(record()); }
+  Task<Error> ended() { return tenure_.ended(); }
+
+  Task<Rope> read(uint64_t offset, uint64_t length);
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
+  Task<> write(uint64_t offset, Bytes data);
+  Task<> zero(uint64_t offset, uint64_t length);
+
+  // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over.
+  Task<> snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era, Time cut_by);
+  Task<> share_cut(SharedCut cut);
+  // Throws kStale unless the order is for the layer that is filling.
+  Task<pb::Cleaned> clean(pb::Cleaning order);
+  // Picks up an operator's changes to the record, or learns of a takeover.
+  Task<> refresh();
+  // Commits a change to the record alone. Throws kStale if `era` is over.
+  Task<> amend(std::function<void(pb::Disk&)> change, meta::Era era = std::nullopt);
+  // Destages everything and gives up ownership. From now on writes that have no number yet are
+  // refused, and the caller must start no read: another host may be writing before this returns.
+  // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
+  Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
+  // Stops serving, if it has not yet, so that its host takes it over anew. Call it after an
+  // eviction: no command can lift a bar during the term that it names.
+  void end_term() {
+    tenure_.end(Error(Code::kUndecided, "disk {} begins a new term", record().name()));
+  }
+
+ private:
+  Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});
+  Task<Tenure::Lock> lock_for_cut();
+  Task<Seq> pause_writes(const SharedCut& cut);
+  Task<> settle_shared_cut(const Tenure::Lock& lock);
+  void on_destaged();
+  void on_acknowledged(log::Record record);
+  void on_end();
+  Task<> keep_epoch_current();
+  Task<> replace_epoch();
+
+  Context& context_;
+  const bool needs_recovery_;
+  Meter meter_;
+  bool leaving_ = false;
+  bool paused_ = false;
+  admission::Turnstile turnstile_;
+  Tenure tenure_;
+  Stack stack_;
+  Tail tail_;
+  Destager destager_;
+  Reading reading_;
+  std::optional<appender::Appender> appender_;
+  Condition
+      progress_;  // a record was acknowledged, a batch destaged, or a pause or the tenure ended
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::disk

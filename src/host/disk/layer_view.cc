@@ -1,0 +1,69 @@
+#include "host/disk/layer_view.h"
+
+#include <algorithm>
+
+#include "runtime/io/task_group.h"
+
+namespace millpond::disk {
+namespace {
+
+constexpr size_t kReadsAtOnce = 64;
+
+uint64_t blocks_in(const map::Extents& extents) {
+  uint64_t count = 0;
+  for (const map::Extent& extent : extents) count += extent.blocks.count;
+  return count;
+}
+
+void append_zeros(Rope& rope, uint64_t blocks) {
+  for (uint64_t left = blocks * kBlockBytes; left > 0; left -= rope.back().size()) {
+    rope.push_back(Bytes::zeros(std::min(left, kMiB)));
+  }
+}
+
+}  // namespace
+
+Task<map::Extents> LayerView::locate(map::BlockRange range) const {
+  map::Extents extents;
+  if (top) extents = co_await top->lookup(range);
+  if (extents.empty()) {
+    extents = co_await below.lookup(range);
+  } else if (blocks_in(extents) < range.count) {
+    extents = map::overlay(co_await below.lookup(range), extents);
+  }
+  std::erase_if(extents, [](const map::Extent& extent) { return !extent.address; });
+  co_return extents;
+}
+
+Task<Rope> LayerView::read(Env& env, pool::BlockSource& source, uint64_t offset, uint64_t length,
+                           pool::Purpose purpose) const {
+  const map::BlockRange range = blocks_of(offset, length);
+  const map::Extents extents = co_await locate(range);
+  const auto read_extent = [&](const map::Extent& extent) {
+    return source.read(*extent.address, extent.blocks.count, extent.blocks.first, purpose);
+  };
+
+  Rope rope;
+  if (extents.size() == 1 && extents.front().blocks == range) {
+    rope = co_await read_extent(extents.front());
+  } else {
+    std::vector<Task<Rope>> reads;
+    reads.reserve(extents.size());
+    for (const map::Extent& extent : extents) reads.push_back(read_extent(extent));
+    const std::vector<Rope> parts = co_await gather(env, std::move(reads), kReadsAtOnce);
+    uint64_t block = range.first;
+    for (size_t i = 0; i < parts.size(); ++i) {
+      append_zeros(rope, extents[i].blocks.first - block);
+      rope.insert(rope.end(), parts[i].begin(), parts[i].end());
+      block = extents[i].blocks.end();
+    }
+    append_zeros(rope, range.end() - block);
+  }
+
+  const uint64_t excess = range.end() * kBlockBytes - (offset + length);
+  if (excess > 0) rope.back() = rope.back().slice(0, rope.back().size() - excess);
+  if (offset % kBlockBytes > 0) rope.front() = rope.front().slice(offset % kBlockBytes);
+  co_return rope;
+}
+
+}  // namespace millpond::disk

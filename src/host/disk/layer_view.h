@@ -1,0 +1,31 @@
+// The contents of a stack of layers, at one moment.
+#pragma once
+
+#include <optional>
+
+#include "runtime/io/env.h"
+#include "storage/map/chain.h"
+
+namespace millpond::disk {
+
+// A map and a chain that belong together: a newer chain may lack blocks that only a newer map
+// hides. It never changes. Calls throw kStale once cleaning has moved what they need.
+struct LayerView {
+  std::optional<map::LayerMap> top;
+  map::Chain below;
+  uint64_t loads = 0;  // how often its owner had read the chain from the metadata
+
+  // Where the data in `range` is. Everything else reads as zeros.
+  Task<map::Extents> locate(map::BlockRange range) const;
+
+  Task<Rope> read(Env& env, pool::BlockSource& source, uint64_t offset, uint64_t length,
+                  pool::Purpose purpose) const;
+};
+
+// The blocks that a range of bytes touches.
+inline map::BlockRange blocks_of(uint64_t offset, uint64_t length) {
+  const uint64_t first = offset / kBlockBytes;
+  return {first, ceil_div(offset + length, kBlockBytes) - first};
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,53 @@
+#include "host/disk/meter.h"
+
+namespace millpond::disk {
+namespace {
+
+constexpr Duration kNoticeableWait = 1ms;
+
+}  // namespace
+
+pb::Requests Traffic::figures() const {
+  pb::Requests requests;
+  pb::Latencies& latency = *requests.mutable_latency();
+  latency.mutable_counts()->Add(latencies.counts().begin(), latencies.counts().end());
+  latency.set_total_ns(total.count());
+  requests.set_bytes(bytes);
+  requests.set_failed(failed);
+  requests.set_held(held);
+  requests.set_in_flight(begun - failed - latencies.count());
+  return requests;
+}
+
+void Meter::Request::note_admitted() {
+  if (held_ || meter_.clock_.now() - began_ <= kNoticeableWait) return;
+  held_ = true;
+  ++traffic_.held;
+  ++meter_.held_;
+}
+
+void Meter::Request::finish(uint64_t bytes) {
+  const Duration took = meter_.clock_.now() - began_;
+  finished_ = true;
+  traffic_.latencies.record(took);
+  traffic_.total += took;
+  traffic_.bytes += bytes;
+  ++count_;
+  meter_.total_ += took;
+  meter_.bytes_ += bytes;
+}
+
+pb::DiskFigures Meter::figures(const pb::Disk& disk) const {
+  pb::DiskFigures figures;
+  figures.set_id(disk.id());
+  figures.set_term(disk.term());
+  figures.set_name(disk.name());
+  figures.set_reads(reads_);
+  figures.set_writes(writes_);
+  figures.set_bytes(bytes_);
+  figures.set_total_ns(total_.count());
+  figures.set_held(held_);
+  return figures;
+}
+
+}  // namespace millpond::disk

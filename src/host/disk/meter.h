@@ -1,0 +1,66 @@
+// Counts guests' requests, for a disk and for its host. Owned by the host's thread.
+#pragma once
+
+#include "protocol/cluster/figures.pb.h"
+#include "runtime/base/histogram.h"
+#include "runtime/io/scheduler.h"
+
+namespace millpond::disk {
+
+// A host's requests of one kind.
+struct Traffic {
+  Histogram latencies;
+  Duration total{};
+  uint64_t bytes = 0;
+  uint64_t begun = 0;
+  uint64_t failed = 0;
+  uint64_t held = 0;
+
+  pb::Requests figures() const;
+};
+
+class Meter {
+ public:
+  // One request. It has failed if this is destroyed before finish().
+  class [[nodiscard]] Request {
+   public:
+    Request(Meter& meter, Traffic& traffic, uint64_t& count)
+        : meter_(meter), traffic_(traffic), count_(count), began_(meter.clock_.now()) {
+      ++traffic_.begun;
+    }
+    Request(const Request&) = delete;
+    ~Request() { traffic_.failed += finished_ ? 0 : 1; }
+
+    // It has passed something that may have made it wait.
+    void note_admitted();
+    void finish(uint64_t bytes);
+
+   private:
+    Meter& meter_;
+    Traffic& traffic_;
+    uint64_t& count_;
+    const Time began_;
+    bool held_ = false;
+    bool finished_ = false;
+  };
+
+  Meter(const Scheduler& clock, Traffic& reads, Traffic& writes)
+      : clock_(clock), host_reads_(reads), host_writes_(writes) {}
+
+  Request begin_read() { return {*this, host_reads_, reads_}; }
+  Request begin_write() { return {*this, host_writes_, writes_}; }
+
+  pb::DiskFigures figures(const pb::Disk& disk) const;
+
+ private:
+  const Scheduler& clock_;
+  Traffic& host_reads_;
+  Traffic& host_writes_;
+  uint64_t reads_ = 0;
+  uint64_t writes_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t held_ = 0;
+  Duration total_{};
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,67 @@
+#include "host/disk/reading.h"
+
+#include "host/disk/fresh_view.h"
+#include "host/disk/log_data.h"
+
+namespace millpond::disk {
+namespace {
+
+// The smallest part of a range that holds everything which `pieces` leave uncovered.
+Piece uncovered(const Pieces& pieces, uint64_t offset, uint64_t length) {
+  uint64_t from = offset;
+  uint64_t to = offset + length;
+  for (auto at = pieces.begin(); at != pieces.end() && at->offset == from; ++at) from = at->end();
+  for (auto at = pieces.rbegin(); at != pieces.rend() && at->end() == to; ++at) to = at->offset;
+  return {from, from < to ? to - from : 0};
+}
+
+Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces pieces, uint64_t offset,
+                      uint64_t length) {
+  TailRecords records;
+  for (const Piece& piece : pieces) records.try_emplace(piece.seq, reading.tail.at(piece.seq));
+  co_await load_data(reading.context, reading.tenure, records);
+  if (const TailRecord& only = records.begin()->second; pieces[0].length == length && !only.zero) {
+    co_return Rope{only.data_of(pieces[0])};
+  }
+
+  Bytes result = Bytes::allocate(length);
+  if (const Piece rest = uncovered(pieces, offset, length); rest.length > 0) {
+    uint8_t* at = result.mutable_data() + (rest.offset - offset);
+    for (const Bytes& part : co_await view.read(reading.context.env, reading.blocks, rest.offset,
+                                                rest.length, pool::Purpose::kGuest)) {
+      at = std::copy_n(part.data(), part.size(), at);
+    }
+  }
+  for (const Piece& piece : pieces) {
+    uint8_t* at = result.mutable_data() + (piece.offset - offset);
+    if (const TailRecord& record = records.at(piece.seq); record.zero) {
+      std::memset(at, 0, piece.length);
+    } else {
+      std::memcpy(at, record.data_of(piece).data(), piece.length);
+    }
+  }
+  co_return Rope{std::move(result)};
+}
+
+}  // namespace
+
+Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
+  return with_fresh_view(context.env, stack, [this, offset, length](const LayerView& view) {
+    Pieces pieces = tail.find(offset, length);
+    return pieces.empty() ? view.read(context.env, blocks, offset, length, pool::Purpose::kGuest)
+                          : read_mixed(*this, view, std::move(pieces), offset, length);
+  });
+}
+
+Task<std::vector<nbd::Run>> Reading::allocation(uint64_t offset, uint64_t length) const {
+  length = std::min(length, kMostAllocationBytes);
+  return with_fresh_view(context.env, stack, [this, offset, length](const LayerView& view) {
+    std::vector<Logged> logged;
+    for (const Piece& piece : tail.find(offset, length)) {
+      logged.push_back({piece, tail.at(piece.seq).zero});
+    }
+    return allocation_of(view, std::move(logged), offset, length);
+  });
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,24 @@
+// Reads of an attached disk: the tail, laid over the layers.
+#pragma once
+
+#include "host/disk/allocation.h"
+#include "host/disk/stack.h"
+#include "host/disk/tail.h"
+#include "storage/pool/prefetcher.h"
+
+namespace millpond::disk {
+
+// Each call looks at the tail and the view at one instant, and looks again if its sources have gone
+// by the time that it reaches them. The caller holds the lease.
+struct Reading {
+  Context& context;
+  Tenure& tenure;
+  Stack& stack;
+  const Tail& tail;
+  mutable pool::Prefetcher blocks{context.pool, stack.next_segment()};
+
+  Task<Rope> read(uint64_t offset, uint64_t length) const;
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,37 @@
+#include "host/disk/snapshot_reader.h"
+
+#include "host/disk/fresh_view.h"
+
+namespace millpond::disk {
+
+Task<meta::Reader> SnapshotReader::named() const {
+  meta::Reader reader(context_.meta);
+  const auto found = co_await reader.get(meta::snapshots(snapshot_.disk()) / snapshot_.name());
+  if (!found || found->record.layer() != snapshot_.layer()) {
+    throw Error(Code::kNotFound, "snapshot {} has been removed", snapshot_.name());
+  }
+  co_return reader;
+}
+
+// The name is checked at the chain's revision: only a named layer keeps all its blocks.
+Task<> SnapshotReader::reload(std::shared_ptr<const LayerView> stale) {
+  const Semaphore::Permit permit = co_await reloading_.acquire();
+  if (view_ != stale) co_return;
+  map::Chain chain = co_await load_chain(context_, snapshot_.layer(), [this] { return named(); });
+  view_ = std::make_shared<const LayerView>(std::nullopt, std::move(chain));
+}
+
+Task<Rope> SnapshotReader::read(uint64_t offset, uint64_t length) {
+  return with_fresh_view(context_.env, *this, [this, offset, length](const LayerView& view) {
+    return view.read(context_.env, context_.pool, offset, length, pool::Purpose::kGuest);
+  });
+}
+
+Task<std::vector<nbd::Run>> SnapshotReader::allocation(uint64_t offset, uint64_t length) {
+  length = std::min(length, kMostAllocationBytes);
+  return with_fresh_view(context_.env, *this, [offset, length](const LayerView& view) {
+    return allocation_of(view, {}, offset, length);
+  });
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,36 @@
+// Reads a snapshot. It needs no owner and no lease, since its contents never change.
+#pragma once
+
+#include "host/disk/allocation.h"
+#include "host/disk/stack.h"
+
+namespace millpond::disk {
+
+class SnapshotReader {
+ public:
+  SnapshotReader(Context& context, pb::Snapshot snapshot)
+      : context_(context), snapshot_(std::move(snapshot)) {}
+
+  const pb::Snapshot& record() const { return snapshot_; }
+
+  // Waits until the snapshot is destaged.
+  Task<> open() { return reload(nullptr); }
+  // A reader at a revision at which the snapshot exists. Like every call here, it throws kNotFound
+  // once the snapshot has been removed.
+  Task<meta::Reader> named() const;
+
+  Task<Rope> read(uint64_t offset, uint64_t length);
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
+
+  // For with_fresh_view.
+  const std::shared_ptr<const LayerView>& view() const { return view_; }
+  Task<> reload(std::shared_ptr<const LayerView> stale);
+
+ private:
+  Context& context_;
+  const pb::Snapshot snapshot_;
+  std::shared_ptr<const LayerView> view_;
+  Semaphore reloading_;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,74 @@
+#include "host/disk/stack.h"
+
+#include "runtime/base/probe.h"
+
+namespace millpond::disk {
+
+Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers)
+    : context_(context), tenure_(tenure), layers_(std::move(layers)) {
+  start_filling();
+}
+
+Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
+  const Tenure::Lock lock = co_await tenure_.lock();
+  if (!stale || view_->loads == stale->loads) co_await load(lock);
+}
+
+// The chain is read with no commit in flight, at a revision at which the disk was still ours. So
+// whatever the cleaner has dropped from it as hidden is hidden by the map that we hold.
+Task<> Stack::load(const Tenure::Lock& lock) {
+  map::Chain chain = co_await load_chain(context_, filling().record.parent(),
+                                         [&] { return tenure_.refresh(lock); });
+  ++loads_;
+  set_view({context_.pages, filling().record}, std::move(chain));
+}
+
+void Stack::update(VersionedLayer layer, map::LayerMap map) {
+  layers_.front() = std::move(layer);
+  set_view(std::move(map), view_->below);
+}
+
+Task<> Stack::replace(const Tenure::Lock& lock, VersionedLayer layer) {
+  if (layer.record.parent() == filling().record.parent()) {
+    map::LayerMap map(context_.pages, layer.record);
+    co_return update(std::move(layer), std::move(map));
+  }
+  layers_.front() = std::move(layer);
+  if (const Result<> loaded = co_await attempt(load(lock)); !loaded) {
+    // The old view still reads right, but nothing may be built on it.
+    tenure_.end(Error(Code::kUndecided, "{}", loaded.error().what()));
+    tenure_.check();
+  }
+}
+
+void Stack::finish(const VersionedLayer& layer) {
+  layers_.pop_front();
+  start_filling();
+  set_view({context_.pages, filling().record}, context_.chains.extend(view_->below, layer));
+}
+
+void Stack::set_view(map::LayerMap top, map::Chain below) {
+  view_ = std::make_shared<const LayerView>(std::move(top), std::move(below), loads_);
+}
+
+// Nobody has written a segment in this term: a claim raises the term of the layer that is filling,
+// and a layer above that one has never been filled.
+void Stack::start_filling() {
+  const pb::Layer& layer = filling().record;
+  next_segment_ = {.layer = layer.id(), .term = layer.term(), .counter = layer.floor()};
+}
+
+Task<map::Chain> load_chain(Context& context, LayerId layer,
+                            std::function<Task<meta::Reader>()> begin_reading) {
+  for (Duration pause = 5ms;; pause = std::min<Duration>(2 * pause, 200ms)) {
+    meta::Reader reader = co_await begin_reading();
+    Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
+    if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
+      co_return unwrap(std::move(chain));
+    }
+    probe("disk.waited_for_parent");
+    co_await context.env.sleep(pause);
+  }
+}
+
+}  // namespace millpond::disk

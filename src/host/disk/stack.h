@@ -1,0 +1,64 @@
+// The layers of an attached disk: the one that destage is filling, the empty ones above it that
+// snapshots have started since, and the frozen chain below.
+//
+// It changes only under the tenure's lock, straight after the commit that says so.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "host/disk/layer_view.h"
+#include "host/disk/tenure.h"
+
+namespace millpond::disk {
+
+using VersionedLayer = meta::Versioned<pb::Layer>;
+
+class Stack {
+ public:
+  // `layers` are those of the disk's cuts, then its writable one.
+  Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers);
+
+  const VersionedLayer& filling() const { return layers_.front(); }
+  const VersionedLayer& writable() const { return layers_.back(); }
+  pool::SegmentId& next_segment() { return next_segment_; }
+
+  // Everything that has been destaged. Null until the first reload.
+  const std::shared_ptr<const LayerView>& view() const { return view_; }
+
+  // Loads the chain again, unless that has been done since `stale` was the view.
+  Task<> reload(std::shared_ptr<const LayerView> stale);
+
+  // Makes `layer` the filling layer's record, if `transaction` commits.
+  void put_filling(meta::Transaction& transaction, const pb::Layer& layer) const {
+    transaction.expect(meta::layers() / layer.id(), filling().revision);
+    transaction.put(meta::layers() / layer.id(), layer);
+  }
+
+  void push(VersionedLayer layer) { layers_.push_back(std::move(layer)); }
+  // A new version of the filling layer, on the same parent.
+  void update(VersionedLayer layer, map::LayerMap map);
+  // A new version of the filling layer, whose parent may be another.
+  Task<> replace(const Tenure::Lock& lock, VersionedLayer layer);
+  // The last version of the filling layer. The next one fills from now on.
+  void finish(const VersionedLayer& layer);
+
+ private:
+  Task<> load(const Tenure::Lock& lock);
+  void set_view(map::LayerMap top, map::Chain below);
+  void start_filling();
+
+  Context& context_;
+  Tenure& tenure_;
+  std::deque<VersionedLayer> layers_;
+  pool::SegmentId next_segment_;
+  std::shared_ptr<const LayerView> view_;
+  uint64_t loads_ = 0;
+};
+
+// The chain from `layer` down, at the revision of a reader from `begin_reading`. Waits for layers
+// that their owners are still destaging.
+Task<map::Chain> load_chain(Context& context, LayerId layer,
+                            std::function<Task<meta::Reader>()> begin_reading);
+
+}  // namespace millpond::disk

@@ -1,0 +1,59 @@
+#include "host/disk/tail.h"
+
+namespace millpond::disk {
+namespace {
+
+// A record's entries in the queue and in the overlay, and its buffer's header.
+constexpr uint64_t kRecordBytes = 160;
+// However small a host is, its writes outlast a few seconds in which one node holds up destage.
+constexpr uint64_t kLeastRecords = 8192;
+
+}  // namespace
+
+bool Tail::crowds_memory() const {
+  return memory_.used > memory_.limit / 4 * 3 && held_bytes_ * memory_.holders >= memory_.used;
+}
+
+bool Tail::has_too_many_records() const {
+  return memory_.records > std::max(kLeastRecords, memory_.limit / 4 / kRecordBytes) &&
+         size() * memory_.holders >= memory_.records;
+}
+
+void Tail::add(log::Record record) {
+  const log::RecordHeader& header = record.header;
+  CHECK(header.seq == last() + 1);
+  TailRecord& added =
+      records_.emplace_back(TailRecord{.range = {header.offset, header.length, header.seq},
+                                       .zero = header.kind == log::Kind::kZero});
+  overlay_.add(added.range);
+  (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;
+  block_bytes_ += added.block_bytes();
+  if (memory_.used + record.data.size() > memory_.limit) {
+    leaving_data_ |= record.data.size() == log::kMaxRecordBytes;
+  } else if (!leaving_data_) {
+    added.data = std::move(record.data);
+  }
+  ++memory_.records;
+  hold(held_bytes_ + kRecordBytes + added.data.size());
+}
+
+void Tail::drop_through(Seq seq) {
+  leaving_data_ = false;
+  for (; destaged_ < seq; ++destaged_) {
+    const TailRecord& record = records_.front();
+    overlay_.remove(record.range);
+    (record.zero ? zeroed_bytes_ : written_bytes_) -= record.range.length;
+    block_bytes_ -= record.block_bytes();
+    --memory_.records;
+    hold(held_bytes_ - kRecordBytes - record.data.size());
+    records_.pop_front();
+  }
+}
+
+void Tail::hold(uint64_t bytes) {
+  memory_.used = memory_.used - held_bytes_ + bytes;
+  memory_.holders = memory_.holders - (held_bytes_ > 0 ? 1 : 0) + (bytes > 0 ? 1 : 0);
+  held_bytes_ = bytes;
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,64 @@
+// A disk's records that are acknowledged and not yet destaged. Their data stays in memory while the
+// host has room for it, and must otherwise be read from the log.
+#pragma once
+
+#include <deque>
+
+#include "host/disk/context.h"
+#include "host/disk/overlay.h"
+
+namespace millpond::disk {
+
+struct TailRecord {
+  Piece range;
+  bool zero = false;
+  Bytes data;
+
+  bool only_in_log() const { return !zero && data.empty(); }
+  uint64_t block_bytes() const { return zero ? 0 : round_up(range.length, kBlockBytes); }
+  // The data of a piece of this record.
+  Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
+};
+
+class Tail {
+ public:
+  Tail(TailMemory& memory, Seq destaged) : memory_(memory), destaged_(destaged) {}
+  Tail(const Tail&) = delete;
+  Tail& operator=(const Tail&) = delete;
+  ~Tail() { drop_through(last()); }
+
+  Seq destaged() const { return destaged_; }
+  Seq last() const { return destaged_ + records_.size(); }
+  size_t size() const { return records_.size(); }
+  uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t block_bytes() const { return block_bytes_; }  // each write rounded up to whole blocks
+  uint64_t zeroed_bytes() const { return zeroed_bytes_; }
+  // The host is short of memory, and this disk holds at least its share.
+  bool crowds_memory() const;
+  // Data can be left to the log, but not the records' entries: this disk must make no more of them.
+  bool has_too_many_records() const;
+
+  const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
+  Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
+
+  // The next record in the sequence. A write may come without its data.
+  void add(log::Record record);
+  void drop_through(Seq seq);
+
+ private:
+  void hold(uint64_t bytes);
+
+  TailMemory& memory_;
+  Seq destaged_;
+  std::deque<TailRecord> records_;
+  Overlay overlay_;
+  uint64_t written_bytes_ = 0;
+  uint64_t block_bytes_ = 0;
+  uint64_t zeroed_bytes_ = 0;
+  uint64_t held_bytes_ = 0;
+  // The records of a long write share one buffer, and any that is kept keeps all of it. So once one
+  // has not fitted, none is kept until the next destage.
+  bool leaving_data_ = false;
+};
+
+}  // namespace millpond::disk

@@ -1,0 +1,187 @@
+#include "host/disk/takeover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/appender/appender.h"
+#include "host/appender/fetch.h"
+#include "host/appender/survey.h"
+#include "protocol/meta/barring.h"
+#include "protocol/meta/catalog.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::disk {
+namespace {
+
+constexpr Duration kRetryPause = 50ms;
+constexpr Duration kStall = 300ms;
+
+Task<std::deque<VersionedLayer>> read_layers(meta::Reader& reader, const pb::Disk& disk) {
+  std::vector<meta::Key<pb::Layer>> keys;
+  for (const pb::Cut& cut : disk.cuts()) keys.push_back(meta::layers() / cut.layer());
+  keys.push_back(meta::layers() / disk.layer());
+  std::deque<VersionedLayer> layers;
+  for (std::optional<VersionedLayer>& layer : co_await reader.get_all(std::move(keys))) {
+    if (!layer) throw Error(Code::kDamaged, "a layer of disk {} has no record", disk.name());
+    layers.push_back(std::move(*layer));
+  }
+  co_return layers;
+}
+
+struct Settled {
+  Recovered recovered;
+  std::string loss;
+};
+
+// Surveys until every record that is needed has been read. A source that stops answering drops out
+// of the next survey. With `verify`, every record is read.
+Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify,
+                             uint64_t& bytes_read) {
+  appender::Unreadable unreadable;
+  for (;;) {
+    const appender::History history =
+        co_await appender::survey(context.links, context.meta, disk, unreadable, bytes_read);
+    std::map<Seq, uint64_t> wanted;
+    for (const log::RecordHeader& header : history.records) {
+      if (header.data_bytes() > 0 && (verify || header.seq > history.mark)) {
+        wanted.emplace(header.seq, header.data_bytes());
+      }
+    }
+    appender::Fetched fetched = co_await appender::fetch(context.links, disk, wanted);
+    for (const auto& [seq, data] : fetched.data) {
+      bytes_read += data.size();
+      wanted.erase(seq);
+    }
+    if (fetched.complete) {
+      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size())};
+      for (const log::RecordHeader& header : history.records) {
+        recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
+      }
+      co_return {std::move(recovered), history.loss};
+    }
+    probe("takeover.source_lost");
+    for (const NodeId node : appender::members_of(disk)) {
+      if (fetched.unreachable.contains(node)) continue;
+      for (const auto& [seq, bytes] : wanted) unreadable.emplace(node, seq);
+    }
+    co_await context.env.sleep(kRetryPause);
+  }
+}
+
+// Whether the records past the mark became durable, in `epoch` or in the pool, before the log set
+// changed.
+Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch,
+                        const Recovered& recovered, const std::function<void()>& on_stall) {
+  const Time started = context.env.now();
+  Condition progress;
+  appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
+                              {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
+                               .fenced = [&] { tenure.end_by_takeover(); },
+                               .destage_wanted = [] {}});
+  for (log::Record record : recovered.records) {
+    if (record.header.seq <= recovered.mark) continue;
+    probe("takeover.appended_again");
+    record.header.recovery = 1;
+    appender.append(std::move(record));
+  }
+  for (;;) {
+    tenure.check();
+    if (appender.acknowledged() == appender.numbered()) co_return true;
+    if (tenure.record().destaged() == appender.numbered()) {
+      probe("takeover.destaged_instead");
+      co_return true;
+    }
+    if (context.links.outdated(epoch.members())) co_return false;
+    if (context.env.now() > started + kStall) on_stall();
+    co_await progress.wait_until(context.env.now() + kRetryPause);
+  }
+}
+
+}  // namespace
+
+Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era) {
+  Claim claim{.disk = std::move(seen)};
+  pb::Disk& disk = claim.disk.record;
+  claim.layers = co_await read_layers(reader, disk);
+  claim.needs_recovery = !disk.epochs().empty();
+  co_await context.links.wait_for_log_set();
+
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  if (!disk.owner().empty()) meta::displace(disk, disk.owner());
+  if (!disk.owner().empty() && disk.owner() != context.host) {
+    transaction.erase(meta::owned_by(disk.owner()) / disk.id());
+  }
+  if (by_operator) {
+    meta::reinstate(disk, context.host);
+    meta::bar_displaced(disk, context.host);
+  }
+  disk.set_term(disk.term() + 1);
+  disk.set_owner(context.host);
+  disk.set_owner_session(context.session);
+  if (!claim.needs_recovery)
+    *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());
+  transaction.expect(meta::disks() / disk.id(), claim.disk.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  meta::expect_era(transaction, era);
+
+  pb::DiskRef owned;
+  owned.set_disk(disk.id());
+  owned.set_owner_session(context.session);
+  transaction.put(meta::owned_by(context.host) / disk.id(), owned);
+
+  VersionedLayer& filling = claim.layers.front();
+  meta::next_term(filling.record);
+  transaction.expect(meta::layers() / filling.record.id(), filling.revision);
+  transaction.put(meta::layers() / filling.record.id(), filling.record);
+
+  const std::optional<Revision> revision = co_await transaction.commit();
+  if (!revision) co_return std::nullopt;
+  claim.disk.revision = filling.revision = *revision;
+  co_return claim;
+}
+
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era) {
+  const pb::Disk found = tenure.record();
+  uint64_t bytes_read = 0;
+  Settled settled =
+      co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);
+  const Seq mark = settled.recovered.mark;
+  if (!settled.loss.empty()) {
+    if (!accept_loss) co_await tenure.declare_loss(settled.loss);
+    const auto forget = [mark, era](pb::Disk& disk, meta::Transaction& transaction) {
+      meta::expect_era(transaction, era);
+      for (pb::Epoch& epoch : *disk.mutable_epochs()) {
+        if (epoch.end() > mark) epoch.set_end(mark);
+      }
+      for (pb::Cut& cut : *disk.mutable_cuts()) cut.set_through(std::min(cut.through(), mark));
+    };
+    if (!co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget)) {
+      tenure.end(Error(Code::kUndecided, "the command that accepts the loss has been interrupted"));
+      tenure.check();
+    }
+    spdlog::warn("disk {} goes on, although {}", found.name(), settled.loss);
+  }
+  spdlog::info("taking over disk {}: {} records in its tail, {} bytes read from the logs",
+               found.name(), settled.recovered.records.size(), bytes_read);
+  co_return std::move(settled.recovered);
+}
+
+Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+                         std::function<void()> on_stall) {
+  pb::Epoch epoch;
+  do {
+    co_await context.links.wait_for_log_set();
+    epoch = tenure.draft_epoch();
+  } while (!co_await append_again(context, tenure, epoch, recovered, on_stall));
+
+  const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    for (pb::Epoch& old : *disk.mutable_epochs()) {
+      if (!old.has_end()) old.set_end(recovered.mark);
+    }
+    *disk.add_epochs() = epoch;
+    disk.clear_loss();
+  };
+  co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,40 @@
+// Becoming a disk's owner, and recovering what its last owner left in the log.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "host/disk/stack.h"
+#include "protocol/meta/era.h"
+
+namespace millpond::disk {
+
+struct Claim {
+  meta::Versioned<pb::Disk> disk;
+  std::deque<VersionedLayer> layers;  // those of its cuts, then the writable one
+  bool needs_recovery = false;        // else it has an open epoch of its own already
+};
+
+// Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit
+// nothing. Gives nothing if the records have changed, or `era` is over. With `by_operator`, this
+// host is no longer barred, and the old owner is barred at once.
+Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era);
+
+// A disk's history since its last destage.
+struct Recovered {
+  Seq mark = 0;
+  std::vector<log::Record> records;  // those past the mark have their data
+};
+
+// Fences the old owner and settles the disk's history, any part of which may be destaged from then
+// on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`. A loss is accepted
+// only while `era` lasts.
+Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era);
+
+// Gets the records past the mark into a new epoch, and commits that as the only open one. The logs
+// may be too full to take them: `on_stall` must then have them destaged, which does as well.
+Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+                         std::function<void()> on_stall);
+
+}  // namespace millpond::disk

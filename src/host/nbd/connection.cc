@@ -1,0 +1,247 @@
+#include "host/nbd/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/nbd/request.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::nbd {
+namespace {
+
+// Charged to every request for its frames and its reply, which also bounds how many are in flight.
+constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
+// A cache request is a hint: this much of its range is fetched.
+constexpr uint32_t kMaxPrefetchBytes = kMiB;
+// The payload of a refused write is skipped. Beyond this it is no mistake worth waiting out.
+constexpr uint32_t kMaxSkippedBytes = 4 * kMaxPayloadBytes;
+
+uint32_t prefetch_bytes(const Request& request) {
+  return std::min<uint32_t>(request.length, kMaxPrefetchBytes);
+}
+
+uint64_t memory_for(const Request& request) {
+  switch (request.command) {
+    case kCmdRead:
+    case kCmdWrite:
+      return kRequestOverheadBytes + request.length;
+    case kCmdCache:
+      return kRequestOverheadBytes + prefetch_bytes(request);
+    case kCmdBlockStatus:
+      return kRequestOverheadBytes + kMaxDescriptors * sizeof(StatusDescriptor);
+    default:
+      return kRequestOverheadBytes;
+  }
+}
+
+}  // namespace
+
+Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
+                       std::optional<Remote> remote)
+    : commons_(commons),
+      stream_(std::move(stream)),
+      remote_(remote),
+      read_allowance_(commons.limits, commons.for_reads),
+      write_allowance_(commons.limits, commons.for_writes),
+      mutations_(commons.scheduler),
+      inspections_(commons.scheduler),
+      watchers_(commons.scheduler),
+      intake_(commons.scheduler) {}
+
+Task<> Connection::run() {
+  intake_.spawn(converse());
+  while (phase_ == Phase::kServing) co_await advanced_.wait();
+  intake_.cancel();
+  if (phase_ == Phase::kFinishing) {
+    watch_for_hang_up();
+    watchers_.spawn(answer_and_close());
+    while (phase_ == Phase::kFinishing) co_await advanced_.wait();
+  }
+  watchers_.cancel();
+  inspections_.cancel();
+  // Mutations that were spawned reach the export before it hears that there will be no more.
+  co_await commons_.scheduler.yield();
+  if (export_) export_->disconnected(cut_off_ || stream_->lost_peer());
+  co_await mutations_.join();
+}
+
+void Connection::advance(Phase phase) {
+  phase_ = std::max(phase_, phase);
+  advanced_.notify_all();
+}
+
+void Connection::close() {
+  stream_->close();
+  advance(Phase::kClosed);
+}
+
+void Connection::cut_off() {
+  cut_off_ |= phase_ == Phase::kServing;
+  close();
+}
+
+void Connection::finish() {
+  cut_off_ |= phase_ == Phase::kServing;
+  advance(Phase::kFinishing);
+}
+
+Task<> Connection::converse() {
+  try {
+    Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
+                                               commons_.limits.patience, remote_);
+    export_ = std::move(agreement.served);
+    terms_ = agreement.terms;
+    watchers_.spawn(close_after(export_->revoked()));
+    co_await receive();
+  } catch (const Error& error) {
+    spdlog::debug("an NBD connection ends: {}", error.what());
+    if (export_) close();
+  }
+  advance(Phase::kFinishing);
+}
+
+// Returns when the client says goodbye.
+Task<> Connection::receive() {
+  while (phase_ == Phase::kServing) {
+    if (stream_->backlog() > read_allowance_.backlog_limit()) {
+      watch_for_hang_up();
+      co_await stream_->drain(read_allowance_.backlog_limit());
+    }
+    const auto request = load<Request>(co_await stream_->read(sizeof(Request)));
+    if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");
+    if (request.command == kCmdDisconnect) co_return;
+    if (const std::optional<Refusal> refusal = validate(request, terms_)) {
+      co_await refuse(request, error_reply(request, terms_, *refusal));
+      continue;
+    }
+    if (request.command == kCmdFlush) {
+      stream_->write(success_reply(request));
+      continue;
+    }
+
+    Allowance& allowance = is_mutation(request) ? write_allowance_ : read_allowance_;
+    std::optional<Allowance::Charge> charge = allowance.try_take(memory_for(request));
+    if (!charge) charge.emplace(co_await wait_for_room(allowance, memory_for(request)));
+    if (!is_mutation(request)) {
+      inspections_.spawn(inspect(request, std::move(*charge)));
+      continue;
+    }
+    Bytes payload;
+    if (request.command == kCmdWrite) {
+      payload = co_await (charge->borrowed() ? read_borrowed_payload(request.length)
+                                             : stream_->read(request.length));
+    }
+    mutations_.spawn(mutate(request, std::move(payload), std::move(*charge)));
+  }
+}
+
+Task<> Connection::refuse(Request request, Bytes reply) {
+  probe("nbd.refused");
+  if (request.command == kCmdWrite) {
+    if (request.length > kMaxSkippedBytes) throw Error(Code::kInvalid, "an enormous write");
+    co_await skip(*stream_, request.length);
+  }
+  stream_->write(std::move(reply));
+}
+
+Task<Allowance::Charge> Connection::wait_for_room(Allowance& allowance, uint64_t bytes) {
+  watch_for_hang_up();
+  return allowance.take(bytes);
+}
+
+Task<Bytes> Connection::read_borrowed_payload(uint32_t length) {
+  TaskGroup guard(commons_.scheduler);
+  guard.spawn(close_if_hoarding(write_allowance_));
+  co_return co_await stream_->read(length);
+}
+
+Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*charge*/) {
+  try {
+    co_await (request.command == kCmdWrite ? export_->write(request.offset, std::move(payload))
+                                           : export_->zero(request.offset, request.length));
+    stream_->write(success_reply(request));
+  } catch (const Error& error) {
+    fail(request, error);
+  }
+}
+
+Task<> Connection::inspect(Request request, Allowance::Charge charge) {
+  try {
+    if (request.command == kCmdRead) {
+      send(request, co_await export_->read(request.offset, request.length));
+    } else if (request.command == kCmdBlockStatus) {
+      co_await report_status(request);
+    } else {
+      co_await export_->read(request.offset, prefetch_bytes(request));
+      stream_->write(success_reply(request));
+    }
+  } catch (const Error& error) {
+    fail(request, error);
+  }
+  // A loan lasts until the reply has left. Other replies are bounded by the check in receive().
+  if (charge.borrowed() && stream_->backlog() > read_allowance_.backlog_limit()) {
+    watchers_.spawn(hold_until_sent(std::move(charge)));
+  }
+}
+
+Task<> Connection::report_status(Request request) {
+  if (terms_.allocation) {
+    const std::vector<Run> runs = co_await export_->allocation(request.offset, request.length);
+    stream_->write(status_reply(request, kAllocationContextId, runs, !terms_.bitmap));
+  }
+  if (terms_.bitmap) {
+    const std::vector<Run> runs = co_await terms_.bitmap->changes(request.offset, request.length);
+    stream_->write(status_reply(request, kBitmapContextId, runs, true));
+  }
+}
+
+Task<> Connection::hold_until_sent(Allowance::Charge /*charge*/) {
+  TaskGroup guard(commons_.scheduler);
+  guard.spawn(close_if_hoarding(read_allowance_));
+  co_await stream_->drain(read_allowance_.backlog_limit());
+}
+
+void Connection::send(const Request& request, Rope data) {
+  CHECK(total_size(data) == request.length);
+  stream_->write(read_reply(request, terms_));
+  for (Bytes& piece : data) stream_->write(std::move(piece));
+}
+
+void Connection::fail(const Request& request, const Error& error) {
+  if (const std::optional<Refusal> refusal = refusal_for(error)) {
+    stream_->write(error_reply(request, terms_, *refusal));
+    return;
+  }
+  // An error reply would reach the guest. A closed socket makes QEMU reconnect and send again.
+  if (phase_ != Phase::kClosed) spdlog::warn("closing an NBD connection: {}", error.what());
+  probe("nbd.closed_on_fault");
+  cut_off();
+}
+
+Task<> Connection::answer_and_close() {
+  co_await mutations_.join();
+  co_await inspections_.join();
+  co_await close_after(
+      with_timeout(commons_.scheduler, commons_.limits.patience, stream_->finish()));
+}
+
+Task<> Connection::close_after(Task<> event) {
+  (void)co_await attempt(std::move(event));
+  close();
+}
+
+// Runs for as long as the client keeps the server waiting with borrowed memory.
+Task<> Connection::close_if_hoarding(const Allowance& allowance) {
+  do {
+    co_await commons_.scheduler.sleep(commons_.limits.patience);
+  } while (!allowance.others_wait());
+  spdlog::warn("closing an NBD connection: its client has stalled on memory that others need");
+  probe("nbd.hoarder_closed");
+  cut_off();
+}
+
+// Needed only once the socket goes unread, since a read notices the end by itself.
+void Connection::watch_for_hang_up() {
+  if (!std::exchange(watching_hang_up_, true)) watchers_.spawn(close_after(stream_->hung_up()));
+}
+
+}  // namespace millpond::nbd

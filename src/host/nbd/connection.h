@@ -1,0 +1,79 @@
+// One client of the NBD server, from its handshake to the end of its last request. It belongs to
+// the server's thread.
+//
+// Requests are passed on in the order of their arrival, none after Export::disconnected, and
+// answered as they finish.
+#pragma once
+
+#include "host/nbd/allowance.h"
+#include "host/nbd/handshake.h"
+#include "host/nbd/protocol.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::nbd {
+
+// What the connections of one server share.
+struct Commons {
+  Commons(Scheduler& loop, Exports& offered, const Limits& bounds)
+      : scheduler(loop), exports(offered), limits(bounds), for_reads(bounds), for_writes(bounds) {}
+
+  Scheduler& scheduler;
+  Exports& exports;
+  const Limits limits;
+  SharedMemory for_reads;
+  SharedMemory for_writes;
+};
+
+class Connection {
+ public:
+  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::optional<Remote> remote);
+
+  // Returns when the socket is closed and no request is running.
+  Task<> run();
+  // Reads no more, answers the requests in flight, and closes.
+  void finish();
+
+ private:
+  enum class Phase : uint8_t { kServing, kFinishing, kClosed };
+
+  void advance(Phase phase);
+  void close();
+  void cut_off();
+
+  Task<> converse();
+  Task<> receive();
+  Task<> refuse(Request request, Bytes reply);
+  Task<Allowance::Charge> wait_for_room(Allowance& allowance, uint64_t bytes);
+  Task<Bytes> read_borrowed_payload(uint32_t length);
+
+  Task<> mutate(Request request, Bytes payload, Allowance::Charge charge);
+  Task<> inspect(Request request, Allowance::Charge charge);
+  Task<> report_status(Request request);
+  Task<> hold_until_sent(Allowance::Charge charge);
+  void send(const Request& request, Rope data);
+  void fail(const Request& request, const Error& error);
+
+  Task<> answer_and_close();
+  Task<> close_after(Task<> event);
+  Task<> close_if_hoarding(const Allowance& allowance);
+  void watch_for_hang_up();
+
+  Commons& commons_;
+  std::unique_ptr<Stream> stream_;
+  const std::optional<Remote> remote_;
+  std::unique_ptr<Export> export_;  // null during the handshake
+  Terms terms_;
+  Phase phase_ = Phase::kServing;
+  Condition advanced_;
+  bool cut_off_ = false;  // the server has ended it
+  bool watching_hang_up_ = false;
+  Allowance read_allowance_;
+  Allowance write_allowance_;
+
+  TaskGroup mutations_;
+  TaskGroup inspections_;
+  TaskGroup watchers_;
+  TaskGroup intake_;
+};
+
+}  // namespace millpond::nbd

@@ -1,0 +1,76 @@
+// What the NBD server serves. The server validates every request first: ranges here are whole
+// sectors, not empty, and inside the export.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/base/bytes.h"
+#include "runtime/io/task.h"
+
+namespace millpond::nbd {
+
+struct ExportInfo {
+  uint64_t size = 0;
+  bool read_only = false;
+  uint64_t id = 0;  // of one that may be written: it stays when the name changes
+};
+
+// A run of bytes that is either stored data, or a hole that reads as zeros.
+struct Run {
+  uint64_t length = 0;
+  bool hole = false;
+};
+
+// One client's hold on a disk or snapshot. The server never cancels a write or a zeroing, short of
+// its own destruction, and destroys the Export only when all its requests have returned.
+//
+// kNoSpace, kDamaged, kDenied and kInvalid become error replies. Any other Error is a passing fault
+// or a lost disk: it closes the connection with no reply, so that the client reconnects.
+class Export {
+ public:
+  virtual ~Export() = default;
+
+  virtual ExportInfo info() const = 0;
+  virtual Task<Rope> read(uint64_t offset, uint32_t length) = 0;
+  // Durable on return, so flush and FUA need nothing more. `data` may be a slice of a large buffer.
+  virtual Task<> write(uint64_t offset, Bytes data) = 0;
+  // Serves both zeroing and trimming.
+  virtual Task<> zero(uint64_t offset, uint64_t length) = 0;
+  // Runs from `offset` on: at least one, and covering at most `length`.
+  virtual Task<std::vector<Run>> allocation(uint64_t offset, uint64_t length) = 0;
+
+  // Returns when the export can serve no more. The server then closes the connection.
+  virtual Task<> revoked() = 0;
+  // The client has gone. Requests that were already passed on may still be running. If it was
+  // `cut_off`, it did not choose to go, and may come back to send its requests again.
+  virtual void disconnected(bool cut_off) = 0;
+};
+
+// Where an export may differ from some base. Its errors are treated as an Export's.
+class Bitmap {
+ public:
+  virtual ~Bitmap() = default;
+  // As Export::allocation, with a hole for what is unchanged.
+  virtual Task<std::vector<Run>> changes(uint64_t offset, uint64_t length) = 0;
+};
+
+// An Error's message reaches the client.
+class Exports {
+ public:
+  virtual ~Exports() = default;
+  virtual Task<std::vector<std::string>> list() = 0;
+  // Attaches nothing.
+  virtual Task<ExportInfo> describe(std::string name) = 0;
+  virtual Task<std::unique_ptr<Export>> open(std::string name) = 0;
+
+  // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
+  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/) { co_return {}; }
+  // Null if the export has none.
+  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/) {
+    co_return nullptr;
+  }
+};
+
+}  // namespace millpond::nbd

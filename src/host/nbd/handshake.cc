@@ -1,0 +1,263 @@
+#include "host/nbd/handshake.h"
+
+#include <set>
+
+#include "host/nbd/haggling.h"
+#include "host/nbd/protocol.h"
+
+namespace millpond::nbd {
+namespace {
+
+// A client that has just hung up may not have been noticed yet.
+constexpr Duration kSeatGrace = 2s;
+
+// Ends one option with an error reply. The handshake goes on.
+struct Rejection {
+  uint32_t type;
+  std::string why;
+};
+
+Rejection rejection_for(const Error& error) {
+  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy;
+  return {policy ? kRepErrPolicy : kRepErrUnknown, error.what()};
+}
+
+template <class T>
+Task<T> or_reject(Task<T> task) {
+  Result<T> result = co_await attempt(std::move(task));
+  if (!result) throw rejection_for(result.error());
+  co_return std::move(*result);
+}
+
+// Takes an option's payload apart.
+class Fields {
+ public:
+  explicit Fields(Bytes payload) : rest_(std::move(payload)) {}
+
+  template <class T>
+  T number() {
+    return load<Big<T>>(take(sizeof(T)));
+  }
+  std::string string() {
+    const Bytes text = take(number<uint32_t>());
+    if (text.size() > kMaxStringBytes) throw Rejection{kRepErrTooBig, "a name is too long"};
+    return std::string(text.text());
+  }
+  void end() const {
+    if (!rest_.empty()) throw Rejection{kRepErrInvalid, "the option is too long"};
+  }
+
+ private:
+  Bytes take(size_t size) {
+    if (size > rest_.size()) throw Rejection{kRepErrInvalid, "the option is cut short"};
+    return std::exchange(rest_, rest_.slice(size)).slice(0, size);
+  }
+
+  Bytes rest_;
+};
+
+// The contexts that the client has chosen, which hold only if it goes on to open the same export.
+struct Selection {
+  std::string name;
+  bool allocation = false;
+  std::shared_ptr<Bitmap> bitmap;
+};
+
+class Handshake {
+ public:
+  Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
+      : scheduler_(scheduler),
+        stream_(stream),
+        exports_(exports),
+        haggling_(scheduler, stream, patience) {}
+
+  Task<Agreement> run(std::optional<Remote> remote) {
+    if (remote) {
+      client_flags_ = remote->client_flags;
+      seats_ = remote->seats;
+    } else {
+      client_flags_ = co_await haggling_.greet();
+    }
+    while (!served_) {
+      try {
+        co_await answer(co_await haggling_.next());
+      } catch (const Rejection& rejection) {
+        // This option has no way to report an error.
+        if (haggling_.option() == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
+        haggling_.reply(rejection.type, {},
+                        std::string_view(rejection.why).substr(0, kMaxStringBytes));
+      }
+    }
+    co_return Agreement{std::move(served_), terms_};
+  }
+
+ private:
+  Task<> answer(std::optional<Bytes> payload) {
+    const auto kept = [&] {
+      if (!payload) throw Rejection{kRepErrTooBig, "the option is too large"};
+      return *payload;
+    };
+    switch (haggling_.option()) {
+      case kOptExportName:
+        co_return co_await export_name(kept());
+      case kOptAbort:
+        haggling_.reply(kRepAck);
+        throw Error(Code::kUnavailable, "the client left");
+      case kOptList:
+        Fields(kept()).end();
+        co_await list();
+        break;
+      case kOptInfo:
+      case kOptGo:
+        co_await info_or_go(Fields(kept()));
+        break;
+      case kOptStructuredReply:
+        Fields(kept()).end();
+        terms_.structured_replies = true;
+        break;
+      case kOptListMetaContext:
+      case kOptSetMetaContext:
+        if (haggling_.option() == kOptSetMetaContext) selection_ = {};
+        co_await meta_context(Fields(kept()));
+        break;
+      case kOptStartTls:
+        if (seats_ != nullptr) throw Rejection{kRepErrInvalid, "TLS has been started already"};
+        throw Rejection{kRepErrPolicy, "this socket does not offer TLS"};
+      default:
+        throw Rejection{kRepErrUnsup, "the option is not supported"};
+    }
+    haggling_.reply(kRepAck);
+  }
+
+  Task<> export_name(Bytes name) {
+    if (name.size() > kMaxStringBytes) throw Rejection{kRepErrTooBig, "the name is too long"};
+    co_await open(std::string(name.text()));
+    stream_.write(Bytes::copy(bytes_of(details(terms_.info))));
+    if ((client_flags_ & kNoZeroes) == 0) stream_.write(Bytes::zeros(kExportReplyPadding));
+  }
+
+  Task<> list() {
+    for (const std::string& name : co_await or_reject(exports_.list())) {
+      haggling_.reply(kRepServer, bytes_of(Big32(name.size())), name);
+    }
+  }
+
+  Task<> info_or_go(Fields fields) {
+    const std::string name = fields.string();
+    bool wants_name = false;
+    for (auto left = fields.number<uint16_t>(); left > 0; --left) {
+      wants_name |= fields.number<uint16_t>() == kInfoName;
+    }
+    fields.end();
+
+    if (haggling_.option() == kOptGo) co_await open(name);
+    const ExportInfo info = served_ ? terms_.info : co_await or_reject(exports_.describe(name));
+    if (wants_name) haggling_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
+    // A client that did not ask is served all the same, and gets errors if it misaligns.
+    haggling_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
+    haggling_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
+  }
+
+  Task<> meta_context(Fields fields) {
+    const bool listing = haggling_.option() == kOptListMetaContext;
+    if (!listing && !terms_.structured_replies) {
+      throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
+    }
+    const std::string name = fields.string();
+    std::set<std::string> queries;
+    for (auto left = fields.number<uint32_t>(); left > 0; --left) queries.insert(fields.string());
+    fields.end();
+    co_await (listing ? list_contexts(name, queries) : select_contexts(name, queries));
+  }
+
+  Task<> list_contexts(const std::string& name, const std::set<std::string>& queries) {
+    const auto asked = [&](std::string_view context) {
+      return queries.empty() || std::ranges::any_of(queries, [&](const std::string& query) {
+               return query == context || (query.ends_with(':') && context.starts_with(query));
+             });
+    };
+    std::vector contexts{std::string(kAllocationContext)};
+    for (const std::string& base : co_await or_reject(exports_.list_bitmaps(name))) {
+      contexts.push_back(std::string(kBitmapContext) + base);
+    }
+    for (const std::string& context : contexts) {
+      if (asked(context)) haggling_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
+    }
+  }
+
+  // Null for a query that selects nothing, which is no error and leaves the others standing.
+  Task<std::unique_ptr<Bitmap>> find_bitmap(const std::string& name, const std::string& query) {
+    if (!query.starts_with(kBitmapContext)) co_return nullptr;
+    auto found = co_await attempt(exports_.open_bitmap(name, query.substr(kBitmapContext.size())));
+    if (found) co_return std::move(*found);
+    const Code code = found.error().code();
+    if (code == Code::kNotFound || code == Code::kInvalid) co_return nullptr;
+    throw rejection_for(found.error());
+  }
+
+  // A connection gets one bitmap at most.
+  Task<> select_contexts(const std::string& name, const std::set<std::string>& queries) {
+    Selection selection{.name = name,
+                        .allocation = queries.contains(std::string(kAllocationContext))};
+    auto bitmap = queries.begin();
+    for (; bitmap != queries.end(); ++bitmap) {
+      selection.bitmap = co_await find_bitmap(name, *bitmap);
+      if (selection.bitmap) break;
+    }
+    if (selection.allocation) {
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
+    }
+    if (selection.bitmap)
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
+    selection_ = std::move(selection);
+  }
+
+  Task<> open(std::string name) {
+    Seats::Seat seat;
+    ExportInfo seated;
+    if (seats_ != nullptr) seated = co_await or_reject(exports_.describe(name));
+    if (seats_ != nullptr && !seated.read_only) {
+      seat = co_await or_reject(seats_->take(seated.id, name, scheduler_.now() + kSeatGrace));
+    }
+    std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name));
+    if (seat && opened->info().id != seated.id) {
+      throw Rejection{kRepErrUnknown, "the name has just passed to another disk: try again"};
+    }
+    served_ = std::move(opened);
+    terms_.seat = std::move(seat);
+    terms_.info = served_->info();
+    if (selection_.name != name) co_return;
+    terms_.allocation = selection_.allocation;
+    terms_.bitmap = selection_.bitmap;
+  }
+
+  ExportReply details(ExportInfo info) const {
+    // Every write is durable when answered, so a flush on one connection covers all of them.
+    uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendCache;
+    if (seats_ == nullptr || info.read_only) flags |= kCanMultiConn;
+    flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
+    if (terms_.structured_replies) flags |= kSendDf;
+    return {.size = info.size, .flags = flags};
+  }
+
+  Scheduler& scheduler_;
+  Stream& stream_;
+  Exports& exports_;
+  Haggling haggling_;
+  Seats* seats_ = nullptr;  // for a remote client
+
+  uint32_t client_flags_ = 0;
+  Selection selection_;
+  Terms terms_;
+  std::unique_ptr<Export> served_;
+};
+
+}  // namespace
+
+Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
+                            Duration patience, std::optional<Remote> remote) {
+  Handshake handshake(scheduler, stream, exports, patience);
+  co_return co_await handshake.run(remote);
+}
+
+}  // namespace millpond::nbd

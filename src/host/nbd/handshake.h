@@ -1,0 +1,36 @@
+// The server's side of the fixed newstyle handshake.
+#pragma once
+
+#include "host/nbd/export.h"
+#include "host/nbd/seats.h"
+#include "runtime/io/env.h"
+
+namespace millpond::nbd {
+
+// What a client and the server agreed on.
+struct Terms {
+  ExportInfo info;
+  bool structured_replies = false;
+  // The contexts of block status.
+  bool allocation = false;
+  std::shared_ptr<Bitmap> bitmap;
+  Seats::Seat seat;  // of a remote client that may write
+};
+
+struct Agreement {
+  std::unique_ptr<Export> served;
+  Terms terms;
+};
+
+// A client on a network, which has been greeted and has started TLS.
+struct Remote {
+  uint32_t client_flags = 0;
+  Seats* seats = nullptr;
+};
+
+// Throws if the client gives up, breaks the protocol or is silent for `patience`. A last reply may
+// then still be queued on `stream`. Does not suspend between opening the export and returning it.
+Task<Agreement> shake_hands(Scheduler& scheduler, Stream& stream, Exports& exports,
+                            Duration patience, std::optional<Remote> remote);
+
+}  // namespace millpond::nbd

@@ -1,0 +1,272 @@
+#include "host/role/attachments.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/meta/barring.h"
+#include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+constexpr size_t kReclaimsAtOnce = 64;
+constexpr Duration kReclaimEvery = 30s;
+// A client that has just hung up may not have been noticed yet.
+constexpr Duration kClientGrace = 500ms;
+constexpr Duration kRetryPause = 10ms;
+
+Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
+
+bool is_operators(const pb::AttachOrder& order) {
+  return order.has_unbar_before() || order.accept_loss();
+}
+
+meta::Withdrawals withdrawals_of(const pb::DetachOrder& order) {
+  return order.has_withdrawals() ? meta::Withdrawals(order.withdrawals()) : std::nullopt;
+}
+
+Error in_use(const pb::Disk& disk, const pb::DetachOrder& order) {
+  if (order.overtaken()) {
+    return {Code::kBusy,
+            "disk {} changed hands during the command, and is in use on {}. To cut that client "
+            "off, run it again",
+            disk.name(), disk.owner()};
+  }
+  return {Code::kBusy, "disk {} is in use on {}. Stop its client there first", disk.name(),
+          disk.owner()};
+}
+
+}  // namespace
+
+void Attachments::add_figures(pb::Figures& figures) const {
+  for (const auto& [id, attachment] : held_) {
+    if (attachment->disk) *figures.add_disks() = attachment->disk->figures();
+  }
+}
+
+std::shared_ptr<Attachment> Attachments::find(DiskId disk) const {
+  const auto found = held_.find(disk);
+  return found != held_.end() && found->second->serving() ? found->second : nullptr;
+}
+
+std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
+  for (const auto& [id, attachment] : held_) {
+    if (attachment->serving() && attachment->surely_has_name(name)) return attachment;
+  }
+  return nullptr;
+}
+
+Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Promise<> unwanted) {
+  for (;;) {
+    const auto [entry, fresh] = held_.try_emplace(order.disk());
+    if (fresh) {
+      entry->second = std::make_shared<Attachment>();
+      tasks_.spawn(hold(entry->second, order, unwanted));
+    }
+    const std::shared_ptr<Attachment> attachment = entry->second;
+    const auto opened = co_await attempt(attachment->opened.get());
+    // An operator's order has been carried out, even if the disk is already on its way elsewhere.
+    const bool obeyed = fresh && is_operators(order);
+    if (opened && (attachment->serving() || obeyed)) co_return attachment;
+    // Somebody else's failure may not be ours: their order may have been weaker.
+    if (!opened && fresh) {
+      const bool claimed = obeyed && attachment->disk;
+      throw claimed ? left_open(opened.error()) : opened.error();
+    }
+    co_await attachment->removed.get();
+  }
+}
+
+Task<std::shared_ptr<Attachment>> Attachments::owned(DiskId disk) {
+  if (std::shared_ptr<Attachment> attachment = find(disk)) co_return attachment;
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const auto found = co_await reader.get(meta::disks() / disk);
+  if (!found || found->record.owner() != context_.host) {
+    throw Error(Code::kStale, "the disk is not attached to {}", context_.host);
+  }
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(found->record.owner_session());
+  co_return co_await attach(order);
+}
+
+Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t migration) {
+  const std::shared_ptr<Attachment> attachment = co_await owned(disk);
+  if (!attachment->admits(migration)) {
+    co_await see_through(attachment, attachment->disk->refresh());
+    if (!attachment->admits(migration)) throw migration_over(attachment->disk->record());
+  }
+  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving {}", context_.host);
+  co_return attachment;
+}
+
+// The commit decides between this and a cancellation. It also bars this host, so that the source
+// cannot reconnect and take the disk back before the destination has claimed it.
+Task<> Attachments::give_way(pb::DetachOrder order) {
+  const uint64_t migration = order.migration();
+  const std::shared_ptr<Attachment> attachment = co_await visited(order.disk(), migration);
+  ++attachment->giving_way;
+  const Result<> barred = co_await attempt(attachment->disk->amend([&](pb::Disk& record) {
+    if (!is_pending(record, migration)) throw migration_over(record);
+    meta::check_not_withdrawn(record, withdrawals_of(order));
+    meta::bar(record, context_.host);
+  }));
+  --attachment->giving_way;
+  attachment->clients_changed.notify_all();
+  unwrap(barred);
+  if (!attachment->serving()) {
+    co_await attachment->removed.get();
+    co_return attachment->disk->end_term();
+  }
+  probe("host.gave_way");
+  attachment->yielded = true;
+  attachment->revoked.set();
+  co_await attachment->disk->detach();
+}
+
+Task<> Attachments::detach(pb::DetachOrder order) {
+  if (order.migration() != 0) co_return co_await give_way(std::move(order));
+  const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
+  disk::Disk& disk = *attachment->disk;
+  if ((order.force() || order.has_withdrawals()) && order.term() != disk.record().term()) {
+    throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
+  }
+  const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
+  const auto refused = [&] { return connected() && !order.force(); };
+  const Time deadline = context_.env.now() + kClientGrace;
+  while (refused() && co_await attachment->clients_changed.wait_until(deadline)) {
+  }
+  if (refused()) {
+    // The refusal must not come from an owner that has been replaced without knowing it.
+    co_await disk.refresh();
+    throw in_use(disk.record(), order);
+  }
+  // Before the client is cut off: if this commit failed after that, the next try would see none.
+  const bool evicts = (connected() || attachment->awaits_client) && attachment->serving();
+  if (evicts) {
+    probe("host.evicting");
+    const auto evict = connected() && order.bar() ? meta::bar : meta::displace;
+    co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); },
+                        meta::era_of(order));
+  }
+  if (!attachment->serving()) {
+    co_await attachment->removed.get();
+    if (evicts) disk.end_term();
+    throw Error(Code::kStale, "the disk is no longer attached to {}", context_.host);
+  }
+  attachment->revoked.set();
+  while (attachment->clients > 0) co_await attachment->clients_changed.wait();
+  const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  if (evicts) disk.end_term();
+  if (!disk.has_ended()) {
+    probe("host.detach_called_off");
+    attachment->serve_again();
+  }
+  unwrap(done);
+}
+
+Task<> Attachments::keep_reclaiming() {
+  for (;;) {
+    co_await reclaim();
+    co_await context_.env.sleep(kReclaimEvery);
+  }
+}
+
+Task<> Attachments::reclaim() {
+  Result<std::vector<meta::Versioned<pb::DiskRef>>> refs;
+  do {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    refs = co_await attempt(reader.list(meta::owned_by(context_.host)));
+  } while (!refs && refs.error().code() == Code::kStale);
+  if (!refs) {
+    spdlog::error("cannot list the disks of this host's last run: {}", refs.error().what());
+    co_return;
+  }
+  std::vector<Task<>> takeovers;
+  for (const auto& ref : *refs) {
+    if (ref.record.owner_session() == context_.session) continue;
+    takeovers.push_back(take_back(ref.record.disk(), ref.record.owner_session()));
+  }
+  co_await run_all(context_.env, std::move(takeovers), kReclaimsAtOnce);
+}
+
+Task<> Attachments::take_back(DiskId disk, SessionId from) {
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(from);
+  co_await attempt(attach(order));
+}
+
+Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> call) {
+  const Promise<> done;
+  tasks_.spawn(keeping(std::move(attachment), relay(std::move(call), done)));
+  co_await done.get();
+}
+
+// The whole life of an attachment.
+Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order,
+                         Promise<> unwanted) {
+  std::optional<Error> why;
+  try {
+    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, unwanted));
+    co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
+    attachment->opened.set();
+    why = co_await attachment->disk->ended();
+    if (why->code() != Code::kStale) spdlog::warn("{}", why->what());
+  } catch (const Error& error) {
+    why = error;
+    attachment->opened.fail(error);
+  }
+  held_.erase(order.disk());
+  attachment->revoked.set();
+  attachment->removed.set();
+  if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
+}
+
+Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted) {
+  Asking asking{.unwanted = std::move(unwanted)};
+  for (bool may_have_claimed = false;;) {
+    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, asking));
+    if (claim && *claim) co_return std::move(**claim);
+    if (!claim && claim.error().code() != Code::kUndecided) {
+      if (std::exchange(asking.unanswered, 0) > 0) {
+        if (!co_await meta::withdraw_requests(context_.meta, order.disk())) continue;
+      }
+      throw may_have_claimed && is_operators(order) ? left_open(claim.error()) : claim.error();
+    }
+    if (!claim) may_have_claimed = true;
+    co_await context_.env.sleep(kRetryPause);
+  }
+}
+
+// Gives nothing if the disk's record must be read again.
+Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order,
+                                                             Asking& asking) {
+  co_await context_.links.wait_for_log_set();
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  auto seen = co_await reader.get(meta::disks() / order.disk());
+  if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
+  const pb::Disk& disk = seen->record;
+
+  co_await meta::check_era(reader, meta::era_of(order));
+  if (order.has_unbar_before()) meta::check_may_unbar(disk, context_.host, order.unbar_before());
+  const bool mine = disk.owner_session() == context_.session;
+  const bool moved = order.take_from() != disk.owner_session() ||
+                     (order.has_term() && order.term() != disk.term());
+  if (order.take_from() != 0 && moved && !mine) {
+    throw Error(Code::kStale, "disk {} has changed hands", disk.name());
+  }
+  if (disk.owner() == context_.host) {
+    const auto registered = co_await reader.get(meta::hosts() / context_.host);
+    if (registered && registered->record.session() != context_.session) {
+      throw Error(Code::kBusy, "another process has started as {}", context_.host);
+    }
+  } else if (!disk.owner().empty() && order.take_from() == 0) {
+    if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
+      co_return std::nullopt;
+  }
+  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before(),
+                                 meta::era_of(order));
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,55 @@
+// The disks that this host owns, and how it gets and gives them up. Owned by the host's thread.
+#pragma once
+
+#include <map>
+
+#include "host/role/attachment.h"
+#include "host/role/handover.h"
+#include "protocol/cluster/uplink.h"
+#include "protocol/control/host.pb.h"
+
+namespace millpond::host {
+
+class Attachments {
+ public:
+  Attachments(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
+      : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
+
+  size_t size() const { return held_.size(); }
+  void add_figures(pb::Figures& figures) const;
+  // Null unless the disk is serving here.
+  std::shared_ptr<Attachment> find(DiskId disk) const;
+  std::shared_ptr<Attachment> find(const std::string& name) const;
+
+  // Gives the disk, serving. The work goes on if the caller is cancelled. Once `unwanted` is set,
+  // no owner is asked to give way to this order's migration, which would cut its VM off for nobody.
+  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Promise<> unwanted = {});
+  // As attach, but throws kStale unless the metadata names this host as the owner.
+  Task<std::shared_ptr<Attachment>> owned(DiskId disk);
+  Task<> detach(pb::DetachOrder order);
+  // As owned, but throws kBusy unless the disk admits the clients of `migration`.
+  Task<std::shared_ptr<Attachment>> visited(DiskId disk, uint64_t migration);
+
+  // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
+  // them sent may be applied at any later time.
+  Task<> keep_reclaiming();
+
+  // Runs a call on an attachment's disk to its end, even if the caller is cancelled.
+  Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
+
+ private:
+  Task<> give_way(pb::DetachOrder order);
+  Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Promise<> unwanted);
+  Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
+  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking);
+  Task<> reclaim();
+  Task<> take_back(DiskId disk, SessionId from);
+
+  rpc::Network& network_;
+  cluster::Uplink& uplink_;
+  disk::Context& context_;
+  std::map<DiskId, std::shared_ptr<Attachment>> held_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::host

@@ -1,0 +1,30 @@
+// The host role: serves disks over NBD. It keeps nothing durable.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "host/nbd/server.h"
+#include "runtime/base/units.h"
+#include "runtime/io/sync.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::host {
+
+struct Options {
+  std::string name;
+  std::vector<std::string> managers;
+  std::string address;  // for managers and other hosts
+  std::string socket;   // for NBD clients
+  std::string socket_group;
+  std::string remote_address;  // for NBD clients on other machines, or empty
+  std::string remote_key_file;
+  nbd::StartTls start_tls;  // with that key
+  uint64_t memory_bytes = kGiB;
+  uint64_t destage_pace = 0;  // in bytes a second to each node; 0 for no limit
+};
+
+// Runs until `stop` is set, then finishes the requests in flight and returns.
+Task<> serve(rpc::Network& network, Options options, Promise<> stop);
+
+}  // namespace millpond::host

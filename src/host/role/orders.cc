@@ -1,0 +1,112 @@
+#include "host/role/orders.h"
+
+#include <limits>
+
+#include "host/role/visit.h"
+#include "protocol/control/host_methods.h"
+#include "protocol/meta/barring.h"
+#include "runtime/base/outcome.h"
+#include "storage/cleaner/rewrite.h"
+
+namespace millpond::host {
+namespace {
+
+// To whoever gives an order, an owner that has just lost the disk is merely the wrong host.
+template <class Reply>
+Task<Reply> as_owner(Task<Reply> work) {
+  try {
+    co_return co_await work;
+  } catch (const Error& error) {
+    if (error.code() != Code::kFenced) throw;
+    throw Error(Code::kStale, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+Orders::Orders(disk::Context& context, Attachments& attachments, Exports& exports)
+    : context_(context),
+      attachments_(attachments),
+      exports_(exports),
+      cuts_(context.env, attachments) {
+  const auto handle = [this](auto method, auto handler) {
+    router_.on(method, [this, handler](auto order) {
+      return as_owner((this->*handler)(std::move(order)));
+    });
+  };
+  handle(control::kAttach, &Orders::attach);
+  handle(control::kDetach, &Orders::detach);
+  handle(control::kSnapshot, &Orders::snapshot);
+  handle(cleaner::kClean, &Orders::clean);
+  handle(control::kRefresh, &Orders::refresh);
+  handle(control::kForgetName, &Orders::forget_name);
+  router_.on(control::kCut,
+             [this](pb::CutOrder order) { return as_owner(cuts_.take_step(std::move(order))); });
+  router_.on(control::kVisitRead, [this](pb::VisitOrder order) {
+    return as_owner(read_for_visitor(attachments_, std::move(order)));
+  });
+  router_.on(control::kVisitAllocation, [this](pb::VisitOrder order) {
+    return as_owner(allocation_for_visitor(attachments_, std::move(order)));
+  });
+}
+
+Task<pb::Done> Orders::attach(pb::AttachOrder order) {
+  // The disk may only seem to be here, if this host has been out of touch.
+  if (const std::shared_ptr<Attachment> held = attachments_.find(order.disk())) {
+    co_await attempt(held->disk->refresh());
+  }
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
+  if (order.has_unbar_before() && meta::is_barred(attachment->disk->record(), context_.host)) {
+    try {
+      meta::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
+    } catch (const Error& error) {
+      // It may be this order that brought the disk here.
+      throw left_open(error);
+    }
+    co_await attachment->disk->amend(
+        [this](pb::Disk& record) { meta::reinstate(record, context_.host); }, meta::era_of(order));
+  }
+  co_return {};
+}
+
+Task<pb::Done> Orders::detach(pb::DetachOrder order) {
+  co_await attachments_.detach(std::move(order));
+  co_return {};
+}
+
+Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+  Time cut_by = kNever;
+  if (order.has_cut_by_ns()) {
+    cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
+  }
+  co_await attachment->disk->snapshot(order.name(), order.intent(), order.temporary(),
+                                      meta::era_of(order), cut_by);
+  co_return {};
+}
+
+Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
+  const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
+  if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  co_return co_await attachment->disk->clean(std::move(order));
+}
+
+Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
+  exports_.recheck_snapshots();
+  if (const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk())) {
+    co_await attempt(attachment->disk->refresh());
+  }
+  co_return {};
+}
+
+Task<pb::Done> Orders::forget_name(pb::RenameOrder order) {
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  co_await meta::check_era(reader, meta::era_of(order));
+  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+  Revision& through = attachment->doubtful_names[order.name()];
+  through = order.has_revision() ? std::max<Revision>(through, order.revision())
+                                 : std::numeric_limits<Revision>::max();
+  co_return {};
+}
+
+}  // namespace millpond::host

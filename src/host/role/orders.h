@@ -1,0 +1,30 @@
+// Carries out what managers and other hosts ask of this one.
+#pragma once
+
+#include "host/role/exports.h"
+#include "host/role/shared_cuts.h"
+
+namespace millpond::host {
+
+class Orders {
+ public:
+  Orders(disk::Context& context, Attachments& attachments, Exports& exports);
+
+  rpc::Router& router() { return router_; }
+
+ private:
+  Task<pb::Done> attach(pb::AttachOrder order);
+  Task<pb::Done> detach(pb::DetachOrder order);
+  Task<pb::Done> snapshot(pb::SnapshotOrder order);
+  Task<pb::Cleaned> clean(pb::Cleaning order);
+  Task<pb::Done> refresh(pb::RefreshOrder order);
+  Task<pb::Done> forget_name(pb::RenameOrder order);
+
+  disk::Context& context_;
+  Attachments& attachments_;
+  Exports& exports_;
+  SharedCuts cuts_;
+  rpc::Router router_;
+};
+
+}  // namespace millpond::host

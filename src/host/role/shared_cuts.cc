@@ -1,0 +1,56 @@
+#include "host/role/shared_cuts.h"
+
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+Error given_up() { return {Code::kStale, "the disk has stopped waiting for the snapshot"}; }
+
+}  // namespace
+
+Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
+  if (order.step() == pb::CutOrder::OPEN) {
+    co_await attachments_.owned(order.disk());
+    co_return {};
+  }
+  const Key key{order.attempt(), order.disk()};
+  if (order.step() == pb::CutOrder::LOCK) {
+    std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+    if (parts_.try_emplace(key, attachment->disk->record().term()).second) {
+      tasks_.spawn(take_part(key, std::move(attachment)));
+    }
+  }
+  const auto found = parts_.find(key);
+  if (found == parts_.end()) throw given_up();
+  const auto [term, cut] = found->second;
+
+  pb::CutReply reply;
+  switch (order.step()) {
+    case pb::CutOrder::LOCK:
+      co_await cut.locked.get();
+      break;
+    case pb::CutOrder::PAUSE:
+      if (order.term() != term) throw Error(Code::kStale, "the disk has changed hands");
+      cut.pause.set();
+      co_await cut.paused.get();
+      break;
+    case pb::CutOrder::RESUME:
+      cut.resume.set();
+      reply.set_through(co_await cut.resumed.get());
+      break;
+    default:
+      cut.end.set();
+      cut.abandon(given_up());
+  }
+  co_return reply;
+}
+
+Task<> SharedCuts::take_part(Key key, std::shared_ptr<Attachment> attachment) {
+  const disk::SharedCut cut = parts_.at(key).cut;
+  if (!co_await attempt(attachment->disk->share_cut(cut))) probe("host.shared_cut_abandoned");
+  cut.abandon(given_up());
+  parts_.erase(key);
+}
+
+}  // namespace millpond::host

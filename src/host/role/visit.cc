@@ -1,0 +1,141 @@
+#include "host/role/visit.h"
+
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+// Short at first, since the owner may be frozen, and then longer, since it may be throttling.
+constexpr Duration kLeastPatience = 1s;
+constexpr Duration kMostPatience = 1min;
+constexpr Duration kLeastPause = 5ms;
+constexpr Duration kMostPause = 200ms;
+
+}  // namespace
+
+Visit::Visit(rpc::Network& network, meta::Client meta, Attachments& attachments,
+             const pb::Disk& disk, Arrive arrive)
+    : network_(network),
+      meta_(meta),
+      attachments_(attachments),
+      disk_(disk.id()),
+      migration_(disk.migration().id()),
+      size_(disk.size()),
+      arrive_(std::move(arrive)) {}
+
+// Empty if there is none yet.
+Task<std::string> Visit::find_owner() {
+  meta::Reader reader(meta_, meta::Urgency::kUrgent);
+  const auto disk = co_await reader.get(meta::disks() / disk_);
+  if (!disk) throw Error(Code::kNotFound, "the disk has been removed");
+  if (const auto owner = co_await reader.get(meta::hosts() / disk->record.owner())) {
+    co_return owner->record.address();
+  }
+  if (!is_pending(disk->record, migration_)) throw migration_over(disk->record);
+  // With no client here, the source can still have it back by asking.
+  probe("host.visited_unowned_disk");
+  pb::AttachOrder order;
+  order.set_disk(disk_);
+  co_await attempt(attachments_.attach(order));
+  co_return "";
+}
+
+template <class Reply>
+Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t offset,
+                             uint64_t length) {
+  Env& env = network_.env();
+  pb::VisitOrder order;
+  order.set_disk(disk_);
+  order.set_migration(migration_);
+  order.set_offset(offset);
+  order.set_length(length);
+  Duration patience = kLeastPatience;
+  for (Duration pause = kLeastPause;; pause = std::min(2 * pause, kMostPause)) {
+    if (owner_.empty()) owner_ = co_await find_owner();
+    if (!owner_.empty()) {
+      const Time deadline = env.now() + patience;
+      Result<Reply> reply = co_await attempt(network_.peer(owner_).call(method, order, patience));
+      const Code code = reply ? Code{} : reply.error().code();
+      if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided) {
+        co_return unwrap(std::move(reply));
+      }
+      probe("host.visitor_lost_owner");
+      owner_.clear();
+      if (env.now() >= deadline) patience = std::min(2 * patience, kMostPatience);
+    }
+    co_await env.sleep(pause);
+  }
+}
+
+Task<Rope> Visit::read(uint64_t offset, uint32_t length) {
+  if (client_) co_return co_await client_->read(offset, length);
+  const pb::VisitData reply = co_await ask_owner(control::kVisitRead, offset, length);
+  co_return Rope{Bytes::copy(reply.data())};
+}
+
+Task<std::vector<nbd::Run>> Visit::allocation(uint64_t offset, uint64_t length) {
+  if (client_) co_return co_await client_->allocation(offset, length);
+  const pb::VisitRuns reply = co_await ask_owner(control::kVisitAllocation, offset, length);
+  std::vector<nbd::Run> runs;
+  for (const pb::VisitRuns::Run& run : reply.runs()) runs.push_back({run.length(), run.hole()});
+  co_return runs;
+}
+
+Task<> Visit::arrive() {
+  const Semaphore::Permit turn = co_await arriving_.acquire();
+  if (!client_ && !gone_.settled()) {
+    Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_(gone_));
+    // Whatever the cause, it closes the connection, and the client is told when it reconnects.
+    if (!client) throw Error(Code::kBusy, "{}", client.error().what());
+    if (!gone_.settled()) {
+      client_ = std::move(*client);
+      arrived_.set();
+    }
+  }
+  // The next connection does not wait for a visitor, so this write could land after its successors.
+  if (!client_) throw Error(Code::kUnavailable, "the client left while its disk was on its way");
+}
+
+Task<> Visit::write(uint64_t offset, Bytes data) {
+  if (!client_) co_await arrive();
+  co_await client_->write(offset, std::move(data));
+}
+
+Task<> Visit::zero(uint64_t offset, uint64_t length) {
+  if (!client_) co_await arrive();
+  co_await client_->zero(offset, length);
+}
+
+Task<> Visit::revoked() {
+  co_await arrived_.get();
+  co_await client_->revoked();
+}
+
+void Visit::disconnected(bool cut_off) {
+  gone_.set();
+  if (client_) client_->disconnected(cut_off);
+}
+
+Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {
+  const auto attachment = co_await attachments.visited(order.disk(), order.migration());
+  probe("host.read_for_visitor");
+  pb::VisitData reply;
+  for (const Bytes& piece : co_await attachment->disk->read(order.offset(), order.length())) {
+    reply.mutable_data()->append(piece.text());
+  }
+  co_return reply;
+}
+
+Task<pb::VisitRuns> allocation_for_visitor(Attachments& attachments, pb::VisitOrder order) {
+  const auto attachment = co_await attachments.visited(order.disk(), order.migration());
+  pb::VisitRuns reply;
+  for (const nbd::Run& run :
+       co_await attachment->disk->allocation(order.offset(), order.length())) {
+    pb::VisitRuns::Run& added = *reply.add_runs();
+    added.set_length(run.length);
+    added.set_hole(run.hole);
+  }
+  co_return reply;
+}
+
+}  // namespace millpond::host

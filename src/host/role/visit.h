@@ -1,0 +1,56 @@
+// One NBD client's hold on a disk that is migrating to this host.
+//
+// Nothing in NBD marks the moment at which a VM moves: the destination connects and reads while the
+// source still runs. So a visitor's reads go to the owner, whoever that is, and it is not counted
+// as a client. Its first write has the owner give way, and makes it an ordinary client here.
+#pragma once
+
+#include "host/nbd/export.h"
+#include "host/role/attachments.h"
+#include "protocol/control/host_methods.h"
+
+namespace millpond::host {
+
+class Visit : public nbd::Export {
+ public:
+  // Brings the disk to this host, and gives a client's hold on it.
+  using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>(Promise<> unwanted)>;
+
+  Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
+        Arrive arrive);
+
+  nbd::ExportInfo info() const override { return {.size = size_, .id = disk_}; }
+  Task<Rope> read(uint64_t offset, uint32_t length) override;
+  Task<> write(uint64_t offset, Bytes data) override;
+  Task<> zero(uint64_t offset, uint64_t length) override;
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
+  Task<> revoked() override;
+  void disconnected(bool cut_off) override;
+
+ private:
+  template <class Reply>
+  Task<Reply> ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t offset,
+                        uint64_t length);
+  Task<std::string> find_owner();
+  Task<> arrive();
+
+  rpc::Network& network_;
+  const meta::Client meta_;
+  Attachments& attachments_;
+  const DiskId disk_;
+  const uint64_t migration_;
+  const uint64_t size_;
+  const Arrive arrive_;
+
+  std::string owner_;  // its address, or empty if it must be looked up
+  Semaphore arriving_;
+  Promise<> arrived_;
+  std::unique_ptr<nbd::Export> client_;  // set before `arrived_`
+  Promise<> gone_;
+};
+
+// The owner's side.
+Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order);
+Task<pb::VisitRuns> allocation_for_visitor(Attachments& attachments, pb::VisitOrder order);
+
+}  // namespace millpond::host

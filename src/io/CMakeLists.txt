@@ -1,1 +1,0 @@
-millpond_library(io base absl::btree)

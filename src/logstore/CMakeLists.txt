@@ -1,1 +1,0 @@
-millpond_library(logstore log admission absl::btree absl::flat_hash_map)

@@ -1,1 +1,0 @@
-millpond_library(manager admin admission cleaner cluster control repair)

@@ -1,0 +1,84 @@
+// The last step of importing a backup, and the only one that touches the disk it is for.
+#include "manager/commands/commands.h"
+
+namespace millpond::manager {
+namespace {
+
+// Gives the base's layer, having made sure that giving `disk` new contents discards nothing.
+Task<LayerId> require_at_base(meta::Reader& reader, const pb::AdoptRequest& request, pb::Disk disk,
+                              pb::Layer top) {
+  const meta::Path path = parse_snapshot_path(request.base());
+  const pb::Disk source = (co_await meta::find_disk(reader, path.disk)).record;
+  const pb::Snapshot base = (co_await meta::find_snapshot(reader, source, path.snapshot)).record;
+  if (meta::identity_of(base) != request.base_identity()) {
+    throw Error(Code::kInvalid, "{} is not the snapshot that the backup is based on",
+                request.base());
+  }
+  if (top.parent() != base.layer() || !top.map().empty() || disk.size() != base.size()) {
+    throw Error(Code::kBusy,
+                "disk {0} has changed since {1}, and the backup would replace that. To let it, run "
+                "`millpond disk reset {0} --to {1}` first",
+                disk.name(), request.base());
+  }
+  co_return base.layer();
+}
+
+Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const meta::Path& path,
+                     std::optional<pb::Disk> target, std::optional<pb::Disk> staged) {
+  meta::Reader reader(context.meta);
+  const uint64_t intent = request.intent().id();
+  // With no target, the staged disk itself takes the name.
+  const pb::Disk seen = target ? *target : *staged;
+  if (co_await has_taken(reader, intent, seen, path.snapshot)) co_return true;
+  auto [disk, revision] = co_await reread(reader, seen);
+  const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
+  if (staged) require_made_by(source, request.staged(), request.made_by());
+  if (!disk.owner().empty() || !source.owner().empty()) {
+    co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
+    co_return false;
+  }
+
+  meta::Transaction transaction(context.meta);
+  const meta::Versioned<pb::Layer> contents = co_await read_layer(reader, source.layer());
+  if (target) {
+    const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
+    const LayerId base = co_await require_at_base(reader, request, disk, top.record);
+    if (!staged) co_return true;
+    if (source.id() == disk.id() || contents.record.parent() != base) {
+      throw Error(Code::kInvalid, "disk {} is not a new clone of {}", source.name(),
+                  request.base());
+    }
+    finish_layer(transaction, top);
+    transaction.expect(meta::disks() / source.id(), source_revision);
+    transaction.erase(meta::disks() / source.id());
+  } else {
+    if (co_await reader.get(meta::disk_names() / path.disk)) throw meta::disk_exists(path.disk);
+    meta::take_name(transaction, path.disk, disk.id());
+    disk.set_name(path.disk);
+  }
+  meta::give_up_name(transaction, source);
+  disk.set_size(source.size());
+  if (target) shut_out_former_clients(disk);
+  meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,
+                     request.identity());
+  finish_layer(transaction, contents);
+  transaction.expect(meta::disks() / disk.id(), revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+}  // namespace
+
+Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request) {
+  const meta::Path path = parse_snapshot_path(request.snapshot());
+  std::optional<pb::Disk> target;
+  std::optional<pb::Disk> staged;
+  if (!request.base().empty()) target = co_await resolve(context, request.intent(), path.disk);
+  if (!target || !request.staged().empty()) {
+    staged = co_await resolve(context, request.intent(), request.staged());
+  }
+  co_await converge(context, [&] { return try_adopt(context, request, path, target, staged); });
+  co_return {};
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,54 @@
+// Operators' commands. protocol/admin/methods.h says what each does.
+//
+// Any of them may arrive twice, at two managers at once, or long after its sender gave up. So each
+// acts on the ids that its names had at the intent's revision, and knows its own work by the
+// intent's id. See era.h for attempts that were abandoned.
+#pragma once
+
+#include "manager/commands/converge.h"
+#include "manager/commands/lookup.h"
+#include "manager/commands/release.h"
+
+namespace millpond::manager {
+
+// creation.cc
+Task<pb::AdminDone> create_disk(Context& context, pb::CreateDiskRequest request);
+Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request);
+
+// disks.cc
+Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request);
+Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request);
+Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request);
+Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request);
+
+// attachments.cc
+Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request);
+Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request);
+Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request);
+Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request);
+
+// snapshots.cc
+Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest request);
+Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request);
+Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request);
+Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request);
+
+// group_snapshot.cc
+Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request);
+
+// adoption.cc
+Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request);
+
+// listing.cc
+Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request);
+Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request);
+Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest request);
+
+// members.cc
+Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request);
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest request);
+
+}  // namespace millpond::manager

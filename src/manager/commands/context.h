@@ -1,0 +1,36 @@
+// What operators' commands work with. All of it belongs to the manager's thread, and outlives them.
+#pragma once
+
+#include "manager/membership/hosts.h"
+#include "manager/membership/overview.h"
+#include "protocol/admin/admin.pb.h"
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/era.h"
+#include "storage/cleaner/cleaner.h"
+
+namespace millpond::manager {
+
+inline constexpr Duration kOperatorPatience = 3s;
+
+// One attempt at a command that changes something.
+struct Attempt {
+  meta::Era era;
+  Time cut_by = kNever;  // see manager/commands/orders.h
+  // An order went unanswered. Nothing may be concluded until the client has ended the era.
+  bool in_doubt = false;
+};
+
+struct Context {
+  rpc::Network& network;
+  meta::Client meta;  // gives up within seconds, since an operator is waiting
+  Roster& roster;
+  const Liveness& liveness;
+  Overview& overview;
+  Hosts& hosts;
+  cleaner::Cleaner& cleaner;
+  Attempt attempt = {};
+
+  Env& env() const { return meta.env; }
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,128 @@
+// Changes to a disk's own record, and its removal.
+#include "manager/commands/commands.h"
+#include "manager/commands/orders.h"
+
+namespace millpond::manager {
+namespace {
+
+// Changes the record, and returns whether anything is left to commit.
+using Edit = std::function<bool(pb::Disk&)>;
+
+Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
+  meta::Reader reader(context.meta);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
+  disk = present.record;
+  if (!edit(disk)) co_return true;
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::disks() / disk.id(), present.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+// For the fields that others may change under an owner.
+Task<pb::Disk> edit_disk(Context& context, pb::Disk disk, Edit edit) {
+  co_await converge(context, [&] { return try_edit(context, disk, edit); });
+  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
+  co_return disk;
+}
+
+[[noreturn]] void refuse_overtaken(const pb::Disk& disk) {
+  throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
+              disk.name());
+}
+
+Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest& request) {
+  meta::Reader reader(context.meta);
+  const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
+  if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
+  disk = present.record;
+  if (disk.name() == request.new_name()) co_return true;
+  if (disk.name() != request.name()) refuse_overtaken(disk);
+  require_made_by(disk, request.name(), request.made_by());
+  // An owner that is cut off opens disks by the names that it remembers, and this one may be
+  // reused.
+  if (!disk.owner().empty() && disk.loss().empty()) {
+    if (co_await rescue(context, disk)) co_return false;
+    pb::RenameOrder order;
+    order.set_disk(disk.id());
+    order.set_name(request.name());
+    order.set_revision(present.revision);
+    co_await give_order(context, disk.owner(), control::kForgetName, order, Effect::kPreparatory);
+  }
+  meta::Transaction transaction(context.meta);
+  meta::give_up_name(transaction, disk);
+  meta::take_name(transaction, request.new_name(), disk.id());
+  disk.set_name(request.new_name());
+  transaction.expect(meta::disks() / disk.id(), present.revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by) {
+  meta::Reader reader(context.meta);
+  const auto present = co_await reader.get(meta::disks() / seen.id());
+  if (!present) co_return true;
+  require_made_by(present->record, seen.name(), made_by);
+  co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta));
+}
+
+}  // namespace
+
+Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
+  const std::vector names = to_vector(request.names());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+    return converge(context, [&, seen = unwrap(disks[i])] {
+      return try_remove(context, seen, request.made_by());
+    });
+  });
+}
+
+Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
+  meta::check_size(request.size());
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  if (request.size() < seen.size()) {
+    throw Error(Code::kInvalid, "disk {} has {} bytes, and disks only grow", seen.name(),
+                seen.size());
+  }
+  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
+    if (disk.size() >= request.size()) return false;
+    if (disk.intent() != seen.intent()) refuse_overtaken(disk);
+    disk.set_size(request.size());
+    return true;
+  });
+  co_return {};
+}
+
+Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request) {
+  meta::check_name(request.new_name());
+  pb::Disk disk = co_await resolve(context, request.intent(), request.name());
+  co_await converge(context, [&] { return try_rename(context, disk, request); });
+  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
+  co_return {};
+}
+
+Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
+  constexpr uint32_t kMaxWeight = 1000;
+  if (request.weight() > kMaxWeight) {
+    throw Error(Code::kInvalid, "a weight is at most {}", kMaxWeight);
+  }
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  pb::Limits wanted = seen.limits();
+  if (request.has_weight()) wanted.set_weight(request.weight());
+  if (request.has_operations_per_second()) {
+    wanted.set_operations_per_second(request.operations_per_second());
+  }
+  if (request.has_bytes_per_second()) wanted.set_bytes_per_second(request.bytes_per_second());
+  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
+    const std::string present = disk.limits().SerializeAsString();
+    if (present == wanted.SerializeAsString()) return false;
+    if (present != seen.limits().SerializeAsString()) refuse_overtaken(disk);
+    *disk.mutable_limits() = wanted;
+    return true;
+  });
+  co_return wanted;
+}
+
+}  // namespace millpond::manager

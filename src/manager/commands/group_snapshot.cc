@@ -1,0 +1,163 @@
+// A snapshot of several disks at one instant.
+//
+// Their owners all stop committing, then all pause writes, then all resume and say where they were.
+// The manager commits every cut in one transaction, so its death leaves all the snapshots or none.
+// host/disk/shared_cut.h is the owners' side.
+#include <ranges>
+
+#include "manager/commands/commands.h"
+#include "manager/commands/orders.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::manager {
+namespace {
+
+// Each disk is at most four puts of the one commit.
+constexpr int kMostDisks = 24;
+static_assert(4 * kMostDisks < meta::kMaxOperations);
+// One disk that cannot pause must not have the others paused again and again.
+constexpr int kMostPauses = 4;
+constexpr Duration kStepTimeout = 2s;
+
+class GroupSnapshot {
+ public:
+  struct Member {
+    std::string snapshot;
+    meta::Versioned<pb::Disk> disk;
+    meta::Versioned<pb::Layer> top;
+    std::string locked_at;  // a host, or empty
+    Seq through = 0;
+  };
+
+  GroupSnapshot(Context& context, uint64_t intent, std::vector<Member> members)
+      : context_(context), intent_(intent), members_(std::move(members)) {}
+
+  Task<bool> try_once() {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    for (Member& member : members_) {
+      if (co_await has_taken(reader, intent_, member.disk.record, member.snapshot)) co_return true;
+    }
+    for (Member& member : members_) {
+      member.disk = co_await reread(reader, member.disk.record);
+      const pb::Disk& disk = member.disk.record;
+      if (!disk.owner().empty() && co_await rescue(context_, disk)) co_return false;
+    }
+    attempt_ = meta::new_id(context_.env());
+    const Result<bool> taken = co_await attempt(take());
+    co_await run_on_locked([this](Member& member) { return release(member); });
+    co_return unwrap(taken);
+  }
+
+ private:
+  Task<bool> take() {
+    // A clone opens only once its parent is destaged, which a lock on the parent would hold up.
+    co_await wait_until_open();
+    // One at a time and in order, so that two commands cannot each hold what the other wants.
+    for (Member& member : members_) {
+      member.locked_at = member.disk.record.owner();
+      if (!member.locked_at.empty()) co_await step(member, pb::CutOrder::LOCK);
+    }
+    // Before the pause: the commit then proves that disks with no owner had none throughout.
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    for (Member& member : members_) {
+      member.disk = co_await reread(reader, member.disk.record);
+      if (member.disk.record.owner() != member.locked_at) co_return false;
+      member.top = co_await read_layer(reader, member.disk.record.layer());
+    }
+    if (++pauses_ > kMostPauses) {
+      throw Error(Code::kBusy,
+                  "no snapshot was taken, because the disks' writes could not be paused together; "
+                  "see `millpond status`, and try again");
+    }
+    for (const pb::CutOrder::Step next : {pb::CutOrder::PAUSE, pb::CutOrder::RESUME}) {
+      co_await run_on_locked([this, next](Member& member) { return step(member, next); });
+    }
+    check_cut_in_time(context_);
+    co_return co_await commit();
+  }
+
+  Task<> wait_until_open() {
+    std::vector<Task<>> tasks;
+    for (Member& member : members_) {
+      if (!member.disk.record.owner().empty()) tasks.push_back(step(member, pb::CutOrder::OPEN));
+    }
+    return run_all(context_.env(), std::move(tasks));
+  }
+
+  Task<bool> commit() {
+    meta::Transaction transaction(context_.meta, meta::Urgency::kUrgent);
+    for (const Member& member : members_) {
+      pb::Disk disk = member.disk.record;
+      const pb::Layer& top = member.top.record;
+      transaction.expect(meta::disks() / disk.id(), member.disk.revision);
+      if (member.locked_at.empty()) {
+        finish_layer(transaction, member.top);
+      } else {
+        pb::Cut& cut = *disk.add_cuts();
+        cut.set_layer(top.id());
+        cut.set_through(member.through);
+        transaction.expect(meta::layers() / top.id(), member.top.revision);
+      }
+      meta::add_snapshot(context_.env(), transaction, disk, top, member.snapshot, intent_);
+      transaction.put(meta::disks() / disk.id(), disk);
+    }
+    const bool applied = (co_await transaction.commit()).has_value();
+    if (!applied) probe("manager.group_snapshot_overtaken");
+    co_return applied;
+  }
+
+  Task<> run_on_locked(const std::function<Task<>(Member&)>& work) {
+    std::vector<Task<>> tasks;
+    for (Member& member : members_) {
+      if (!member.locked_at.empty()) tasks.push_back(work(member));
+    }
+    return run_all(context_.env(), std::move(tasks));
+  }
+
+  Task<> step(Member& member, pb::CutOrder::Step step) {
+    pb::CutOrder order;
+    order.set_disk(member.disk.record.id());
+    order.set_attempt(attempt_);
+    order.set_step(step);
+    order.set_term(member.disk.record.term());
+    const std::string host =
+        step == pb::CutOrder::OPEN ? member.disk.record.owner() : member.locked_at;
+    member.through = (co_await with_timeout(context_.env(), kStepTimeout,
+                                            context_.hosts.ask(host, control::kCut, order)))
+                         .through();
+  }
+
+  // An owner that misses this stops waiting by itself.
+  Task<> release(Member& member) {
+    co_await attempt(step(member, pb::CutOrder::END));
+    member.locked_at.clear();
+  }
+
+  Context& context_;
+  const uint64_t intent_;
+  std::vector<Member> members_;  // by disk id
+  uint64_t attempt_ = 0;
+  int pauses_ = 0;
+};
+
+}  // namespace
+
+Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request) {
+  if (request.names().empty() || request.names_size() > kMostDisks) {
+    throw Error(Code::kInvalid, "one command takes snapshots of 1 to {} disks", kMostDisks);
+  }
+  std::map<DiskId, GroupSnapshot::Member> by_disk;
+  for (const std::string& name : request.names()) {
+    const meta::Path path = parse_snapshot_path(name);
+    const pb::Disk disk = co_await resolve(context, request.intent(), path.disk);
+    if (!by_disk.try_emplace(disk.id(), path.snapshot, meta::Versioned{disk}).second) {
+      throw Error(Code::kInvalid, "disk {} is named twice", path.disk);
+    }
+  }
+  const auto members = std::views::values(by_disk);
+  GroupSnapshot group(context, request.intent().id(), {members.begin(), members.end()});
+  co_await converge(context, [&] { return group.try_once(); });
+  co_return {};
+}
+
+}  // namespace millpond::manager

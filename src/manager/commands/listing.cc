@@ -1,0 +1,154 @@
+// Reports on disks and snapshots, each from one revision.
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "manager/commands/commands.h"
+
+namespace millpond::manager {
+namespace {
+
+// How much of the pool counts as each disk's and each snapshot's.
+class Usage {
+ public:
+  static Task<Usage> read(meta::Reader& reader) {
+    Usage usage;
+    co_await reader.scan<pb::Layer>(meta::layers(), [&](const pb::Layer& record) {
+      ++usage.layers_[record.parent()].children;
+      Layer& layer = usage.layers_[record.id()];
+      layer.parent = record.parent();
+      layer.bytes = record.data_blocks() * kBlockBytes;
+    });
+    co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+      usage.layers_[snapshot.layer()].named = true;
+      usage.snapshots_[snapshot.disk()].push_back(snapshot.layer());
+    });
+    co_return usage;
+  }
+
+  // With the nameless ancestors that are going to be merged into it.
+  uint64_t bytes_of(LayerId id) const {
+    uint64_t bytes = 0;
+    for (auto at = layers_.find(id); at != layers_.end() && at->first != 0;) {
+      bytes += at->second.bytes;
+      at = layers_.find(at->second.parent);
+      if (at != layers_.end() && (at->second.named || at->second.children != 1)) break;
+    }
+    return bytes;
+  }
+
+  std::span<const LayerId> snapshots_of(DiskId disk) const {
+    const auto found = snapshots_.find(disk);
+    return found == snapshots_.end() ? std::span<const LayerId>() : found->second;
+  }
+
+ private:
+  struct Layer {
+    LayerId parent = 0;
+    uint64_t bytes = 0;
+    uint32_t children = 0;
+    bool named = false;
+  };
+
+  absl::flat_hash_map<LayerId, Layer> layers_;
+  absl::flat_hash_map<DiskId, std::vector<LayerId>> snapshots_;
+};
+
+// What removing each would free. Maps are read for it, so while nodes are down it stays unknown.
+Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
+                                                           std::vector<LayerId> layers) {
+  auto bytes = co_await attempt(with_timeout(context.env(), kOperatorPatience,
+                                             context.cleaner.exclusive_bytes(std::move(layers))));
+  co_return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
+}
+
+pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage) {
+  pb::DiskInfo info;
+  info.set_name(disk.name());
+  info.set_id(disk.id());
+  info.set_size(disk.size());
+  info.set_parent(disk.origin());
+  info.set_owner(disk.owner());
+  info.set_created(disk.created());
+  if (disk.has_limits()) *info.mutable_limits() = disk.limits();
+  info.set_loss(disk.loss());
+  *info.mutable_barred() = disk.barred();
+  info.set_migrating_to(disk.migration().to());
+  uint64_t used = usage.bytes_of(disk.layer());
+  for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
+  info.set_used_bytes(used);
+  info.set_snapshots(usage.snapshots_of(disk.id()).size());
+  return info;
+}
+
+}  // namespace
+
+Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
+  meta::Reader reader(context.meta);
+  const Usage usage = co_await Usage::read(reader);
+  pb::DiskList list;
+  std::vector<LayerId> origins;
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (!disk.name().starts_with(request.prefix())) return;
+    *list.add_disks() = describe(disk, usage);
+    origins.push_back(disk.origin_layer());
+  });
+  const auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
+  for (int i = 0; i < list.disks_size(); ++i) {
+    if (paths.contains(origins[i])) list.mutable_disks(i)->set_parent(paths.at(origins[i]));
+  }
+  std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
+            [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
+  co_return list;
+}
+
+Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
+  meta::check_name(request.name());
+  meta::Reader reader(context.meta);
+  const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
+  Usage usage;
+  if (!request.brief()) usage = co_await Usage::read(reader);
+  pb::DiskInfo info = describe(disk, usage);
+  info.set_parent(co_await present_origin(reader, disk));
+  if (request.freed()) {
+    const auto freed = co_await exclusive_bytes(context, {disk.layer()});
+    if (freed) info.set_exclusive_bytes(freed->front());
+  }
+  co_return info;
+}
+
+Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest request) {
+  meta::check_name(request.name());
+  meta::Reader reader(context.meta);
+  const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
+  auto snapshots = co_await reader.list(meta::snapshots(disk.id()));
+  if (snapshots.empty()) co_return {};
+  std::ranges::sort(snapshots, {}, &meta::Versioned<pb::Snapshot>::revision);
+
+  std::vector<LayerId> layers;
+  layers.reserve(snapshots.size());
+  for (const auto& snapshot : snapshots) layers.push_back(snapshot.record.layer());
+  Usage usage;
+  absl::flat_hash_map<LayerId, uint32_t> clones;
+  if (!request.brief()) {
+    usage = co_await Usage::read(reader);
+    co_await reader.scan<pb::Disk>(meta::disks(),
+                                   [&](const pb::Disk& other) { ++clones[other.origin_layer()]; });
+  }
+  const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
+
+  pb::SnapshotList list;
+  for (const auto& [snapshot, revision] : snapshots) {
+    pb::SnapshotInfo& info = *list.add_snapshots();
+    info.set_name(snapshot.name());
+    info.set_size(snapshot.size());
+    info.set_identity(meta::identity_of(snapshot));
+    info.set_created(snapshot.created());
+    info.set_used_bytes(usage.bytes_of(snapshot.layer()));
+    info.set_clones(clones[snapshot.layer()]);
+    if (freed) info.set_exclusive_bytes((*freed)[list.snapshots_size() - 1]);
+  }
+  co_return list;
+}
+
+}  // namespace millpond::manager

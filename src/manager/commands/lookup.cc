@@ -1,0 +1,131 @@
+#include "manager/commands/lookup.h"
+
+namespace millpond::manager {
+
+Task<std::vector<Result<pb::Disk>>> resolve_all(Context& context, pb::Intent intent,
+                                                std::vector<std::string> names) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent, intent.revision());
+  std::vector<Result<pb::Disk>> disks(names.size());
+  std::vector<size_t> named;
+  std::vector<meta::Key<pb::DiskRef>> name_keys;
+  for (size_t i = 0; i < names.size(); ++i) {
+    try {
+      meta::check_name(names[i]);
+      named.push_back(i);
+      name_keys.push_back(meta::disk_names() / names[i]);
+    } catch (const Error& error) {
+      disks[i] = std::unexpected(error);
+    }
+  }
+  std::vector<meta::Key<pb::Disk>> disk_keys;
+  for (const auto& ref : co_await reader.get_all(std::move(name_keys))) {
+    disk_keys.push_back(meta::disks() / (ref ? ref->record.disk() : 0));
+  }
+  auto records = co_await reader.get_all(std::move(disk_keys));
+  for (size_t i = 0; i < named.size(); ++i) {
+    if (records[i]) {
+      disks[named[i]] = std::move(records[i]->record);
+    } else {
+      disks[named[i]] = std::unexpected(meta::no_such_disk(names[named[i]]));
+    }
+  }
+  co_return disks;
+}
+
+Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name) {
+  co_return unwrap((co_await resolve_all(context, std::move(intent), {std::move(name)})).front());
+}
+
+Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
+  auto present = co_await reader.get(meta::disks() / disk.id());
+  if (!present) throw meta::no_such_disk(disk.name());
+  co_return std::move(*present);
+}
+
+bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
+  return disk.intent() == intent && disk.name() == name;
+}
+
+void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
+  if (intent == 0 || is_made_by(disk, name, intent)) return;
+  throw Error(Code::kNotFound, "{} is no longer the disk that this command made", name);
+}
+
+Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer) {
+  auto record = co_await reader.get(meta::layers() / layer);
+  if (!record) throw Error(Code::kDamaged, "the record of layer {:016x} is missing", layer);
+  co_return std::move(*record);
+}
+
+Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader,
+                                                    std::set<LayerId> layers) {
+  layers.erase(0);
+  if (layers.empty()) co_return {};
+  std::vector<pb::Snapshot> snapshots;
+  std::vector<meta::Key<pb::Disk>> keys;
+  co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+    if (!layers.contains(snapshot.layer())) return;
+    snapshots.push_back(snapshot);
+    keys.push_back(meta::disks() / snapshot.disk());
+  });
+  const auto disks = co_await reader.get_all(std::move(keys));
+  std::map<LayerId, std::string> paths;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (disks[i]) paths[snapshots[i].layer()] = disks[i]->record.name() + "@" + snapshots[i].name();
+  }
+  co_return paths;
+}
+
+Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk) {
+  if (disk.origin().empty()) co_return "";
+  const meta::Path path = meta::parse_path(disk.origin());
+  DiskId id = disk.origin_disk();
+  if (id == 0) {
+    const auto ref = co_await reader.get(meta::disk_names() / path.disk);
+    if (ref) id = ref->record.disk();
+  }
+  const auto snapshot = co_await reader.get(meta::snapshots(id) / path.snapshot);
+  if (snapshot && snapshot->record.layer() == disk.origin_layer()) {
+    const auto image = co_await reader.get(meta::disks() / id);
+    if (image) co_return image->record.name() + "@" + path.snapshot;
+  }
+  if (disk.origin_disk() != 0) co_return disk.origin();
+  // Only a scan tells whether the image of a clone made by 0.1.0 was renamed or removed.
+  const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
+  co_return paths.empty() ? disk.origin() : paths.begin()->second;
+}
+
+Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks) {
+  std::set<LayerId> layers;
+  for (const Result<pb::Disk>& disk : disks) {
+    if (disk) layers.insert(disk->origin_layer());
+  }
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
+  const auto paths = co_await snapshot_paths(reader, std::move(layers));
+  for (Result<pb::Disk>& disk : disks) {
+    if (disk && paths.contains(disk->origin_layer()))
+      disk->set_origin(paths.at(disk->origin_layer()));
+  }
+}
+
+Error no_such_member(std::string_view role, std::string_view name) {
+  return {Code::kNotFound, "there is no {} named {}; `millpond status` lists them", role, name};
+}
+
+meta::Path parse_snapshot_path(std::string_view text) {
+  meta::Path path = meta::parse_path(text);
+  if (path.snapshot.empty()) {
+    throw Error(Code::kInvalid, "{0} names no snapshot: write {0}@SNAPSHOT", text);
+  }
+  return path;
+}
+
+Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot) {
+  const auto existing = co_await reader.get(meta::snapshots(disk.id()) / snapshot);
+  if (!existing) co_return false;
+  if (intent != 0 && existing->record.intent() == intent) co_return true;
+  throw Error(Code::kExists, "the snapshot {}@{} exists; remove it, or choose another name",
+              disk.name(), snapshot);
+}
+
+}  // namespace millpond::manager

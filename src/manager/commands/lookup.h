@@ -1,0 +1,48 @@
+// From the names in a command to records. The errors are written for the operator.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "manager/commands/context.h"
+
+namespace millpond::manager {
+
+// The disks that had these names when the command began, or why there was none.
+Task<std::vector<Result<pb::Disk>>> resolve_all(Context& context, pb::Intent intent,
+                                                std::vector<std::string> names);
+
+Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
+
+// The present record of a resolved disk. Throws kNotFound if it has been removed.
+Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
+
+// Whether `disk` is still the one that the command `intent` made under `name`.
+bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
+// Unless `intent` is zero, throws kNotFound if `disk` is not the one that it made under `name`.
+void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
+
+Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer);
+
+// The DISK@SNAPSHOT that names each of `layers` now, for those that have one. A clone's `origin` is
+// the name at the time of cloning, and its image may have been renamed since.
+Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader, std::set<LayerId> layers);
+
+// As snapshot_paths, for one disk's `origin`, and at the cost of a few records.
+Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk);
+
+// Brings the `origin` of resolved disks up to the time when the command began.
+Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks);
+
+Error no_such_member(std::string_view role, std::string_view name);
+
+// Throws kInvalid unless `text` is DISK@SNAPSHOT.
+meta::Path parse_snapshot_path(std::string_view text);
+
+// Whether the command has taken that snapshot already. Throws kExists if another has.
+Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);
+
+}  // namespace millpond::manager

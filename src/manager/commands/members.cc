@@ -1,0 +1,217 @@
+// Commands about nodes, hosts and the cluster as a whole.
+#include "manager/commands/commands.h"
+#include "manager/repair/assessment.h"
+#include "manager/repair/check.h"
+#include "protocol/cluster/figures.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kProofTimeout = 1s;
+
+// The nodes that have just answered, with a sound log and pool, in the boot that is on record.
+using Witnesses = std::map<NodeId, BootId>;
+
+template <class Record>
+Task<Record> resolve_member(Context& context, const pb::MemberRequest& request,
+                            std::string_view role, meta::Prefix<Record> prefix) {
+  meta::check_name(request.name());
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, request.intent().revision());
+  const auto member = co_await reader.get(prefix / request.name());
+  if (!member) throw no_such_member(role, request.name());
+  co_return member->record;
+}
+
+Task<bool> try_drain(Context& context, const pb::Node& seen, bool draining) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader(context.meta);
+  auto node = co_await reader.get(key);
+  if (!node || node->record.id() != seen.id()) throw no_such_member("node", seen.name());
+  if (node->record.draining() == draining) co_return true;
+  node->record.set_draining(draining);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, node->revision);
+  transaction.put(key, node->record);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<> call_witness(rpc::Network& network, pb::Node node, Witnesses& witnesses) {
+  const auto log =
+      co_await attempt(network.peer(node.log_address()).call(cluster::kFigures, {}, kProofTimeout));
+  if (!log || log->log().boot() != node.boot() || !log->log().failure().empty()) co_return;
+  const auto pool = co_await attempt(
+      network.peer(node.pool_address()).call(cluster::kFigures, {}, kProofTimeout));
+  if (!pool || pool->pool().boot() != node.boot() || !pool->pool().failure().empty()) co_return;
+  witnesses.emplace(node.id(), node.boot());
+}
+
+// Heartbeats will not do: a node counts as up for kSilence after its last, which may itself have
+// been long on its way. Marks as down those that give no answer.
+Task<Witnesses> call_witnesses(rpc::Network& network, pb::ClusterView& view) {
+  Witnesses witnesses;
+  std::vector<Task<>> calls;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (node.up()) calls.push_back(call_witness(network, node.node(), witnesses));
+  }
+  co_await run_all(network.env(), std::move(calls));
+  for (pb::NodeView& node : *view.mutable_nodes())
+    node.set_up(witnesses.contains(node.node().id()));
+  co_return witnesses;
+}
+
+void check_pool_is_spare(const Context& context, const pb::ClusterView& view, const pb::Node& node,
+                         bool force) {
+  const repair::Holdings holdings =
+      repair::holdings_of(node.id(), view, context.liveness.last_pool_reports());
+  if (context.liveness.node_up(node.boot())) {
+    if (!node.draining()) {
+      throw Error(Code::kBusy, "node {0} is up; empty it first with `millpond node drain {0}`",
+                  node.name());
+    }
+    if (holdings.groups != 0) {
+      throw Error(Code::kBusy, "node {} still holds {} placement groups; {}", node.name(),
+                  holdings.groups,
+                  holdings.obstacle.empty() ? "wait for it to drain" : holdings.obstacle);
+    }
+  } else if (holdings.sole_groups != 0 && !force) {
+    throw Error(Code::kBusy,
+                "node {} may have the only whole copy of {} placement groups; bring it or its "
+                "partners back, or give them up with --force",
+                node.name(), holdings.sole_groups);
+  }
+}
+
+// An epoch may hold records on any of its members. A node that is up is waited for. One that is
+// down may go if the others are whole: one that has restarted may be on an old copy of its log.
+Task<> check_log_is_spare(meta::Reader& reader, const Witnesses& witnesses, pb::Node node,
+                          bool up) {
+  const auto may_lack_records = [&](const pb::Member& member) {
+    const auto witness = witnesses.find(member.node());
+    return member.node() != node.id() &&
+           (witness == witnesses.end() || witness->second != member.boot());
+  };
+  const auto needs_it = [&](const pb::Epoch& epoch) {
+    return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) != 0 &&
+           (up || std::ranges::any_of(epoch.members(), may_lack_records));
+  };
+  size_t disks = 0;
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (std::ranges::any_of(disk.epochs(), needs_it)) ++disks;
+  });
+  if (disks == 0) co_return;
+  throw Error(Code::kBusy, "{} disks may have writes in the log of node {}; {}", disks, node.name(),
+              up ? "wait for their hosts to destage them"
+                 : "bring it or its partners back, or give those up with --force");
+}
+
+Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader(context.meta);
+  const auto node = co_await reader.get(key);
+  if (!node || node->record.id() != seen.id()) co_return true;
+  co_await context.roster.refresh(kOperatorPatience);
+  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
+  pb::ClusterView view = context.overview.plain_view();
+  Witnesses witnesses;
+  if (!force) witnesses = co_await call_witnesses(context.network, view);
+  check_pool_is_spare(context, view, node->record, force);
+  if (!force) {
+    co_await check_log_is_spare(reader, witnesses, node->record,
+                                context.liveness.node_up(node->record.boot()));
+  }
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, node->revision);
+  transaction.erase(key);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
+  const meta::Key<pb::Host> key = meta::hosts() / seen.name();
+  meta::Reader reader(context.meta);
+  const auto host = co_await reader.get(key);
+  if (!host) co_return true;
+  if (!context.liveness.settled()) throw Error(Code::kUnavailable, "the manager has just started");
+  if (host->record.session() != seen.session() || context.liveness.host_up(seen.session())) {
+    throw Error(Code::kBusy, "host {} is up; stop it first", seen.name());
+  }
+  if (const auto owned = co_await reader.list(meta::owned_by(seen.name())); !owned.empty()) {
+    throw Error(Code::kBusy, "host {} still owns {} disks; they move once another host is up",
+                seen.name(), owned.size());
+  }
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, host->revision);
+  transaction.erase(key);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<bool> try_resume_deletion(Context& context, Revision seen) {
+  meta::Reader reader(context.meta);
+  auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || !cluster->record.deletion_stopped()) co_return true;
+  if (cluster->revision > seen) {
+    throw Error(Code::kBusy, "the cluster's record changed meanwhile; see `millpond status`");
+  }
+  cluster->record.clear_deletion_stopped();
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::cluster_key(), cluster->revision);
+  transaction.put(meta::cluster_key(), cluster->record);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+}  // namespace
+
+Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
+  pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  co_await converge(context, [&] { return try_drain(context, seen, !request.cancel()); });
+  co_return {};
+}
+
+Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request) {
+  const pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  co_await converge(context, [&] { return try_remove_node(context, seen, request.force()); });
+  co_return {};
+}
+
+Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {
+  const pb::Host seen = co_await resolve_member(context, request, "host", meta::hosts());
+  co_await converge(context, [&] { return try_remove_host(context, seen); });
+  co_return {};
+}
+
+Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request) {
+  const Revision seen = request.intent().revision();
+  co_await converge(context, [&] { return try_resume_deletion(context, seen); });
+  co_return {};
+}
+
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
+  co_await context.roster.refresh(kOperatorPatience);
+  if (context.overview.directory().view().copies() == 0) {
+    throw Error(Code::kUnavailable, "the manager has just started");
+  }
+  repair::CheckReport copies;
+  co_await repair::check_copies(context.network, context.overview.directory(), copies);
+  pb::CheckReport report;
+  report.set_bytes(copies.checked_bytes);
+  report.set_mended(copies.mended_segments);
+  for (const std::string& problem : copies.problems) report.add_faults(problem);
+  const pb::ClusterView before_walk = context.overview.directory().view();
+  cleaner::Suspects suspects;
+  for (const auto& [segment, lack] : copies.uncopied) {
+    suspects[segment] = [&] {
+      return repair::fault_of(context.network, context.overview.directory(), segment, lack);
+    };
+  }
+  for (const pool::SegmentId segment : copies.damaged) {
+    suspects[segment] = []() -> Task<std::string> {
+      co_return "has blocks that are damaged in every copy within reach";
+    };
+  }
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps(std::move(suspects));
+  if (maps.problems.empty()) co_await repair::reuse_lost_groups(before_walk, context.meta);
+  report.set_layers(maps.layers);
+  for (const std::string& problem : maps.problems) report.add_faults(problem);
+  co_return report;
+}
+
+}  // namespace millpond::manager

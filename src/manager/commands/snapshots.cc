@@ -1,0 +1,223 @@
+// Taking snapshots, removing them, and going back to them.
+#include "manager/commands/commands.h"
+#include "manager/commands/orders.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr size_t kParallelCalls = 256;
+
+// A snapshot as a command saw it when it began.
+struct Target {
+  std::string path;
+  pb::Snapshot snapshot;
+};
+
+Task<Target> resolve_snapshot(Context& context, pb::Intent intent, std::string text) {
+  const meta::Path path = parse_snapshot_path(text);
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
+  const auto disk = co_await meta::find_disk(reader, path.disk);
+  const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
+  co_return Target{std::move(text), snapshot.record};
+}
+
+Task<Result<Target>> look_for_snapshot(Context& context, pb::Intent intent, std::string path) {
+  Result<Target> target =
+      co_await attempt(resolve_snapshot(context, std::move(intent), std::move(path)));
+  const Code code = target ? Code::kNotFound : target.error().code();
+  if (code != Code::kNotFound && code != Code::kInvalid) throw Error(target.error());
+  co_return target;
+}
+
+using Targets = std::map<std::string, Result<Target>>;
+
+// Before anything is changed, since only then may the client begin again at a later revision.
+Task<Targets> resolve_snapshots(Context& context, pb::Intent intent, std::set<std::string> paths) {
+  std::vector<Task<Result<Target>>> reads;
+  reads.reserve(paths.size());
+  for (const std::string& path : paths) reads.push_back(look_for_snapshot(context, intent, path));
+  Targets targets;
+  auto path = paths.begin();
+  for (Result<Target>& target : co_await gather(context.env(), std::move(reads), kParallelCalls)) {
+    targets.emplace(*path++, std::move(target));
+  }
+  co_return targets;
+}
+
+meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot) {
+  return meta::snapshots(snapshot.disk()) / snapshot.name();
+}
+
+// The revision of its record, or nothing if it is gone, even if its name is in use again.
+Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot snapshot) {
+  const auto present = co_await reader.get(key_of(snapshot));
+  if (!present || present->record.layer() != snapshot.layer()) co_return std::nullopt;
+  co_return present->revision;
+}
+
+Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb::Disk seen,
+                        std::string name) {
+  const uint64_t intent = request.intent().id();
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  if (co_await has_taken(reader, intent, seen, name)) co_return true;
+  auto [disk, revision] = co_await reread(reader, seen);
+  if (!disk.owner().empty()) {
+    if (co_await rescue(context, disk)) co_return false;
+    pb::SnapshotOrder order;
+    order.set_disk(disk.id());
+    order.set_name(name);
+    order.set_intent(intent);
+    order.set_temporary(request.temporary());
+    limit_cut(context, disk.owner(), order);
+    const Result<> taken =
+        co_await attempt(give_order(context, disk.owner(), control::kSnapshot, order));
+    // The name may have been taken by another attempt at this command.
+    if (!taken && taken.error().code() != Code::kExists) throw Error(taken.error());
+    co_return taken.has_value();
+  }
+  check_cut_in_time(context);
+  const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  meta::add_snapshot(context.env(), transaction, disk, top.record, name, intent);
+  if (request.temporary()) meta::mark_temporary(transaction, intent, disk, name);
+  finish_layer(transaction, top);
+  transaction.expect(meta::disks() / disk.id(), revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+// The mark of a temporary that another command removes is left to the reaper.
+Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by) {
+  meta::Reader reader(context.meta);
+  const std::optional<Revision> revision = co_await revision_of(reader, snapshot);
+  if (!revision) co_return true;
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key_of(snapshot), *revision);
+  transaction.erase(key_of(snapshot));
+  if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks) {
+  if (made_by != 0 && target.snapshot.intent() != made_by) {
+    throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
+                target.path);
+  }
+  co_await converge(context, [&] { return try_remove(context, target.snapshot, made_by); });
+  disks.insert(target.snapshot.disk());
+}
+
+// Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
+Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
+                       uint64_t intent, bool force, bool& begun) {
+  meta::Reader reader(context.meta);
+  auto [disk, revision] = co_await reread(reader, seen);
+  if (intent != 0 && disk.intent() == intent) co_return true;
+  if (disk.intent() != seen.intent()) {
+    throw Error(Code::kBusy, "another command rolled disk {} back meanwhile", disk.name());
+  }
+  const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
+  if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
+  if (!disk.owner().empty()) {
+    const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
+    const Clients clients = force ? forced : Clients::kRefuse;
+    if (co_await release(context, disk, clients) && clients == Clients::kBar) begun = true;
+    co_return false;
+  }
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key_of(target.snapshot), *named);
+  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  const pb::Layer parent = (co_await read_layer(reader, target.snapshot.layer())).record;
+  const pb::Layer top = meta::new_layer(context.env(), disk.id(), &parent);
+  transaction.put(meta::layers() / top.id(), top);
+  disk.set_layer(top.id());
+  disk.set_size(target.snapshot.size());
+  disk.set_intent(intent);
+  shut_out_former_clients(disk);
+  if (target.snapshot.disk() != disk.id()) {
+    disk.set_origin(target.path);
+    disk.set_origin_layer(parent.id());
+    disk.set_origin_disk(target.snapshot.disk());
+  }
+  transaction.expect(meta::disks() / disk.id(), revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk seen,
+                 const Targets& targets) {
+  const bool to_origin = request.snapshot().empty();
+  if (to_origin && seen.origin().empty()) {
+    throw Error(Code::kInvalid, "disk {} is not a clone: name a snapshot for it", seen.name());
+  }
+  const Result<Target>& found = targets.at(to_origin ? seen.origin() : request.snapshot());
+  if (to_origin && !found && found.error().code() == Code::kNotFound) {
+    throw Error(Code::kNotFound,
+                "disk {} was cloned from {}, which is gone: name a snapshot for it with --to",
+                seen.name(), seen.origin());
+  }
+  const Target target = unwrap(found);
+  if (to_origin && target.snapshot.layer() != seen.origin_layer()) {
+    throw Error(Code::kNotFound,
+                "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it",
+                seen.name(), seen.origin());
+  }
+  co_await converge(context, [&](bool& begun) {
+    return try_repoint(context, seen, target, request.intent().id(), request.force(), begun);
+  });
+}
+
+}  // namespace
+
+Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest request) {
+  const meta::Path path = parse_snapshot_path(request.snapshot());
+  const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
+  co_await converge(context, [&] { return try_snapshot(context, request, seen, path.snapshot); });
+  co_return {};
+}
+
+Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request) {
+  const std::vector names = to_vector(request.names());
+  const Targets targets =
+      co_await resolve_snapshots(context, request.intent(), {names.begin(), names.end()});
+  std::set<DiskId> disks;
+  const auto work = [&](size_t i, pb::Outcome&) {
+    return remove_one(context, unwrap(targets.at(names[i])), request.made_by(), disks);
+  };
+  pb::Outcomes outcomes = co_await for_each_name(context, names, work);
+  // Any host may be exporting them.
+  const std::vector ids(disks.begin(), disks.end());
+  std::vector<Task<>> nudges;
+  for (const pb::Host& host : context.hosts.serving()) {
+    nudges.push_back(context.hosts.nudge(host.name(), ids));
+  }
+  co_await run_all(context.env(), std::move(nudges), kParallelCalls);
+  co_return outcomes;
+}
+
+Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
+  const Target target = co_await resolve_snapshot(context, request.intent(), request.snapshot());
+  const meta::Path path = meta::parse_path(request.snapshot());
+  const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
+  const uint64_t intent = request.intent().id();
+  co_await converge(context, [&](bool& begun) {
+    return try_repoint(context, seen, target, intent, false, begun);
+  });
+  co_return {};
+}
+
+Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {
+  const std::vector names = to_vector(request.names());
+  auto disks = co_await resolve_all(context, request.intent(), names);
+  if (request.snapshot().empty()) co_await follow_origins(context, request.intent(), disks);
+  std::set<std::string> paths;
+  for (const Result<pb::Disk>& disk : disks) {
+    if (disk) paths.insert(request.snapshot().empty() ? disk->origin() : request.snapshot());
+  }
+  const Targets targets = co_await resolve_snapshots(context, request.intent(), std::move(paths));
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+    return reset_one(context, request, unwrap(disks[i]), targets);
+  });
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,37 @@
+// Which members of etcd vote in a quorum, as a client finds by asking each. For one thread.
+#pragma once
+
+#include <deque>
+
+#include "manager/etcd/membership.h"
+#include "protocol/meta/store.h"
+
+namespace millpond::etcd {
+
+class Attendance {
+ public:
+  Attendance(Env& env, const Options& options);
+
+  // A member that has just fallen silent costs this a timeout. After that it is hardly waited for.
+  Task<std::vector<meta::Store::Member>> take();
+
+ private:
+  struct Attendee {
+    Attendee(Env& env, const std::string& endpoint, const Credentials& credentials)
+        : address(endpoint), membership(env, endpoint, credentials), search(env) {}
+
+    Task<> ask() { up = (co_await attempt(membership.list())).has_value(); }
+
+    std::string address;
+    Membership membership;
+    bool up = true;    // when it was last asked
+    TaskGroup search;  // the one question to it while it is down
+  };
+
+  Task<meta::Store::Member> call(Attendee& attendee);
+
+  Env& env_;
+  std::deque<Attendee> attendees_;
+};
+
+}  // namespace millpond::etcd

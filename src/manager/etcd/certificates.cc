@@ -1,0 +1,136 @@
+#include "manager/etcd/certificates.h"
+
+#include <absl/strings/str_join.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "runtime/base/address.h"
+#include "runtime/base/error.h"
+#include "runtime/os/files.h"
+#include "runtime/tls/openssl.h"
+
+namespace millpond::etcd {
+
+namespace {
+
+using Bio = tls::Owned<BIO, BIO_free>;
+using Certificate = tls::Owned<X509, X509_free>;
+using PrivateKey = tls::Owned<EVP_PKEY, EVP_PKEY_free>;
+
+constexpr const char* kAuthority = "ca";
+// Nothing renews these, and a cluster must not stop on an anniversary.
+constexpr int kValidDays = 50 * 365;
+
+struct Identity {
+  PrivateKey key;
+  Certificate certificate;
+};
+
+void require(bool succeeded) {
+  if (!succeeded) throw Error(Code::kInvalid, "cannot make a certificate: {}", tls::last_error());
+}
+
+Identity draft(const std::string& name) {
+  Identity identity{PrivateKey(EVP_EC_gen("P-256")), Certificate(X509_new())};
+  X509* certificate = identity.certificate.get();
+  const tls::Owned<BIGNUM, BN_free> serial(BN_new());
+  require(identity.key && certificate != nullptr && serial &&
+          BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+          BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) != nullptr &&
+          X509_set_version(certificate, X509_VERSION_3) == 1 &&
+          X509_set_pubkey(certificate, identity.key.get()) == 1 &&
+          // From yesterday, for machines whose clocks are behind.
+          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) != nullptr &&
+          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
+                                     reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1,
+                                     0) == 1);
+  return identity;
+}
+
+void sign(Identity& subject, const Identity& issuer,
+          std::vector<std::pair<int, std::string>> extensions) {
+  X509* certificate = subject.certificate.get();
+  require(X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1);
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer.certificate.get(), certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  if (&subject != &issuer) extensions.emplace_back(NID_authority_key_identifier, "keyid");
+  for (const auto& [kind, value] : extensions) {
+    const tls::Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+    require(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+  }
+  require(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
+}
+
+std::string_view text_in(const Bio& memory) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &data);
+  return {data, static_cast<size_t>(size)};
+}
+
+void save(const Identity& identity, const Credentials& files) {
+  const Bio key(BIO_new(BIO_s_mem()));
+  const Bio certificate(BIO_new(BIO_s_mem()));
+  require(PEM_write_bio_PrivateKey(key.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
+                                   nullptr) == 1 &&
+          PEM_write_bio_X509(certificate.get(), identity.certificate.get()) == 1);
+  os::write_private_file(files.key, text_in(key));
+  os::write_private_file(files.certificate, text_in(certificate));
+}
+
+Identity load(const Credentials& files) {
+  const std::string secret = os::read_private_file(files.key);
+  const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
+  const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
+  require(key && certificate);
+  Identity identity{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
+                    Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+  require(identity.key && identity.certificate);
+  return identity;
+}
+
+std::string alternative_name(const std::string& host) {
+  if (host.contains(',')) throw Error(Code::kInvalid, "'{}' is not a host's name", host);
+  const tls::Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+  return (address ? "IP:" : "DNS:") + host;
+}
+
+}  // namespace
+
+void create_authority(const std::filesystem::path& directory) {
+  Identity authority = draft("Millpond's etcd authority");
+  sign(authority, authority,
+       {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+        {NID_key_usage, "critical,keyCertSign"}});
+  save(authority, credentials_in(directory, kAuthority));
+}
+
+Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
+                              const std::vector<std::string>& hosts) {
+  // A member is also a client: of its peers, and of itself, since its gateway dials its own port.
+  std::vector<std::pair<int, std::string>> extensions{
+      {NID_basic_constraints, "critical,CA:FALSE"},
+      {NID_key_usage, "critical,digitalSignature"},
+      {NID_ext_key_usage, hosts.empty() ? "clientAuth" : "clientAuth,serverAuth"}};
+  if (!hosts.empty()) {
+    const auto append = [](std::string* to, const std::string& host) {
+      *to += alternative_name(unbracketed(host));
+    };
+    extensions.emplace_back(NID_subject_alt_name, absl::StrJoin(hosts, ",", append));
+  }
+  Identity identity = draft(name);
+  sign(identity, load(credentials_in(directory, kAuthority)), std::move(extensions));
+  Credentials files = credentials_in(directory, name);
+  save(identity, files);
+  return files;
+}
+
+Credentials credentials_in(const std::filesystem::path& directory, const std::string& name) {
+  return {.authority = directory / fmt::format("{}.crt", kAuthority),
+          .certificate = directory / (name + ".crt"),
+          .key = directory / (name + ".key")};
+}
+
+}  // namespace millpond::etcd

@@ -1,0 +1,24 @@
+// The certificates by which etcd's members and clients know each other.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "manager/etcd/options.h"
+
+namespace millpond::etcd {
+
+// Writes a new authority to `directory`, as ca.crt and ca.key. Throws kExists if one is there.
+void create_authority(const std::filesystem::path& directory);
+
+// Writes NAME.crt and NAME.key to `directory`, signed by the authority there. A member's
+// certificate lists the names and addresses at which it is reached, and serves for its clients, for
+// its peers and as a client. With no `hosts` it is a client's. Throws kExists.
+Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
+                              const std::vector<std::string>& hosts = {});
+
+// The files that issue_certificate writes.
+Credentials credentials_in(const std::filesystem::path& directory, const std::string& name);
+
+}  // namespace millpond::etcd

@@ -1,0 +1,178 @@
+#include "manager/etcd/http.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
+#include "runtime/os/os.h"
+
+namespace millpond::etcd {
+
+namespace {
+
+constexpr Duration kConnectTimeout = 1s;
+constexpr long kIdleConnections = 16;
+
+size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* text) {
+  static_cast<std::string*>(text)->append(data, size);
+  return size;
+}
+
+// libcurl calls this before each sending. If a reused connection dies unanswered it sends the
+// request again, although the server may have acted on it.
+int send_only_once(void* was_sent, char* /*far*/, char* /*near*/, int /*far_port*/,
+                   int /*near_port*/) {
+  return std::exchange(*static_cast<bool*>(was_sent), true) ? CURL_PREREQFUNC_ABORT
+                                                            : CURL_PREREQFUNC_OK;
+}
+
+}  // namespace
+
+// Destroying it abandons the request, and closes its connection if it is unfinished.
+struct Http::Transfer {
+  explicit Transfer(CURLM* owner) : multi(owner) { CHECK(easy != nullptr); }
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  ~Transfer() {
+    curl_multi_remove_handle(multi, easy);
+    curl_easy_cleanup(easy);
+  }
+
+  void set(CURLoption option, auto value) const {
+    CHECK(curl_easy_setopt(easy, option, value) == CURLE_OK);
+  }
+
+  CURLM* multi;
+  CURL* easy = curl_easy_init();
+  std::array<char, CURL_ERROR_SIZE> error{};
+  CURLcode result = CURLE_OK;
+  Condition finished;
+};
+
+Http::Http(Env& env, Credentials credentials, const std::vector<std::string>& headers)
+    : env_(env), credentials_(std::move(credentials)), pump_(env) {
+  os::read_private_file(credentials_.key);
+  for (const std::string& path : {credentials_.authority, credentials_.certificate}) {
+    os::must(access(path.c_str(), R_OK), "read", path);
+  }
+  static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_ = curl_multi_init();
+  CHECK(initialised == CURLE_OK && multi_ != nullptr);
+  headers_ = curl_slist_append(headers_, "Expect:");  // saves a round trip on large requests
+  for (const std::string& header : headers) headers_ = curl_slist_append(headers_, header.c_str());
+  curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, on_socket);
+  curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
+  curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, on_timer);
+  curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kIdleConnections);
+  pump_.spawn(pump());
+}
+
+Http::~Http() {
+  watches_.clear();
+  curl_multi_cleanup(multi_);
+  curl_slist_free_all(headers_);
+}
+
+Task<Http::Response> Http::request(const std::string& url, const std::string* body,
+                                   Duration timeout) {
+  Response response;
+  Transfer transfer(multi_);
+  transfer.set(CURLOPT_PRIVATE, &transfer);
+  transfer.set(CURLOPT_URL, url.c_str());
+  transfer.set(CURLOPT_PROXY, "");
+  transfer.set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  transfer.set(CURLOPT_HTTPHEADER, headers_);
+  if (body != nullptr) {
+    transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
+    transfer.set(CURLOPT_POSTFIELDS, body->data());
+  }
+  transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
+  transfer.set(CURLOPT_WRITEDATA, &response.body);
+  transfer.set(CURLOPT_PREREQFUNCTION, send_only_once);
+  transfer.set(CURLOPT_PREREQDATA, &response.was_sent);
+  transfer.set(CURLOPT_ERRORBUFFER, transfer.error.data());
+  transfer.set(CURLOPT_CAINFO, credentials_.authority.c_str());
+  transfer.set(CURLOPT_CAPATH, nullptr);  // the system's authorities count for nothing
+  transfer.set(CURLOPT_SSLCERT, credentials_.certificate.c_str());
+  transfer.set(CURLOPT_SSLKEY, credentials_.key.c_str());
+  transfer.set(CURLOPT_NOSIGNAL, 1L);
+  // Otherwise a request that ends while its name is being looked up blocks the loop until the
+  // resolver's thread has finished. Left alone, that thread frees what it holds.
+  transfer.set(CURLOPT_QUICK_EXIT, 1L);
+  transfer.set(CURLOPT_TCP_KEEPALIVE, 1L);
+  transfer.set(CURLOPT_CONNECTTIMEOUT_MS, long{kConnectTimeout / 1ms});
+  transfer.set(CURLOPT_TIMEOUT_MS, long{timeout / 1ms});
+  CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
+  co_await transfer.finished.wait();
+
+  if (transfer.result == CURLE_OK) {
+    curl_easy_getinfo(transfer.easy, CURLINFO_RESPONSE_CODE, &response.status);
+  } else if (transfer.result == CURLE_ABORTED_BY_CALLBACK) {
+    response.body = "the connection broke";
+  } else {
+    response.body =
+        transfer.error[0] != 0 ? transfer.error.data() : curl_easy_strerror(transfer.result);
+  }
+  co_return response;
+}
+
+int Http::on_socket(CURL* /*easy*/, int fd, int what, void* self, void* /*unused*/) {
+  Http& http = *static_cast<Http*>(self);
+  http.watches_.erase(fd);
+  if (what == CURL_POLL_REMOVE) return 0;
+  Watch& watch = http.watches_.try_emplace(fd, http.env_).first->second;
+  watch.events =
+      ((what & CURL_POLL_IN) != 0 ? POLLIN : 0) | ((what & CURL_POLL_OUT) != 0 ? POLLOUT : 0);
+  watch.waiter.spawn(http.wait_for(fd, watch.events));
+  return 0;
+}
+
+int Http::on_timer(CURLM* /*multi*/, long milliseconds, void* self) {
+  Http& http = *static_cast<Http*>(self);
+  http.timer_ = milliseconds < 0 ? kNever : http.env_.now() + milliseconds * 1ms;
+  http.changed_.notify_all();
+  return 0;
+}
+
+// Only the pump lets libcurl act, since that may end any watch, and a task cannot cancel itself.
+Task<> Http::wait_for(int fd, int events) {
+  const int seen = co_await os::wait_ready(env_, fd, events);
+  ready_.emplace_back(fd, ((seen & ~POLLOUT) != 0 ? CURL_CSELECT_IN : 0) |
+                              ((seen & POLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
+  changed_.notify_all();
+}
+
+Task<> Http::pump() {
+  int running = 0;
+  while (true) {
+    if (ready_.empty()) co_await changed_.wait_until(timer_);
+    for (const auto& [fd, events] : std::exchange(ready_, {})) {
+      curl_multi_socket_action(multi_, fd, events, &running);
+      const auto found = watches_.find(fd);
+      if (found != watches_.end() && found->second.waiter.empty()) {
+        found->second.waiter.spawn(wait_for(fd, found->second.events));
+      }
+    }
+    if (timer_ <= env_.now()) {
+      timer_ = kNever;
+      curl_multi_socket_action(multi_, CURL_SOCKET_TIMEOUT, 0, &running);
+    }
+    finish_transfers();
+  }
+}
+
+void Http::finish_transfers() {
+  int left = 0;
+  while (const CURLMsg* message = curl_multi_info_read(multi_, &left)) {
+    Transfer* transfer = nullptr;
+    curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
+    transfer->result = message->data.result;
+    transfer->finished.notify_all();
+  }
+}
+
+}  // namespace millpond::etcd

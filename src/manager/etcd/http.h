@@ -1,0 +1,66 @@
+// HTTPS requests through libcurl, on the loop of an Env from os::run. Each request in flight has a
+// connection to itself, and connections are kept for reuse.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manager/etcd/options.h"
+#include "runtime/io/env.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::etcd {
+
+class Http {
+ public:
+  struct Response {
+    long status = 0;        // zero if there was no answer
+    bool was_sent = false;  // otherwise the server cannot have acted on the request
+    std::string body;       // or why there was no answer
+  };
+
+  // Throws if the credentials cannot be read, or the key is open to other users.
+  Http(Env& env, Credentials credentials, const std::vector<std::string>& headers);
+  Http(const Http&) = delete;
+  Http& operator=(const Http&) = delete;
+  // No request may be in flight.
+  ~Http();
+
+  // Sends the request at most once.
+  Task<Response> post(const std::string& url, const std::string& body, Duration timeout) {
+    return request(url, &body, timeout);
+  }
+  Task<Response> get(const std::string& url, Duration timeout) {
+    return request(url, nullptr, timeout);
+  }
+
+ private:
+  struct Transfer;
+  struct Watch {
+    explicit Watch(Env& env) : waiter(env) {}
+    int events = 0;
+    TaskGroup waiter;
+  };
+
+  static int on_socket(CURL* easy, int fd, int what, void* self, void* unused);
+  static int on_timer(CURLM* multi, long milliseconds, void* self);
+  Task<Response> request(const std::string& url, const std::string* body, Duration timeout);
+  Task<> wait_for(int fd, int events);
+  Task<> pump();
+  void finish_transfers();
+
+  Env& env_;
+  Credentials credentials_;
+  curl_slist* headers_ = nullptr;
+  CURLM* multi_ = nullptr;
+  Time timer_ = kNever;
+  std::vector<std::pair<int, int>> ready_;  // descriptors and their events
+  Condition changed_;                       // timer_ or ready_
+  std::map<int, Watch> watches_;
+  TaskGroup pump_;
+};
+
+}  // namespace millpond::etcd

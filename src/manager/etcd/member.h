@@ -1,0 +1,48 @@
+// Starting a member of etcd safely.
+//
+// Raft assumes that a member never forgets a vote or an entry, and nothing on a member's disk shows
+// that the disk is an old copy. So whenever the other members have a quorum without it, a member
+// starts afresh as a learner, and gets its vote back only once it has caught up. When they have
+// none, as after a power cut, the members compare their disks first: see roll_call.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "manager/etcd/options.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::etcd {
+
+struct MemberAddress {
+  std::string name;
+  std::string client;  // "HOST:PORT"
+  std::string peer;    // "HOST:PORT"
+};
+
+// The value of etcd's --initial-cluster.
+std::string initial_cluster(const std::vector<MemberAddress>& members);
+
+struct MemberOptions {
+  // Throws kInvalid if it is not among `members`.
+  const MemberAddress& self() const;
+
+  std::string name;
+  std::string directory;               // for its data
+  std::vector<MemberAddress> members;  // all of them, with this one
+  Credentials credentials;             // this member's
+  std::string token;                   // unique to the cluster
+  // Whether this member has never run. Only then may it start with no data and no quorum to join:
+  // otherwise it could help to elect a member that lacks committed entries.
+  bool founding = true;
+};
+
+// Call before each start of a member. Returns the arguments to run etcd with, without argv[0].
+// Waits until the others have a quorum, or need this member's disk. Throws kBusy if it runs.
+Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options);
+
+// Call once the member has been started. Returns when it votes and the cluster has a quorum,
+// promoting it if it is a learner. Waits as long as that takes.
+Task<> await_member(Env& env, MemberOptions options);
+
+}  // namespace millpond::etcd

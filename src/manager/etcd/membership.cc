@@ -1,0 +1,54 @@
+#include "manager/etcd/membership.h"
+
+#include <nlohmann/json.hpp>
+
+namespace millpond::etcd {
+
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kCallTimeout = 2s;
+constexpr std::string_view kScheme = "https://";
+constexpr const char* kUnusedKey = R"({"key":"AA=="})";
+
+}  // namespace
+
+Task<std::vector<Membership::Member>> Membership::list() {
+  // etcd lists from its local state. A linearizable read of any key first brings that up to date.
+  co_await gateway_.call("kv/range", kUnusedKey, kCallTimeout);
+  const std::string text = co_await gateway_.call("cluster/member/list", "{}", kCallTimeout);
+  std::vector<Member> members;
+  try {
+    const json whole = json::parse(text);
+    for (const json& member : whole.at("members")) {
+      members.push_back(
+          {.id = member.at("ID"),
+           .peer = member.at("peerURLs").at(0).get<std::string>().substr(kScheme.size()),
+           .is_learner = member.value("isLearner", false),
+           .has_started = member.contains("clientURLs")});
+    }
+  } catch (const std::exception& error) {
+    throw Error(Code::kUnavailable, "etcd's list of members is malformed: {}", error.what());
+  }
+  co_return members;
+}
+
+Task<> Membership::remove(std::string id) {
+  co_await gateway_.call("cluster/member/remove", json{{"ID", id}}.dump(), kCallTimeout);
+}
+
+Task<> Membership::add_learner(std::string peer) {
+  const json request{{"peerURLs", json::array({std::string(kScheme) + peer})}, {"isLearner", true}};
+  co_await gateway_.call("cluster/member/add", request.dump(), kCallTimeout);
+}
+
+Task<> Membership::promote(std::string id) {
+  co_await gateway_.call("cluster/member/promote", json{{"ID", id}}.dump(), kCallTimeout);
+}
+
+Task<> Membership::make_durable() {
+  co_await gateway_.call("kv/deleterange", kUnusedKey, kCallTimeout);
+}
+
+}  // namespace millpond::etcd

@@ -1,0 +1,67 @@
+// Decides which members start from their disks when etcd has no quorum, as after a power cut.
+//
+// Any one disk may be an old copy, but every commit is on another as well, and so in the log that
+// Raft ranks first. So a member starts only once all the others are running or have said how far
+// their logs go, and only if those that run or rank above it are not yet a majority. The first
+// quorum then includes the best log, and elects a leader that has it. The rest rejoin as learners.
+//
+// A member that waits answers at its peer address, which etcd is not using yet.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "manager/etcd/http.h"
+#include "manager/etcd/member.h"
+#include "manager/etcd/start.pb.h"
+#include "manager/etcd/wal.h"
+
+namespace millpond::etcd {
+
+inline constexpr rpc::Method<pb::RollQuery, pb::RollAnswer> kRoll{0x0801};
+
+class RollCall {
+ public:
+  // Answers the others until it is destroyed. `position` is empty for a member with no data.
+  RollCall(rpc::Network& network, const MemberOptions& options, std::optional<Position> position);
+
+  // Throws kUnavailable, with the reason, unless this member may start from its disk now.
+  Task<> require_turn();
+
+ private:
+  enum class Standing : uint8_t { kUnheard, kRunning, kAhead, kBehind };
+
+  // Members that run keep dialling this address with their certificates, which is no news.
+  struct Quiet final : rpc::Handshake {
+    explicit Quiet(const rpc::Handshake& handshake) : real(handshake) {}
+    Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+      return real.as_client(std::move(stream));
+    }
+    Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override;
+
+    const rpc::Handshake& real;
+  };
+
+  Task<pb::RollAnswer> answer(pb::RollQuery query);
+  Task<Standing> standing_of(MemberAddress other);
+
+  rpc::Network& network_;
+  const MemberOptions& options_;
+  const std::optional<Position> position_;
+  const Time began_;
+  std::set<std::string> excused_;
+  std::set<std::string> seen_waiting_;
+  std::map<std::string, Time> learning_since_;
+  Http http_;
+  rpc::Router router_;
+  Quiet quiet_;
+  rpc::Network answering_;
+  rpc::Server server_;
+};
+
+// Has the members that are waiting go on without `absent`, this once. Returns how many were told.
+Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> members,
+                           std::string absent);
+
+}  // namespace millpond::etcd

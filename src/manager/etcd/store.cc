@@ -1,0 +1,258 @@
+#include "manager/etcd/store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <list>
+
+#include "manager/etcd/attendance.h"
+#include "manager/etcd/gateway.h"
+#include "manager/etcd/transactions.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::etcd {
+
+namespace {
+
+// Enough to overlap JSON, the network and etcd's sync, and few enough for batches to fill.
+constexpr int kBatchesInFlight = 3;
+// How far past the head of a queue a batch looks for requests that do not conflict.
+constexpr int kLookAhead = 256;
+// Handling more JSON than this, about 100 us of work, is left to another thread.
+constexpr size_t kInlineBytes = 8 * kKiB;
+
+// A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
+// guest waits for an ordinary commit, so a few of those wait this long for company.
+constexpr Duration kCommitSpacing = 20ms;
+constexpr size_t kEnoughCompany = 16;
+constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
+
+constexpr Duration kUrgentTimeout = 2s;
+constexpr Duration kTimeout = 5s;
+
+constexpr Duration kCompactionInterval = 1min;
+constexpr size_t kIntervalsKept = 5;
+
+// What this process has seen of etcd.
+class Witness {
+ public:
+  Revision highest() const { return highest_; }
+  bool went_back() const { return went_back_; }
+
+  // `floor` is what highest() was when the request left.
+  void saw(uint64_t cluster, Revision revision, Revision floor) {
+    if (!std::exchange(answering_, true)) spdlog::info("etcd answers again");
+    const bool replaced = std::exchange(cluster_, cluster).value_or(cluster) != cluster;
+    highest_ = std::max(highest_, revision);
+    if (!replaced && revision >= floor) return;
+    spdlog::error("etcd has been replaced or has gone back in time, from revision {} to {}", floor,
+                  revision);
+    went_back_ = true;
+    highest_ = revision;
+  }
+
+  void saw_failure(const Error& error) {
+    if (std::exchange(answering_, false)) spdlog::warn("{}", error.what());
+  }
+
+ private:
+  std::optional<uint64_t> cluster_;
+  Revision highest_ = 0;
+  bool went_back_ = false;
+  bool answering_ = true;
+};
+
+struct Shared {
+  Env& env;
+  std::string prefix;
+  Gateway gateway;
+  Witness witness;
+};
+
+// A queue of requests of one kind and urgency. An idle lane sends a request at once; batches form
+// only from what arrives while its senders are busy, or within `spacing` of the last batch.
+template <class Batch>
+class Lane {
+ public:
+  using Request = Batch::Request;
+  using Reply = Batch::Reply;
+
+  Lane(Shared& shared, Duration timeout, Duration spacing = {})
+      : shared_(shared), timeout_(timeout), spacing_(spacing), senders_(shared.env) {
+    for (int i = 0; i < kBatchesInFlight; ++i) senders_.spawn(keep_sending());
+  }
+
+  Task<Reply> submit(Request request) {
+    Batch::check(request);
+    const auto call = std::make_shared<Call>(std::move(request));
+    queue_.push_back(call);
+    arrived_.notify_all();
+    const absl::Cleanup abandon = [&] { call->abandoned = true; };
+    co_await call->settled.wait_until(shared_.env.now() + timeout_ + 1s);
+    if (!call->result) throw Error(Code::kUnavailable, "etcd did not answer in time");
+    co_return unwrap(std::move(*call->result));
+  }
+
+ private:
+  struct Call {
+    void settle(Result<Reply> outcome) {
+      result.emplace(std::move(outcome));
+      settled.notify_all();
+    }
+
+    Request request;
+    bool alone = false;
+    bool abandoned = false;
+    std::optional<Result<Reply>> result = std::nullopt;
+    Condition settled = {};
+  };
+  using Calls = std::vector<std::shared_ptr<Call>>;
+
+  Task<> keep_sending() {
+    while (true) {
+      const auto batch = std::make_shared<Batch>();
+      Calls calls;
+      while (!is_due() || (calls = fill(*batch)).empty()) {
+        co_await arrived_.wait_until(queue_.empty() ? kNever : next_batch_);
+      }
+      next_batch_ =
+          std::max(next_batch_, shared_.env.now() - kUnspacedBatches * spacing_) + spacing_;
+      Result<std::vector<Reply>> replies = co_await attempt(exchange(batch));
+      if (replies) {
+        for (size_t i = 0; i < calls.size(); ++i) calls[i]->settle(std::move((*replies)[i]));
+      } else if (replies.error().code() != Code::kUnavailable && calls.size() > 1) {
+        requeue_singly(calls, *batch);
+      } else {
+        if (replies.error().code() == Code::kUnavailable)
+          shared_.witness.saw_failure(replies.error());
+        for (const auto& call : calls) call->settle(std::unexpected(replies.error()));
+      }
+    }
+  }
+
+  bool is_due() const {
+    return queue_.size() >= kEnoughCompany || shared_.env.now() >= next_batch_;
+  }
+
+  Calls fill(Batch& batch) {
+    Calls calls;
+    int passed_over = 0;
+    for (auto at = queue_.begin(); at != queue_.end() && passed_over < kLookAhead;) {
+      Call& call = **at;
+      if (call.abandoned) {
+        at = queue_.erase(at);
+      } else if ((!call.alone || calls.empty()) && batch.try_add(call.request)) {
+        calls.push_back(*at);
+        at = queue_.erase(at);
+        if (call.alone) break;
+      } else {
+        ++at;
+        ++passed_over;
+      }
+    }
+    return calls;
+  }
+
+  // etcd refuses a whole batch, before it applies any of it, for one request's fault.
+  void requeue_singly(const Calls& calls, Batch& batch) {
+    probe("etcd.batch_split");
+    for (size_t i = 0; i < calls.size(); ++i) {
+      calls[i]->request = std::move(batch.requests()[i]);
+      calls[i]->alone = true;
+    }
+    queue_.insert(queue_.begin(), calls.begin(), calls.end());
+    arrived_.notify_all();
+  }
+
+  Task<std::vector<Reply>> exchange(std::shared_ptr<const Batch> batch) {
+    const std::string& prefix = shared_.prefix;
+    std::string text =
+        co_await run(2 * batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
+    const Revision floor = shared_.witness.highest();
+    text = co_await shared_.gateway.call("kv/txn", std::move(text), timeout_);
+    const size_t size = text.size();
+    Answer<Reply> answer = co_await run(
+        size, [batch, prefix, text = std::move(text)] { return batch->decode(prefix, text); });
+    shared_.witness.saw(answer.cluster, answer.revision, floor);
+    if constexpr (std::same_as<Reply, pb::ReadReply>) {
+      for (Reply& reply : answer.replies) {
+        reply.set_store_id(answer.cluster);
+        reply.set_went_back(shared_.witness.went_back());
+      }
+    }
+    co_return std::move(answer.replies);
+  }
+
+  template <class Work>
+  Task<std::invoke_result_t<Work>> run(size_t bytes, Work work) {
+    if (bytes <= kInlineBytes) co_return work();
+    co_return co_await compute(shared_.env, std::move(work));
+  }
+
+  Shared& shared_;
+  Duration timeout_;
+  Duration spacing_;
+  Time next_batch_;
+  std::list<std::shared_ptr<Call>> queue_;
+  Condition arrived_;
+  TaskGroup senders_;
+};
+
+class EtcdStore final : public meta::Store {
+ public:
+  EtcdStore(Env& env, Options options)
+      : shared_{.env = env,
+                .prefix = std::move(options.prefix),
+                .gateway = {env, options.endpoints, options.credentials}},
+        attendance_(env, options),
+        compactor_(env) {
+    if (shared_.prefix.empty()) throw Error(Code::kInvalid, "the prefix of etcd's keys is empty");
+    compactor_.spawn(keep_compacting());
+  }
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    auto& lane = request.urgent() ? urgent_reads_ : reads_;
+    return lane.submit(std::move(request));
+  }
+
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    auto& lane = request.urgent() ? urgent_commits_ : commits_;
+    return lane.submit(std::move(request));
+  }
+
+  Task<std::vector<Member>> members() override { return attendance_.take(); }
+
+ private:
+  // Every manager does this. A failure means that another was first, or is put right a round later.
+  Task<> keep_compacting() {
+    std::deque<Revision> samples;
+    Revision compacted = 0;
+    while (true) {
+      co_await shared_.env.sleep(kCompactionInterval);
+      samples.push_back(shared_.witness.highest());
+      if (samples.size() <= kIntervalsKept) continue;
+      const Revision oldest = samples.front();
+      samples.pop_front();
+      if (std::exchange(compacted, oldest) == oldest) continue;
+      co_await attempt(shared_.gateway.call(
+          "kv/compaction", fmt::format(R"({{"revision":"{}"}})", oldest), kTimeout));
+    }
+  }
+
+  Shared shared_;
+  Lane<ReadBatch> reads_{shared_, kTimeout};
+  Lane<ReadBatch> urgent_reads_{shared_, kUrgentTimeout};
+  Lane<CommitBatch> commits_{shared_, kTimeout, kCommitSpacing};
+  Lane<CommitBatch> urgent_commits_{shared_, kUrgentTimeout};
+  Attendance attendance_;
+  TaskGroup compactor_;
+};
+
+}  // namespace
+
+std::unique_ptr<meta::Store> open_store(Env& env, Options options) {
+  return std::make_unique<EtcdStore>(env, std::move(options));
+}
+
+}  // namespace millpond::etcd

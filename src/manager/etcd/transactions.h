@@ -1,0 +1,70 @@
+// Batches of reads or of commits, as one etcd transaction in JSON. Any thread may call these.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/meta/store.pb.h"
+#include "runtime/base/ids.h"
+
+namespace millpond::etcd {
+
+template <class Reply>
+struct Answer {
+  uint64_t cluster = 0;
+  Revision revision = 0;
+  std::vector<Reply> replies;  // one for each request
+};
+
+// Reads lie side by side in a read-only transaction, which etcd answers without writing.
+class ReadBatch {
+ public:
+  using Request = pb::ReadRequest;
+  using Reply = pb::ReadReply;
+
+  // Throws kInvalid.
+  static void check(const Request& request);
+
+  // Takes the request's contents if it fits, as the first always does.
+  bool try_add(Request& request);
+  std::vector<Request>& requests() { return requests_; }
+  size_t bytes() const { return bytes_; }
+
+  std::string encode(const std::string& prefix) const;
+  // Throws kUnavailable if `text` is not the answer to this batch.
+  Answer<Reply> decode(const std::string& prefix, const std::string& text) const;
+
+ private:
+  std::vector<Request> requests_;
+  int ranges_ = 0;
+  size_t bytes_ = 0;
+};
+
+// Each commit is a nested transaction. etcd evaluates every compare against the state before the
+// batch, so no commit shares a batch with one that writes a key which it compares or writes.
+class CommitBatch {
+ public:
+  using Request = pb::CommitRequest;
+  using Reply = pb::CommitReply;
+
+  static void check(const Request& request);
+
+  bool try_add(Request& request);
+  std::vector<Request>& requests() { return requests_; }
+  size_t bytes() const { return bytes_; }
+
+  std::string encode(const std::string& prefix) const;
+  Answer<Reply> decode(const std::string& prefix, const std::string& text) const;
+
+ private:
+  std::vector<Request> requests_;
+  absl::flat_hash_set<std::string> compared_;
+  absl::flat_hash_set<std::string> written_;
+  int widest_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace millpond::etcd

@@ -1,0 +1,69 @@
+#include "manager/health/chronicle.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/repair/assessment.h"
+#include "storage/admission/pool_guard.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kInterval = 1s;
+constexpr Duration kLinger = 30s;
+// So that a process that is just registering, or a manager that was paused, earns no line.
+constexpr int kSightingsToTell = 2;
+
+}  // namespace
+
+Task<> Chronicle::run() {
+  for (;;) {
+    co_await context_.env().sleep(kInterval);
+    if (!context_.liveness.settled() || !context_.overview.informed()) continue;
+    const Time began = context_.env().now();
+    look();
+    std::erase_if(troubles_, [began](const auto& each) {
+      const Trouble& trouble = each.second;
+      if (trouble.ends >= began) return false;
+      if (trouble.sightings == kSightingsToTell) spdlog::info("{}", trouble.ending);
+      return true;
+    });
+  }
+}
+
+void Chronicle::see(const std::string& beginning, std::string ending, Duration linger) {
+  Trouble& trouble = troubles_[beginning];
+  trouble.ending = std::move(ending);
+  trouble.ends = context_.env().now() + linger;
+  if (trouble.sightings == kSightingsToTell) return;
+  if (++trouble.sightings == kSightingsToTell) spdlog::warn("{}", beginning);
+}
+
+void Chronicle::look() {
+  const Liveness& liveness = context_.liveness;
+  for (const auto& [name, host] : context_.roster.records().hosts) {
+    if (liveness.host_up(host.session())) continue;
+    see(fmt::format("host {} is down", name), fmt::format("host {} is back or removed", name));
+  }
+  for (const Peers::Peer& peer : peers_.all()) {
+    if (peer.up) continue;
+    see(fmt::format("the manager at {} is down", peer.address),
+        fmt::format("the manager at {} is back", peer.address));
+  }
+  for (const pb::Node& node : context_.roster.records().nodes) {
+    if (!liveness.node_up(node.boot()) || liveness.log(node.boot())->report.share() == 0) continue;
+    see("busy disks are being slowed: writes arrive faster than they are destaged",
+        "disks are no longer being slowed", kLinger);
+    break;
+  }
+
+  const pb::ClusterView& view = context_.overview.directory().view();
+  if (view.groups().empty()) return;
+  if (admission::pool_slack(view).value_or(1) <= 0) {
+    see("the pool is full: writes are refused", "the pool has room again", kLinger);
+  }
+  if (!repair::assess(view, liveness.last_pool_reports()).whole) {
+    see("some data in the pool lacks a copy", "all data in the pool has its copies again");
+  }
+}
+
+}  // namespace millpond::manager

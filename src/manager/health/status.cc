@@ -1,0 +1,339 @@
+#include "manager/health/status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "manager/repair/assessment.h"
+#include "protocol/cluster/methods.h"
+#include "runtime/base/wording.h"
+#include "storage/admission/pool_guard.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr uint64_t kWarnBelowPercent = 20;
+constexpr size_t kNamesShown = 5;
+constexpr const char* kNoMembers =
+    "etcd does not answer, and has not since this manager started, so it knows no node or host";
+
+using pb::Problem;
+
+void add(pb::ClusterStatus& status, Problem::Severity severity, std::string what, std::string why,
+         std::string action) {
+  Problem& problem = *status.add_problems();
+  problem.set_severity(severity);
+  problem.set_what(std::move(what));
+  problem.set_why(std::move(why));
+  problem.set_action(std::move(action));
+}
+
+template <class Report>
+void add_space(pb::Space& own, pb::Space& total, const Report& report) {
+  own.set_used_bytes(report.used_bytes());
+  own.set_capacity_bytes(report.capacity_bytes());
+  total.set_used_bytes(total.used_bytes() + report.used_bytes());
+  total.set_capacity_bytes(total.capacity_bytes() + report.capacity_bytes());
+}
+
+template <class Counts>
+void add_totals(pb::ClusterStatus& status, const Counts& counts) {
+  status.set_written_bytes(status.written_bytes() + counts.written_bytes());
+  status.set_destaged_bytes(status.destaged_bytes() + counts.destaged_bytes());
+  status.set_cleaned_bytes(status.cleaned_bytes() + counts.cleaned_bytes());
+}
+
+std::string disks_text(const Census::Tally& tally) {
+  return tally.disks == 1 ? "disk " + tally.example
+                          : fmt::format("{} disks, such as {}", tally.disks, tally.example);
+}
+
+// Writes need `copies` failure domains, now and after any one node stops.
+void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
+  size_t up = 0;
+  std::map<std::string, size_t> domains;
+  for (const pb::NodeView& node : view.nodes()) {
+    up += node.up() ? 1 : 0;
+    if (node.up() && !node.node().draining()) ++domains[node.node().domain()];
+  }
+  const bool any_alone = std::ranges::any_of(domains, [](auto& each) { return each.second == 1; });
+  if (up < view.copies()) {
+    add(status, Problem::UNAVAILABLE, "writes are waiting",
+        fmt::format("every write needs {} nodes, and {} up", view.copies(),
+                    up == 1 ? "1 is" : fmt::format("{} are", up)),
+        "start nodes with `millpond node`");
+  } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
+    add(status, Problem::DEGRADED, "no further node may stop",
+        fmt::format("{} copies need as many failure domains, and the nodes that are up and not "
+                    "draining span {}",
+                    view.copies(), domains.size()),
+        "start the nodes that are down, or add one in another failure domain");
+  }
+}
+
+void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
+                const repair::Reports& reports) {
+  const repair::Assessment assessment = repair::assess(view, reports);
+  status.set_degraded_bytes(assessment.degraded_bytes);
+  Problem::Severity severity = assessment.whole ? Problem::WARNING : Problem::DEGRADED;
+  if (!assessment.available) severity = Problem::UNAVAILABLE;
+  for (const std::string& problem : assessment.problems) add(status, severity, problem, "", "");
+  if (severity != Problem::WARNING && assessment.problems.empty()) {
+    add(status, severity, "some data lacks a copy", "", "repair is under way");
+  }
+
+  const std::optional<int64_t> slack = admission::pool_slack(view);
+  if (slack) status.set_writable_bytes(std::max<int64_t>(*slack, 0));
+  const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
+  const uint64_t usable = status.pool().capacity_bytes() / view.copies();
+  if (slack && *slack <= 0) {
+    add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+  } else if (slack && std::cmp_less(*slack, usable / 100 * kWarnBelowPercent)) {
+    add(status, Problem::WARNING, "the pool is nearly full",
+        fmt::format("writes will be refused after {} more", human_size(*slack)), remedy);
+  }
+}
+
+// Machines are restarted one after another on the word "ok", each with its member.
+void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members) {
+  const size_t up = std::ranges::count(members, true, &meta::Store::Member::up);
+  const bool one_to_spare = up > members.size() / 2 + 1;
+  for (const auto& [address, is_up] : members) {
+    pb::EtcdMemberStatus& member = *status.add_etcd_members();
+    member.set_address(address);
+    member.set_up(is_up);
+    if (is_up) continue;
+    add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
+        fmt::format("the member of etcd at {} is down{}", address,
+                    one_to_spare ? "" : ", so no further one may stop"),
+        "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
+  }
+}
+
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
+  status.set_lost_disks(count.lost.disks);
+  status.set_exposed_disks(count.exposed.disks);
+  status.set_stranded_disks(count.stranded.disks);
+  if (count.lost.disks != 0) {
+    add(status, Problem::UNAVAILABLE, "log records are lost for " + disks_text(count.lost),
+        count.loss,
+        "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
+  }
+  if (count.exposed.disks != 0) {
+    add(status, Problem::DEGRADED, "recent writes lack a copy on " + disks_text(count.exposed),
+        "a node that had them in its log has stopped or restarted",
+        "wait while their hosts destage them");
+  }
+  if (count.stranded.disks != 0) {
+    add(status, Problem::DEGRADED, "no host serves " + disks_text(count.stranded),
+        "the owner has stopped", "wait for another host to take over, or start one");
+  }
+}
+
+}  // namespace
+
+Task<pb::ClusterStatus> Status::answer(pb::StatusRequest request) {
+  for (;;) {
+    pb::ClusterStatus status =
+        co_await (request.hosts_only() ? report_hosts() : report(request.even_without_members()));
+    status.set_gaps(context_.overview.gaps());
+    // A pause at any point of the work makes every heartbeat look old.
+    if (status.gaps() == 0 || context_.liveness.settled()) co_return status;
+    co_await context_.env().sleep(kPollInterval);
+  }
+}
+
+Task<pb::ClusterStatus> Status::report(bool even_without_members) {
+  const Time asked = context_.env().now();
+  std::optional<std::string> outage = context_.liveness.settled() ? store_.outage() : std::nullopt;
+  if (!outage) {
+    const Result<> refreshed = co_await attempt(context_.roster.refresh(kOperatorPatience));
+    if (!refreshed) outage = store_.outage().value_or(refreshed.error().what());
+  }
+  if (context_.roster.records().revision == 0 && !even_without_members) {
+    throw Error(Code::kUnavailable, "{}; see `millpond status`", kNoMembers);
+  }
+  pb::ClusterStatus status;
+  if (!outage) judge_etcd(status, co_await store_.members());
+  co_await await_heartbeats(asked);
+
+  std::optional<Census::Count> count;
+  try {
+    if (!outage) judge_disks(status, count.emplace(co_await census_.take()));
+  } catch (const Error& error) {
+    outage = error.what();
+  }
+  const pb::ClusterView view = context_.overview.plain_view();
+  if (outage) {
+    add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
+        "etcd does not answer: attached disks go on until the log fills, and all else waits",
+        *outage,
+        "start every member of etcd; for one that is lost, run `millpond metadata start-without "
+        "NAME`");
+  }
+  if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
+  status.set_copies(view.copies());
+  status.set_etcd_up(!outage);
+  status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
+  add_nodes(status, view, count);
+  add_hosts(status);
+  add_managers(status);
+  if (view.copies() != 0) {
+    judge_quorum(status, view);
+    judge_pool(status, view, context_.liveness.last_pool_reports());
+  }
+  if (status.deletion_stopped()) {
+    add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
+        "the metadata went back in time, so it may not know of all the data",
+        "run `millpond check`, and once the restored disks will do, `millpond resume-deletion`");
+  }
+
+  auto& problems = *status.mutable_problems();
+  std::sort(problems.pointer_begin(), problems.pointer_end(), [](auto* a, auto* b) {
+    return std::pair(b->severity(), a->what()) < std::pair(a->severity(), b->what());
+  });
+  const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
+  status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
+  co_return status;
+}
+
+Task<pb::ClusterStatus> Status::report_hosts() {
+  co_await context_.roster.refresh(kOperatorPatience);
+  co_await await_heartbeats(context_.env().now() - 2 * cluster::kPulseInterval);
+  pb::ClusterStatus status;
+  add_hosts(status);
+  co_return status;
+}
+
+Task<> Status::await_heartbeats(Time asked) {
+  Env& env = context_.env();
+  const Liveness& liveness = context_.liveness;
+  // Each has either reported since, or been silent for long enough to count as down.
+  const auto decided = [&](const auto* heard) {
+    if (heard != nullptr && heard->last >= asked) return true;
+    return liveness.settled() && (heard == nullptr || env.now() - heard->last >= kSilence);
+  };
+  const auto node_decided = [&](const pb::Node& node) {
+    return decided(liveness.log(node.boot())) && decided(liveness.pool(node.boot()));
+  };
+  const auto host_decided = [&](const auto& each) {
+    return decided(liveness.host(each.second.session()));
+  };
+  while (!std::ranges::all_of(context_.roster.records().nodes, node_decided) ||
+         !std::ranges::all_of(context_.roster.records().hosts, host_decided)) {
+    co_await env.sleep(kPollInterval);
+  }
+}
+
+void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
+                       const std::optional<Census::Count>& count) const {
+  const repair::Reports& reports = context_.liveness.last_pool_reports();
+  std::map<NodeId, uint32_t> groups;
+  for (const pb::GroupView& each : view.groups()) {
+    for (const NodeId node : each.group().nodes()) ++groups[node];
+    for (const NodeId node : each.group().joining()) ++groups[node];
+  }
+  uint64_t share = UINT64_MAX;
+  for (const pb::NodeView& each : view.nodes()) {
+    const pb::Node& record = each.node();
+    pb::NodeStatus& node = *status.add_nodes();
+    node.set_name(record.name());
+    node.set_up(each.up());
+    node.set_domain(record.domain());
+    node.set_draining(record.draining());
+    node.set_log_address(record.log_address());
+    node.set_pool_address(record.pool_address());
+    node.set_groups(groups[record.id()]);
+    if (count && count->log_disks.contains(record.id())) {
+      node.set_log_disks(count->log_disks.at(record.id()));
+    }
+
+    std::string failure;
+    if (const auto* log = context_.liveness.log(record.boot())) {
+      add_space(*node.mutable_log(), *status.mutable_log(), log->report);
+      node.set_log_device_written_bytes(log->report.device_written_bytes());
+      failure = log->report.failure();
+      if (each.up() && log->report.damaged()) {
+        add(status, Problem::DEGRADED, fmt::format("the log of node {} is damaged", record.name()),
+            "some of its records cannot be read",
+            "wait while hosts destage them; check its device");
+      }
+      if (each.up() && log->report.share() != 0) share = std::min(share, log->report.share());
+    }
+    if (const auto pool = reports.find(record.id()); pool != reports.end()) {
+      add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
+      node.set_pool_device_written_bytes(pool->second.device_written_bytes());
+      if (failure.empty()) failure = pool->second.failure();
+    }
+    if (!each.up()) {
+      add(status, Problem::WARNING, fmt::format("node {} is down", record.name()),
+          failure.empty() ? "it sends no heartbeats" : failure,
+          fmt::format("{} it, or `millpond node remove {}`",
+                      failure.empty() ? "start" : "mend its device and restart", record.name()));
+    } else if (record.draining() && node.groups() == 0 && count && node.log_disks() == 0) {
+      add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
+          fmt::format("`millpond node remove {}`, then stop it", record.name()));
+    }
+  }
+  if (share != UINT64_MAX) {
+    add(status, Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),
+        "writes arrive faster than they are destaged", "if it lasts, add nodes or faster pools");
+  }
+}
+
+void Status::add_hosts(pb::ClusterStatus& status) const {
+  std::vector<std::string> down;
+  for (const auto& [name, record] : context_.roster.records().hosts) {
+    pb::HostStatus& host = *status.add_hosts();
+    host.set_name(name);
+    host.set_socket(record.socket());
+    host.set_address(record.address());
+    host.set_up(context_.liveness.host_up(record.session()));
+    add_totals(status, record.earlier());
+    const auto* heard = context_.liveness.host(record.session());
+    if (heard != nullptr) add_totals(status, heard->report);
+    if (!host.up()) {
+      down.push_back(name);
+      continue;
+    }
+    host.set_disks(heard->report.disks());
+    host.set_logs(heard->report.logs());
+    host.set_map_bytes(heard->report.map_bytes());
+    if (context_.hosts.is_silent(record.session())) {
+      add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),
+          "too few nodes hear from it", "check the network between it and the nodes");
+    }
+  }
+  if (down.empty()) return;
+  const size_t more = down.size() - std::min(down.size(), kNamesShown);
+  down.resize(down.size() - more);
+  add(status, Problem::WARNING,
+      fmt::format("{} {}{} down", down.size() == 1 ? "host" : "hosts", fmt::join(down, ", "),
+                  more != 0          ? fmt::format(" and {} more are", more)
+                  : down.size() == 1 ? " is"
+                                     : " are"),
+      "no heartbeats arrive", "start what is down, or forget it with `millpond host remove`");
+}
+
+void Status::add_managers(pb::ClusterStatus& status) const {
+  status.set_cleaned_bytes(status.cleaned_bytes() + context_.cleaner.cleaned_bytes());
+  size_t suspects = failover_.held_back().size();
+  for (const Peers::Peer& peer : peers_.all()) {
+    suspects += peer.held_back.size();
+    status.set_cleaned_bytes(status.cleaned_bytes() + peer.cleaned_bytes);
+    pb::ManagerStatus& manager = *status.add_managers();
+    manager.set_address(peer.address);
+    manager.set_up(peer.up);
+    if (!peer.up) {
+      add(status, Problem::WARNING, fmt::format("the manager at {} is down", peer.address),
+          "it does not answer", "start it with `millpond manager`");
+    }
+  }
+  if (suspects != 0) {
+    add(status, Problem::DEGRADED, fmt::format("the takeover of {} disks is held back", suspects),
+        "hosts died soon after taking them", "read those hosts' logs; `disk attach` overrides");
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,36 @@
+// The cluster's health, as `millpond status` tells it.
+#pragma once
+
+#include "manager/health/census.h"
+
+#include "manager/membership/failover.h"
+
+namespace millpond::manager {
+
+class Status {
+ public:
+  Status(Context& context, WatchedStore& store, const Peers& peers, const Failover& failover)
+      : context_(context), store_(store), peers_(peers), failover_(failover), census_(context) {}
+
+  Task<pb::ClusterStatus> answer(pb::StatusRequest request);
+
+ private:
+  // People stop a node on the word "ok", so it rests only on heartbeats that came after the
+  // question. That takes a quarter of a second, or two seconds just after a failure.
+  Task<pb::ClusterStatus> report(bool even_without_members);
+  // Waits only if a heartbeat is overdue.
+  Task<pb::ClusterStatus> report_hosts();
+  Task<> await_heartbeats(Time asked);
+  void add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
+                 const std::optional<Census::Count>& count) const;
+  void add_hosts(pb::ClusterStatus& status) const;
+  void add_managers(pb::ClusterStatus& status) const;
+
+  Context& context_;
+  WatchedStore& store_;
+  const Peers& peers_;
+  const Failover& failover_;
+  Census census_;
+};
+
+}  // namespace millpond::manager

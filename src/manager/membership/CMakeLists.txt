@@ -1,0 +1,1 @@
+millpond_library(manager_membership protocol_cluster protocol_control)

@@ -1,0 +1,167 @@
+#include "manager/membership/failover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kWatchInterval = 50ms;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kRecheckInterval = 10s;
+// After a power cut hosts come back one by one, and each wants its own disks.
+constexpr Duration kStartGrace = 30s;
+// By when the manager whose share a disk is would have moved it, if it could.
+constexpr Duration kStandInDelay = 5s;
+constexpr uint64_t kConcurrentMoves = 512;
+
+constexpr Duration kProbation = 10s;
+constexpr uint32_t kFreeStrikes = 1;
+constexpr Duration kFirstHold = 10s;
+constexpr Duration kLongestHold = 5min;
+
+}  // namespace
+
+Failover::Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
+                   const Peers& peers)
+    : meta_(meta),
+      roster_(roster),
+      liveness_(liveness),
+      hosts_(hosts),
+      peers_(peers),
+      slots_(kConcurrentMoves),
+      tasks_(meta.env) {
+  tasks_.spawn(watch());
+}
+
+std::vector<DiskId> Failover::held_back() const {
+  std::vector<DiskId> disks;
+  for (const auto& [disk, move] : moves_) {
+    if (move.not_before > meta_.env.now()) disks.push_back(disk);
+  }
+  return disks;
+}
+
+Task<> Failover::watch() {
+  for (Time forget_at = meta_.env.now();; co_await meta_.env.sleep(kWatchInterval)) {
+    review_hosts();
+    const Time now = meta_.env.now();
+    if (now < forget_at) continue;
+    forget_at = now + kLongestHold;
+    std::erase_if(moves_, [&](const auto& each) {
+      return !each.second.running && now - each.second.ordered > 2 * kLongestHold;
+    });
+  }
+}
+
+void Failover::review_hosts() {
+  const Time now = meta_.env.now();
+  const uint32_t copies = roster_.records().cluster.copies();
+  const Duration witnessed = liveness_.witnessed_for(copies);
+  std::set<std::string_view> lost;
+  bool any_heard = false;
+  for (const auto& [name, host] : roster_.records().hosts) {
+    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
+    if (voice == Liveness::Voice::kHeard) {
+      any_heard = true;
+    } else if (voice != Liveness::Voice::kUnheard ||
+               (witnessed >= kStartGrace && !liveness_.host_up(host.session()))) {
+      lost.insert(name);
+    }
+  }
+  // If no host is heard, the fault is not theirs, and there is nowhere to go.
+  if (!any_heard) lost.clear();
+  std::erase_if(losses_, [&](const auto& each) {
+    return !each.second.looking && !lost.contains(each.first);
+  });
+  for (const std::string_view name : lost) {
+    Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now})
+                     .first->second;
+    if (now >= loss.next_look && !std::exchange(loss.looking, true)) {
+      tasks_.spawn(look_at(std::string(name)));
+    }
+  }
+}
+
+Task<> Failover::look_at(std::string host) {
+  const Result<bool> empty = co_await attempt(evacuate(host));
+  Loss& loss = losses_.at(host);
+  loss.looking = false;
+  // Disks that will not move are looked at ever less often.
+  loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
+  loss.next_look = meta_.env.now() + (empty && *empty ? kRecheckInterval : loss.pause);
+}
+
+// Returns whether the host owns nothing any more.
+Task<bool> Failover::evacuate(std::string host) {
+  meta::Reader reader(meta_, meta::Urgency::kUrgent);
+  const auto owned = co_await reader.list(meta::owned_by(host));
+  const bool standing_in = meta_.env.now() - losses_.at(host).noticed >= kStandInDelay;
+  std::vector<meta::Key<pb::Disk>> keys;
+  for (const auto& [ref, revision] : owned) {
+    if (peers_.is_mine(ref.disk()) || (standing_in && !peers_.hold_back(ref.disk()))) {
+      keys.push_back(meta::disks() / ref.disk());
+    }
+  }
+  auto records = co_await reader.get_all(std::move(keys));
+  const pb::Host* record = roster_.host(host);
+  if (record != nullptr && liveness_.is_restarting(*record)) co_return false;
+  std::vector<pb::Disk> disks;
+  // The reads may have been slow, so silence is judged afresh.
+  for (auto& disk : records) {
+    if (disk && disk->record.owner() == host && hosts_.is_silent(disk->record.owner_session()) &&
+        admit(disk->record.id(), disk->record.owner_session())) {
+      disks.push_back(std::move(disk->record));
+    }
+  }
+  const std::vector<std::string> targets = hosts_.place(disks);
+  if (!disks.empty()) spdlog::warn("host {} is silent: moving {} of its disks", host, disks.size());
+  for (size_t i = 0; i < disks.size(); ++i) {
+    Move& last = moves_[disks[i].id()];
+    last.to = roster_.host(targets[i])->session();
+    last.ordered = meta_.env.now();
+    last.running = true;
+    tasks_.spawn(move(std::move(disks[i]), targets[i]));
+  }
+  const bool owns_nothing = owned.empty();
+  co_return owns_nothing;
+}
+
+bool Failover::admit(DiskId disk, SessionId owner) {
+  const auto found = moves_.find(disk);
+  if (found == moves_.end()) return true;
+  Move& last = found->second;
+  const Time now = meta_.env.now();
+  if (last.running) return false;
+  // The host that was given the disk may have died before it could even record that.
+  if (last.to != 0 && (last.to == owner || !liveness_.host_up(last.to))) {
+    const Heard<pb::HostReport>* heard = liveness_.host(std::exchange(last.to, 0));
+    const bool soon = heard != nullptr && heard->last - last.ordered < kProbation;
+    last.strikes = soon ? last.strikes + 1 : 0;
+    if (last.strikes > kFreeStrikes) {
+      const uint32_t doublings = std::min(last.strikes - kFreeStrikes - 1, 10U);
+      const Duration hold = std::min(kFirstHold * (1 << doublings), kLongestHold);
+      // Spread out, so that the disks which only kept it company part from it.
+      last.not_before = now + hold + Duration(meta_.env.random() % hold.count());
+      probe("manager.disk_held_back");
+      spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
+                    disk);
+    }
+  }
+  return now >= last.not_before;
+}
+
+Task<> Failover::move(pb::Disk disk, std::string to) {
+  const Semaphore::Permit slot = co_await slots_.acquire();
+  probe("manager.failover");
+  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, takeover_of(disk)));
+  moves_.at(disk.id()).running = false;
+  if (!result && result.error().code() != Code::kStale) {
+    spdlog::warn("disk {} did not move to {}: {}", disk.name(), to, result.error().what());
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,58 @@
+// Moves the disks of hosts that have gone silent.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "manager/membership/hosts.h"
+#include "manager/membership/peers.h"
+#include "runtime/io/sync.h"
+
+namespace millpond::manager {
+
+// The manager only picks a new host and gives the order; that host does the takeover, which is
+// safe against any verdict here. Disks are split among managers by id, so one manager sees all the
+// moves of a disk, and can hold back one whose hosts keep dying of it.
+class Failover {
+ public:
+  Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
+           const Peers& peers);
+
+  // The disks that are not being moved, because hosts died of taking them.
+  std::vector<DiskId> held_back() const;
+
+ private:
+  struct Loss {
+    Time noticed;
+    Time next_look;
+    Duration pause{};
+    bool looking = false;
+  };
+  struct Move {
+    SessionId to = 0;
+    Time ordered;
+    bool running = false;
+    uint32_t strikes = 0;  // hosts in a row that fell silent soon after they took it
+    Time not_before;
+  };
+
+  Task<> watch();
+  void review_hosts();
+  Task<> look_at(std::string host);
+  Task<bool> evacuate(std::string host);
+  bool admit(DiskId disk, SessionId owner);
+  Task<> move(pb::Disk disk, std::string to);
+
+  meta::Client meta_;
+  const Roster& roster_;
+  const Liveness& liveness_;
+  Hosts& hosts_;
+  const Peers& peers_;
+  std::map<std::string, Loss> losses_;
+  std::map<DiskId, Move> moves_;
+  Semaphore slots_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,71 @@
+// The hosts as a manager directs them: which may be given a disk, and how they are given orders.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "manager/membership/liveness.h"
+#include "manager/membership/roster.h"
+#include "protocol/control/host_methods.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::manager {
+
+// An order to take `disk` without asking, which is void once it has changed hands.
+pb::AttachOrder takeover_of(const pb::Disk& disk);
+
+class Hosts {
+ public:
+  Hosts(rpc::Network& network, const Roster& roster, const Liveness& liveness,
+        const WatchedStore& store)
+      : network_(network), roster_(roster), liveness_(liveness), store_(store) {}
+
+  Liveness::Voice voice_of(SessionId session) const;
+  // Whether its disks may be taken from it without asking.
+  bool is_silent(SessionId session) const;
+  // Those that report here, and that the nodes have not lost.
+  std::vector<pb::Host> serving() const;
+
+  // The name of a host for each disk, other than its owner. Hosts fill up to an even level, and
+  // below it clones of one image go together, since they share a cache. A host that the disk has
+  // barred is the last resort. Throws kUnavailable if there is none.
+  std::vector<std::string> place(std::span<const pb::Disk> disks);
+
+  // Throws kUnavailable, with the reason, if an order to that host could not succeed.
+  void check_can_serve(const std::string& name) const;
+  // An order may take long. It ends with kUnavailable, and the reason, once it cannot succeed.
+  template <class Order, class Reply>
+  Task<Reply> ask(std::string host, rpc::Method<Order, Reply> method, Order order) {
+    co_return rpc::decode<Reply>(co_await send(std::move(host), method.id, rpc::encode(order)));
+  }
+  template <class Order>
+  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, Order order) {
+    co_await ask(std::move(host), method, std::move(order));
+  }
+  // Tells the host, if there is one and it answers soon, that these disks' records have changed.
+  Task<> nudge(std::string host, std::span<const DiskId> disks);
+
+ private:
+  // What this manager has sent a host, which its heartbeats may not show yet.
+  struct Load {
+    SessionId session = 0;
+    uint32_t expected = 0;
+    Time expected_until;
+    std::set<LayerId> images;
+  };
+
+  Task<Bytes> send(std::string name, uint16_t method, Rope order);
+  void check_can_serve(const pb::Host& host) const;
+  Load& load_of(const pb::Host& host);
+
+  rpc::Network& network_;
+  const Roster& roster_;
+  const Liveness& liveness_;
+  const WatchedStore& store_;
+  std::map<std::string, Load> loads_;
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,143 @@
+#include "manager/membership/liveness.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/cluster/methods.h"
+
+namespace millpond::manager {
+namespace {
+
+// Two heartbeats in a row were missed.
+constexpr Duration kGap = 3 * cluster::kPulseInterval;
+constexpr Duration kFaintness = 5s;
+constexpr Duration kMemory = 10min;
+
+template <class Key, class Report>
+void note(std::map<Key, Heard<Report>>& all, const Key& key, Report report, Time now) {
+  const auto [place, is_new] = all.try_emplace(key);
+  Heard<Report>& heard = place->second;
+  if (is_new || now - heard.last > kGap) heard.since = now;
+  heard.last = now;
+  heard.report = std::move(report);
+}
+
+template <class Key, class Value>
+const Value* find_in(const std::map<Key, Value>& all, const Key& key) {
+  const auto found = all.find(key);
+  return found == all.end() ? nullptr : &found->second;
+}
+
+}  // namespace
+
+bool Liveness::was_paused() const { return clock_.now() - ticked_ > kGap; }
+
+void Liveness::tick() {
+  if (was_paused()) started_ = clock_.now();
+  ticked_ = clock_.now();
+}
+
+void Liveness::hear(pb::Heartbeat heartbeat) {
+  const Time now = clock_.now();
+  if (heartbeat.has_log()) {
+    const BootId boot = heartbeat.log().boot();
+    for (const pb::Renewal& renewal : heartbeat.log().renewals()) {
+      Renewals& known =
+          renewals_.try_emplace(renewal.session(), Renewals{.first = now}).first->second;
+      known.last[boot] = now - renewal.age_ms() * Duration(1ms);
+    }
+    note(logs_, boot, std::move(*heartbeat.mutable_log()), now);
+  }
+  if (heartbeat.has_pool()) {
+    const BootId boot = heartbeat.pool().boot();
+    last_pool_reports_[heartbeat.pool().node()] = heartbeat.pool();
+    note(pools_, boot, std::move(*heartbeat.mutable_pool()), now);
+  }
+  if (heartbeat.has_host()) note(hosts_, heartbeat.host().session(), heartbeat.host(), now);
+}
+
+void Liveness::forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions) {
+  const Time horizon = clock_.now() - kMemory;
+  const auto old_boot = [&](const auto& each) {
+    return each.second.last < horizon && !boots.contains(each.first);
+  };
+  std::erase_if(logs_, old_boot);
+  std::erase_if(pools_, old_boot);
+  std::erase_if(last_pool_reports_,
+                [&](const auto& each) { return !pools_.contains(each.second.boot()); });
+  std::erase_if(hosts_, [&](const auto& each) {
+    return each.second.last < horizon && !sessions.contains(each.first);
+  });
+  for (auto& [session, renewals] : renewals_) {
+    std::erase_if(renewals.last, [&](const auto& each) { return each.second < horizon; });
+  }
+  std::erase_if(renewals_, [](const auto& each) { return each.second.last.empty(); });
+}
+
+const Heard<pb::LogReport>* Liveness::log(const BootId& boot) const { return find_in(logs_, boot); }
+
+const Heard<pb::PoolReport>* Liveness::pool(const BootId& boot) const {
+  return find_in(pools_, boot);
+}
+
+const Heard<pb::HostReport>* Liveness::host(SessionId session) const {
+  return find_in(hosts_, session);
+}
+
+bool Liveness::node_up(const BootId& boot) const {
+  return fresh(log(boot)) && log(boot)->report.failure().empty() && fresh(pool(boot)) &&
+         pool(boot)->report.failure().empty();
+}
+
+bool Liveness::host_up(SessionId session) const { return fresh(host(session)); }
+
+bool Liveness::is_restarting(const pb::Host& host) const {
+  return std::ranges::any_of(hosts_, [&](const auto& each) {
+    const auto& [session, heard] = each;
+    return session != host.session() && clock_.now() - heard.since < kSilence &&
+           heard.report.name() == host.name();
+  });
+}
+
+bool Liveness::is_witness(const Heard<pb::LogReport>& log) const {
+  return clock_.now() - log.last <= kGap;
+}
+
+Duration Liveness::witnessed_for(size_t count) const {
+  std::vector<Duration> runs;
+  for (const auto& [boot, log] : logs_) {
+    if (is_witness(log)) runs.push_back(log.last - log.since);
+  }
+  if (count == 0 || runs.size() < count) return 0s;
+  std::ranges::sort(runs, std::greater());
+  return runs[count - 1];
+}
+
+Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration witnessed) const {
+  if (witnessed < kSilence) return Voice::kHeard;
+  const auto* renewals = find_in(renewals_, session);
+  if (renewals == nullptr) return Voice::kUnheard;
+
+  Time last_renewal = Time::min();
+  Time attested = Time::min();  // the latest report of a steady node that has known the host
+  size_t hearers = 0;
+  bool reports_due = false;  // from a node that may have heard it since
+  for (const auto& [boot, renewed] : renewals->last) {
+    last_renewal = std::max(last_renewal, renewed);
+    if (clock_.now() - renewed < kFaintness) ++hearers;
+    const Heard<pb::LogReport>* node = log(boot);
+    if (node == nullptr || !is_witness(*node)) continue;
+    if (node->last - node->since >= kSilence) attested = std::max(attested, node->last);
+    reports_due = reports_due || node->last - renewed < kGap;
+  }
+  if (attested == Time::min()) {
+    // None of its own log nodes reaches us, which is no fault of the host's.
+    return clock_.now() - last_renewal < kFaintness || host_up(session) ? Voice::kHeard
+                                                                        : Voice::kUnheard;
+  }
+  if (attested - last_renewal >= kSilence && !reports_due) return Voice::kSilent;
+  const Duration watched = std::min(witnessed, clock_.now() - renewals->first);
+  return hearers < copies && watched >= kFaintness ? Voice::kFaint : Voice::kHeard;
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,72 @@
+#include "manager/membership/log_deal.h"
+
+#include <algorithm>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/mix.h"
+
+namespace millpond::manager {
+namespace {
+
+struct Log {
+  NodeId node;
+  uint64_t domain;
+  // A spare's load is anything from none to a first choice's, so each is evened out by itself.
+  uint64_t first_choice_of = 0;
+  uint64_t spare_of = 0;
+};
+
+uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
+
+// Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
+// below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
+void deal_one(std::vector<Log>& logs, uint64_t host, uint64_t Log::* load, uint64_t bound,
+              std::vector<const Log*>& hand) {
+  const auto rank = [&](const Log& log) {
+    return std::pair(log.*load < bound ? 0 : log.*load, mix(host, log.node));
+  };
+  Log* best = nullptr;
+  for (Log& log : logs) {
+    if (std::ranges::count(hand, log.domain, &Log::domain) != 0) continue;
+    if (best == nullptr || rank(log) < rank(*best)) best = &log;
+  }
+  if (best == nullptr) return;
+  ++(best->*load);
+  hand.push_back(best);
+}
+
+}  // namespace
+
+bool LogDeal::update(const Roster::Records& records) {
+  const size_t copies = records.cluster.copies();
+  uint64_t tag = copies;
+  std::vector<Log> logs;
+  for (const pb::Node& node : records.nodes) {
+    if (node.draining()) continue;
+    logs.push_back({.node = node.id(), .domain = hash_of(node.domain())});
+    tag = mix(tag, mix(node.id(), logs.back().domain));
+  }
+  for (const auto& [name, host] : records.hosts) tag = mix(tag, hash_of(name));
+  if (std::exchange(tag_, tag) == tag) return false;
+
+  hands_.clear();
+  if (logs.empty()) return true;
+  const uint64_t first_bound = ceil_div(records.hosts.size() * copies, logs.size());
+  const uint64_t spare_bound = ceil_div(records.hosts.size(), logs.size());
+  for (const auto& [name, host] : records.hosts) {
+    std::vector<const Log*> hand;
+    for (size_t i = 0; i < copies; ++i) {
+      deal_one(logs, hash_of(name), &Log::first_choice_of, first_bound, hand);
+    }
+    deal_one(logs, hash_of(name), &Log::spare_of, spare_bound, hand);
+    for (const Log* log : hand) hands_[name].push_back(log->node);
+  }
+  return true;
+}
+
+std::vector<NodeId> LogDeal::of(const std::string& host) const {
+  const auto found = hands_.find(host);
+  return found == hands_.end() ? std::vector<NodeId>() : found->second;
+}
+
+}  // namespace millpond::manager

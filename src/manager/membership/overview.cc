@@ -1,0 +1,206 @@
+#include "manager/membership/overview.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/mix.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kForgetInterval = 1min;
+// Space in use changes all the time. It goes out when it has moved by this part of a pool, or else
+// at this interval.
+constexpr uint64_t kNotableShare = 256;
+constexpr Duration kUsageInterval = 2s;
+constexpr size_t kEditionsKept = 64;
+
+uint64_t tag_of(const pb::ClusterView& part, bool informed) {
+  const std::string bytes = part.SerializeAsString();
+  return uint64_t{bytes.size() + 1} << 32 | checksum(bytes_in(bytes), informed ? 1 : 0);
+}
+
+uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
+
+bool differs_notably(const pb::NodeView& a, const pb::NodeView& b) {
+  const uint64_t moved = distance(a.pool_used_bytes(), b.pool_used_bytes()) +
+                         distance(a.log_debt_bytes(), b.log_debt_bytes());
+  return a.up() != b.up() || a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
+         moved > a.pool_capacity_bytes() / kNotableShare ||
+         a.node().SerializeAsString() != b.node().SerializeAsString();
+}
+
+void log_changes(const cluster::Directory& before, const pb::ClusterView& after, bool informed) {
+  for (const pb::NodeView& node : after.nodes()) {
+    const pb::NodeView* known = before.node(node.node().id());
+    const bool was_up = known != nullptr && known->up();
+    if (node.up() && !was_up) spdlog::info("node {} is up", node.node().name());
+    if (!node.up() && was_up && informed) spdlog::warn("node {} is down", node.node().name());
+  }
+}
+
+}  // namespace
+
+Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store)
+    : env_(env), roster_(roster), liveness_(liveness), store_(store), tasks_(env) {
+  tasks_.spawn(keep_current());
+}
+
+pb::ClusterView Overview::plain_view() const {
+  pb::ClusterView view = nodes_part();
+  add_groups(view);
+  view.set_revision(roster_.records().revision);
+  return view;
+}
+
+uint32_t Overview::gaps() const {
+  constexpr uint32_t kWithoutEtcd = 1'000'000;
+  const Roster::Records& records = roster_.records();
+  if (records.revision == 0) return UINT32_MAX;
+  uint32_t gaps = store_.outage() ? kWithoutEtcd : 0;
+  for (const pb::Node& node : records.nodes) gaps += liveness_.node_up(node.boot()) ? 0 : 1;
+  for (const auto& [name, host] : records.hosts) gaps += liveness_.host_up(host.session()) ? 0 : 1;
+  return gaps;
+}
+
+pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
+  pb::PulseReply reply;
+  reply.set_reaches_store(!store_.outage());
+  reply.set_informed(informed_);
+  reply.set_nodes_heard(nodes_heard_);
+  reply.set_unlisted(!pulse.host().empty() && pulse.revision() <= revision_ &&
+                     roster_.host(pulse.host()) == nullptr);
+  if (!pulse.want_view() || revision_ == 0) return reply;
+  if (pulse.nodes_tag() == nodes_tag_ && pulse.groups_tag() == groups_tag_) return reply;
+  if (pulse.revision() > revision_) {
+    roster_.want(pulse.revision());
+    return reply;
+  }
+  reply.set_nodes_tag(nodes_tag_);
+  reply.set_groups_tag(groups_tag_);
+  pb::ClusterView& view = *reply.mutable_view() = nodes_;
+  view.set_revision(revision_);
+  for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
+  if (pulse.groups_tag() == groups_tag_) return reply;
+  reply.set_changed_groups_only(pulse.takes_changed_groups() &&
+                                add_changed_groups(view, pulse.groups_tag()));
+  if (!reply.changed_groups_only()) *view.mutable_groups() = groups_.groups();
+  return reply;
+}
+
+void Overview::note_edition() {
+  Edition& edition = editions_.emplace_front(groups_tag_);
+  for (const pb::GroupView& each : groups_.groups())
+    edition.groups.emplace_back(each.group().id(), each.revision());
+  if (editions_.size() > kEditionsKept) editions_.pop_back();
+}
+
+// False if changes cannot make the present list out of that one.
+bool Overview::add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const {
+  const auto edition = std::ranges::find(editions_, since_tag, &Edition::tag);
+  if (edition == editions_.end()) return false;
+  const auto& then = edition->groups;
+  const auto& now = editions_.front().groups;
+  // A store that went back in time may have fewer.
+  if (!std::ranges::equal(then | std::views::keys,
+                          now | std::views::keys | std::views::take(then.size())))
+    return false;
+  for (size_t i = 0; i < now.size(); ++i) {
+    if (i >= then.size() || then[i] != now[i])
+      *view.add_groups() = groups_.groups(static_cast<int>(i));
+  }
+  return true;
+}
+
+Task<> Overview::keep_current() {
+  for (Time forget_at = env_.now();; co_await roster_.changed().wait_until(env_.now() + kTick)) {
+    liveness_.tick();
+    if (roster_.records().revision == 0) continue;
+    update();
+    if (env_.now() < forget_at) continue;
+    forget_at = env_.now() + kForgetInterval;
+    std::set<BootId> boots;
+    std::set<SessionId> sessions;
+    for (const pb::Node& node : roster_.records().nodes) boots.insert(node.boot());
+    for (const auto& [name, host] : roster_.records().hosts) sessions.insert(host.session());
+    liveness_.forget_others(boots, sessions);
+  }
+}
+
+void Overview::update() {
+  pb::ClusterView next = nodes_part();
+  const size_t registered = next.nodes().size();
+  nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
+  const bool informed = nodes_heard_ == registered || liveness_.witnessed_for(std::min<size_t>(
+                                                          next.copies(), registered)) >= kSilence;
+  // A process that has no view yet would take a first one at its word.
+  if (revision_ == 0 && !informed && !liveness_.settled()) return;
+
+  bool changed = std::exchange(informed_, informed) != informed || worth_sending(next);
+  if (std::exchange(revision_, roster_.records().revision) != roster_.records().revision) {
+    groups_.Clear();
+    add_groups(groups_);
+    const uint64_t tag = tag_of(groups_, true);
+    if (std::exchange(groups_tag_, tag) != tag) {
+      changed = true;
+      note_edition();
+    }
+    changed |= deal_.update(roster_.records());
+  }
+  if (!changed) return;
+  published_ = env_.now();
+  nodes_ = next;
+  nodes_tag_ = tag_of_nodes(nodes_);
+  log_changes(directory_, next, informed);
+  *next.mutable_groups() = groups_.groups();
+  next.set_revision(revision_);
+  directory_.update(std::move(next), informed);
+}
+
+uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
+  return mix(deal_.tag(), tag_of(part, informed_));
+}
+
+bool Overview::worth_sending(const pb::ClusterView& next) const {
+  if (env_.now() - published_ >= kUsageInterval) return tag_of_nodes(next) != nodes_tag_;
+  return next.cluster() != nodes_.cluster() || next.hosts() > nodes_.hosts() ||
+         !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
+}
+
+pb::ClusterView Overview::nodes_part() const {
+  pb::ClusterView view;
+  view.set_cluster(roster_.records().cluster.id());
+  view.set_copies(roster_.records().cluster.copies());
+  for (const auto& [name, host] : roster_.records().hosts) {
+    if (liveness_.host_up(host.session())) view.set_hosts(view.hosts() + 1);
+  }
+  for (const pb::Node& record : roster_.records().nodes) {
+    pb::NodeView& node = *view.add_nodes();
+    *node.mutable_node() = record;
+    node.set_up(liveness_.node_up(record.boot()));
+    if (const auto* log = liveness_.log(record.boot())) {
+      node.set_log_used_bytes(log->report.used_bytes());
+      node.set_log_debt_bytes(log->report.debt_bytes());
+    }
+    const auto pool = liveness_.last_pool_reports().find(record.id());
+    if (pool != liveness_.last_pool_reports().end()) {
+      node.set_pool_used_bytes(pool->second.used_bytes());
+      node.set_pool_capacity_bytes(pool->second.capacity_bytes());
+    }
+  }
+  return view;
+}
+
+void Overview::add_groups(pb::ClusterView& view) const {
+  for (const auto& [record, revision] : roster_.records().groups) {
+    pb::GroupView& group = *view.add_groups();
+    *group.mutable_group() = record;
+    group.set_revision(revision);
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,67 @@
+// The ClusterView that a manager gives out: the roster's records, with what it hears of the nodes.
+#pragma once
+
+#include <deque>
+
+#include "manager/membership/liveness.h"
+#include "manager/membership/log_deal.h"
+#include "manager/membership/roster.h"
+#include "protocol/cluster/directory.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::manager {
+
+// The view has two parts, each with a tag, so that a heartbeat costs a few bytes while nothing
+// changes, and the many groups are not sent again whenever a pool fills a little. When some groups
+// change, a process that had a recent list is sent only those.
+class Overview {
+ public:
+  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store);
+
+  // For this manager's own background work.
+  cluster::Directory& directory() { return directory_; }
+  // Whether it hears enough nodes to be believed about those that it does not hear.
+  bool informed() const { return informed_; }
+  // See pb::HelloReply.
+  uint32_t gaps() const;
+  // As of this moment, with every node that does not report shown as down.
+  pb::ClusterView plain_view() const;
+
+  pb::PulseReply answer(const pb::Pulse& pulse);
+
+ private:
+  // A list of groups that was given out. Groups are never removed, and new ones come last.
+  struct Edition {
+    uint64_t tag = 0;
+    std::vector<std::pair<GroupId, Revision>> groups;
+  };
+
+  Task<> keep_current();
+  void note_edition();
+  bool add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const;
+  void update();
+  pb::ClusterView nodes_part() const;
+  void add_groups(pb::ClusterView& view) const;
+  uint64_t tag_of_nodes(const pb::ClusterView& part) const;
+  bool worth_sending(const pb::ClusterView& next) const;
+
+  Env& env_;
+  Roster& roster_;
+  Liveness& liveness_;
+  const WatchedStore& store_;
+
+  bool informed_ = false;
+  uint32_t nodes_heard_ = 0;
+  Revision revision_ = 0;
+  pb::ClusterView nodes_;
+  pb::ClusterView groups_;
+  std::deque<Edition> editions_;  // the newest first
+  LogDeal deal_;
+  uint64_t nodes_tag_ = 0;
+  uint64_t groups_tag_ = 0;
+  Time published_;
+  cluster::Directory directory_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::manager

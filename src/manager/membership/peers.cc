@@ -1,0 +1,68 @@
+#include "manager/membership/peers.h"
+
+#include <algorithm>
+
+#include "protocol/cluster/methods.h"
+#include "runtime/base/checksum.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kTimeout = 500ms;
+
+// The same in every process, which absl::Hash is not.
+uint64_t weight(uint64_t seed, uint64_t key) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  const uint64_t mixed = (seed ^ key) * kGoldenRatio;
+  return (mixed ^ mixed >> 32) * kGoldenRatio;
+}
+
+}  // namespace
+
+Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all)
+    : network_(network), self_(self), tasks_(network.env()) {
+  if (std::ranges::count(all, self) == 0) all.push_back(self);
+  for (std::string& address : all) {
+    const uint64_t seed = checksum(bytes_in(address));
+    peers_.push_back({.address = std::move(address), .seed = seed});
+  }
+  for (Peer& peer : peers_) {
+    if (peer.address != self) tasks_.spawn(watch(peer));
+  }
+}
+
+bool Peers::is_mine(uint64_t key) const {
+  const auto claim = [&](const Peer& peer) { return std::pair(peer.fit, weight(peer.seed, key)); };
+  return std::ranges::max_element(peers_, {}, claim)->address == self_;
+}
+
+bool Peers::hold_back(DiskId disk) const {
+  return std::ranges::any_of(peers_,
+                             [&](const Peer& peer) { return peer.held_back.contains(disk); });
+}
+
+void Peers::announce(Revision revision) {
+  if (revision <= announced_) return;
+  announced_ = revision;
+  news_.notify_all();
+}
+
+Task<> Peers::watch(Peer& peer) {
+  for (;;) {
+    const Time next = network_.env().now() + cluster::kPulseInterval;
+    pb::Pulse pulse;
+    pulse.set_changed(announced_);
+    const auto reply =
+        co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
+    peer.up = reply.has_value();
+    peer.fit = reply && reply->reaches_store() && reply->informed();
+    peer.held_back.clear();
+    if (reply) {
+      peer.cleaned_bytes = reply->cleaned_bytes();
+      peer.held_back.insert(reply->held_back().begin(), reply->held_back().end());
+    }
+    if (!reply || pulse.changed() == announced_) co_await news_.wait_until(next);
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,48 @@
+// The other managers, and the split of background work among those that are fit for it.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/base/ids.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::manager {
+
+// Managers do not agree on the split: for a moment two may both take a piece of work, or neither.
+// All such work is done by compare-and-swap, so that only wastes effort.
+class Peers {
+ public:
+  struct Peer {
+    std::string address;
+    uint64_t seed = 0;
+    bool up = true;
+    bool fit = true;  // it reaches etcd and hears the nodes
+    uint64_t cleaned_bytes = 0;
+    std::set<DiskId> held_back;
+  };
+
+  Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all);
+
+  const std::vector<Peer>& all() const { return peers_; }
+  // Rendezvous hashing: when a manager comes or goes, only its own share moves.
+  bool is_mine(uint64_t key) const;
+  // Whether another manager is putting off the takeover of this disk.
+  bool hold_back(DiskId disk) const;
+  // Tells the others at once that the roster changed at `revision`.
+  void announce(Revision revision);
+
+ private:
+  Task<> watch(Peer& peer);
+
+  rpc::Network& network_;
+  std::string self_;
+  std::vector<Peer> peers_;
+  Revision announced_ = 0;
+  Condition news_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::manager

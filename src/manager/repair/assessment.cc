@@ -1,0 +1,105 @@
+#include "manager/repair/assessment.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "manager/repair/picture.h"
+#include "runtime/base/units.h"
+#include "runtime/base/wording.h"
+
+namespace millpond::repair {
+
+namespace {
+
+// Why a member does not count as a copy, and what comes next. Empty if it does count.
+std::string trouble_with(const Picture& picture, const GroupState& group, NodeId id) {
+  const NodeState& node = picture.node(id);
+  const std::vector<NodeId> partners = without(group.final_nodes(), id);
+  if (node.presence == Presence::kServing) {
+    if (!picture.is_verified(group, id)) {
+      return fmt::format(
+          picture.has_source(group)
+              ? fmt::runtime("on {} are being compared with its partners' after a restart")
+              : fmt::runtime("on {} may be old, and its partners are down: start "
+                             "them, or `millpond node remove` those that are lost"),
+          node.name);
+    }
+    if (!picture.shares_domain(id, partners)) return {};
+    return fmt::format(
+        "on {} share a failure domain with a partner: they move when another has room", node.name);
+  }
+  const std::string lost = fmt::format("on {} are {}", node.name,
+                                       node.presence == Presence::kAway ? "out of reach" : "lost");
+  if (!picture.has_source(group)) return lost + ", and wait for a partner to return";
+  if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
+  if (picture.find_home(partners, group.bytes) == nullptr) {
+    return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
+  }
+  return lost + (node.presence == Presence::kAway
+                     ? ": start it, or they are rebuilt after the repair delay"
+                     : ", and are being rebuilt");
+}
+
+}  // namespace
+
+Assessment assess(const pb::ClusterView& view, const Reports& reports) {
+  const Picture picture(view, reports);
+  Assessment assessment;
+  std::map<std::string, uint64_t> bytes_by_trouble;
+  for (const GroupState& group : picture.groups) {
+    const auto& members = group.record.nodes();
+    if (std::ranges::none_of(members, [&](NodeId id) { return picture.node(id).readable; }) &&
+        (group.bytes > 0 || !group.measured)) {
+      assessment.available = false;
+    }
+    if (picture.registered_members(group) == 0) {
+      bytes_by_trouble
+          ["were all on nodes that have been wiped or removed: bring one back with its "
+           "pool, or delete the disks that `millpond check` names and run it again"] +=
+          group.bytes * members.size();
+      continue;
+    }
+    for (const NodeId id : members) {
+      const std::string trouble = trouble_with(picture, group, id);
+      if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
+    }
+  }
+  for (const auto& [trouble, bytes] : bytes_by_trouble) {
+    assessment.degraded_bytes += bytes;
+    assessment.problems.push_back(fmt::format("{} of copies {}", human_size(bytes), trouble));
+  }
+  if (picture.groups.empty()) {
+    assessment.problems.push_back(
+        fmt::format("the pool has no groups yet: it needs {} nodes in different failure domains",
+                    view.copies()));
+  }
+  assessment.whole = assessment.problems.empty();
+  return assessment;
+}
+
+Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& reports) {
+  const Picture picture(view, reports);
+  Holdings holdings;
+  for (const GroupState& group : picture.groups) {
+    const auto& members = group.record.nodes();
+    if (std::ranges::count(members, node) + std::ranges::count(group.record.joining(), node) == 0) {
+      continue;
+    }
+    ++holdings.groups;
+    holdings.bytes += group.bytes - group.copied_for(node);
+    holdings.sole_groups += std::ranges::none_of(members, [&](NodeId id) {
+      return id != node && picture.node(id).readable && picture.is_verified(group, id);
+    });
+    if (group.is_moving()) continue;
+    const std::vector<NodeId> partners = without(group.final_nodes(), node);
+    if (!picture.has_source(group)) {
+      holdings.obstacle = "some of its groups have no whole copy on a node that is up";
+    } else if (picture.find_home(partners, group.bytes) == nullptr) {
+      holdings.obstacle = picture.why_homeless(partners);
+    }
+  }
+  return holdings;
+}
+
+}  // namespace millpond::repair

@@ -1,0 +1,36 @@
+// What the cluster's records and the nodes' reports say about the pool's copies. Pure functions, so
+// every manager gives the same answer.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster/cluster.pb.h"
+#include "runtime/base/ids.h"
+
+namespace millpond::repair {
+
+// The last report of each node's pool, kept while the node is down.
+using Reports = std::map<NodeId, pb::PoolReport>;
+
+struct Assessment {
+  bool whole = true;                  // every group has all its copies, and there are groups
+  bool available = true;              // every group that holds data has a copy within reach
+  uint64_t degraded_bytes = 0;        // of the copies that are missing, away or not yet compared
+  std::vector<std::string> problems;  // what is wrong and what to do, a sentence or two each
+};
+
+Assessment assess(const pb::ClusterView& view, const Reports& reports);
+
+// What still depends on one node. It is drained once `groups` is zero.
+struct Holdings {
+  uint32_t groups = 0;
+  uint64_t bytes = 0;
+  uint32_t sole_groups = 0;  // of which no node that is up is known to have another whole copy
+  std::string obstacle;      // why its groups cannot all move elsewhere, if they cannot
+};
+
+Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& reports);
+
+}  // namespace millpond::repair

@@ -1,0 +1,125 @@
+#include "manager/repair/check.h"
+
+#include <set>
+
+#include "manager/repair/picture.h"
+#include "manager/repair/settle.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::repair {
+
+namespace {
+
+struct Findings {
+  CheckReport& report;
+  std::set<std::string> problems;
+  std::set<GroupId> damaged_groups;
+};
+
+Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
+                  Findings& findings) {
+  CheckReport& report = findings.report;
+  pb::CatchUpRequest request;
+  request.set_node(node.id());
+  request.set_group(group.id());
+  request.set_version(group.version());
+  request.set_scrub(true);
+  for (const NodeId partner : group.nodes()) {
+    if (partner != node.id() && peers.is_up(partner)) request.add_sources(partner);
+  }
+  while (true) {
+    const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
+    report.checked_bytes += reply.checked_bytes();
+    report.mended_segments += reply.mended_segments();
+    for (const pb::SegmentName& name : reply.damaged()) report.damaged.insert(pool::id_of(name));
+    if (!reply.damaged().empty()) findings.damaged_groups.insert(group.id());
+    if (!reply.uncopied().empty() && !pool::is_verified(group, node.id(), reply.boot())) {
+      throw Error(Code::kNoSpace, "its pool has no room for the copies that it lacks");
+    }
+    for (const pb::SegmentName& name : reply.uncopied()) {
+      Lack& lack = report.uncopied[pool::id_of(name)];
+      lack.group = group.id();
+      lack.nodes[node.id()] = node.name();
+    }
+    if (!reply.has_next()) co_return;
+  }
+}
+
+Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids,
+                  Findings& findings) {
+  for (const GroupId id : ids) {
+    const pb::GroupView* view = peers.directory().group(id);
+    if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
+    const pb::Group group = view->group();
+    const Result<> checked = peers.is_up(node.id())
+                                 ? co_await attempt(check_copy(peers, node, group, findings))
+                                 : std::unexpected(Error(Code::kUnavailable, "it is down"));
+    if (!checked) {
+      findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
+                                           checked.error().what()));
+    }
+  }
+}
+
+Task<> check_groups(pool::Peers& peers, std::set<GroupId> ids, Findings& findings) {
+  std::vector<Task<>> nodes;
+  for (const pb::NodeView& view : peers.directory().view().nodes()) {
+    nodes.push_back(check_node(peers, view.node(), ids, findings));
+  }
+  co_await run_all(peers.env(), std::move(nodes));
+}
+
+}  // namespace
+
+Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
+  pool::Peers peers(network, directory);
+  Findings findings{.report = report};
+  std::set<GroupId> all;
+  for (const pb::GroupView& view : directory.view().groups()) all.insert(view.group().id());
+  co_await check_groups(peers, std::move(all), findings);
+  // The good copy may be on a partner that was away, or has joined since.
+  report.damaged.clear();
+  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), findings);
+  const Picture picture(directory.view(), {});
+  for (const GroupState& group : picture.groups) {
+    // Whether a group with no copy left held anything is for the maps to say.
+    const int left = picture.registered_members(group);
+    if (left == 0 || left == group.record.nodes_size()) continue;
+    findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
+  }
+  report.problems.insert(report.problems.end(), findings.problems.begin(), findings.problems.end());
+}
+
+Task<std::string> fault_of(rpc::Network& network, cluster::Directory& directory,
+                           pool::SegmentId segment, Lack lack) {
+  pool::Peers peers(network, directory);
+  for (const auto& [node, name] : lack.nodes) {
+    const auto found = co_await attempt(peers.inventory(node, lack.group, segment, 1));
+    if (found && !found->segments.empty() && found->segments.front().id == segment) continue;
+    co_return fmt::format(
+        "has no copy on {}, whose pool has no room for it: delete data or add a node, and check "
+        "again",
+        name);
+  }
+  co_return "";
+}
+
+Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {
+  const Picture picture(view, {});
+  for (const GroupState& group : picture.groups) {
+    if (picture.registered_members(group) > 0) continue;
+    pb::Group record;
+    record.set_id(group.record.id());
+    record.set_version(group.record.version());
+    for (std::vector<NodeId> members; members.size() < picture.copies;) {
+      const NodeState* home = picture.find_home(members, 0);
+      if (home == nullptr) co_return;
+      members.push_back(home->id);
+      record.add_nodes(home->id);
+      record.add_boots(home->boot);
+    }
+    co_await change_group(meta, record, group.revision);
+  }
+}
+
+}  // namespace millpond::repair

@@ -1,0 +1,44 @@
+// The pool's half of `millpond check`.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/client.h"
+#include "protocol/pool/blocks.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::repair {
+
+// The nodes that had no room for a segment that a partner holds.
+struct Lack {
+  GroupId group = 0;
+  std::map<NodeId, std::string> nodes;  // with their names
+};
+
+struct CheckReport {
+  uint64_t checked_bytes = 0;         // counting every copy
+  uint64_t mended_segments = 0;       // copies that were missing or damaged, and are now whole
+  std::vector<std::string> problems;  // what is still wrong
+  // Beyond mending. That is a problem only if a map names one: garbage may be down to one copy.
+  std::set<pool::SegmentId> damaged;
+  std::map<pool::SegmentId, Lack> uncopied;  // likewise
+};
+
+// Has every node read all its copies and mend them from its partners. `report` grows as the check
+// goes on, so it also serves as progress.
+Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report);
+
+// What is wrong with an uncopied segment that has turned out to be committed. Empty if it was only
+// on its way, and has arrived.
+Task<std::string> fault_of(rpc::Network& network, cluster::Directory& directory,
+                           pool::SegmentId segment, Lack lack);
+
+// Gives new, empty nodes to each group whose nodes have all been wiped or removed. Call it only on
+// finding that no map names a segment that is missing.
+Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta);
+
+}  // namespace millpond::repair

@@ -1,0 +1,12 @@
+// Which groups to create. Groups are never deleted, so their number is capped.
+#pragma once
+
+#include "manager/repair/picture.h"
+
+namespace millpond::repair {
+
+// Gives each node enough groups, with varied partners, that all nodes share the repair of any one;
+// and makes sure that the nodes with the most room have a group together. The groups have no ids.
+std::vector<pb::Group> plan_new_groups(Picture picture);
+
+}  // namespace millpond::repair

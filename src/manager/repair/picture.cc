@@ -1,0 +1,169 @@
+#include "manager/repair/picture.h"
+
+#include <algorithm>
+
+#include "protocol/pool/space.h"
+#include "storage/pool/peers.h"
+
+namespace millpond::repair {
+
+namespace {
+
+NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdue) {
+  const pb::Node& record = view.node();
+  const auto report = reports.find(record.id());
+  const bool failed = report != reports.end() && report->second.boot() == record.boot() &&
+                      !report->second.failure().empty();
+  const bool up = view.up() && view.pool_capacity_bytes() > 0;
+  const uint64_t limit = pool::repair_limit(view.pool_capacity_bytes(), view.log_used_bytes());
+  const Presence while_down = overdue ? Presence::kLost : Presence::kAway;
+  return {.id = record.id(),
+          .presence = failed ? Presence::kLost : (up ? Presence::kServing : while_down),
+          .readable = up,
+          .draining = record.draining(),
+          .name = record.name(),
+          .domain = record.domain(),
+          .boot = record.boot(),
+          .capacity = view.pool_capacity_bytes(),
+          .destage_room = pool::room_on(view, pool::Purpose::kDestage),
+          .room = limit - std::min(limit, view.pool_used_bytes())};
+}
+
+std::optional<uint64_t> reported_bytes(const Reports& reports, NodeId node, GroupId group) {
+  const auto report = reports.find(node);
+  if (report == reports.end()) return std::nullopt;
+  const auto bytes = report->second.group_bytes().find(group);
+  return bytes == report->second.group_bytes().end() ? 0 : bytes->second;
+}
+
+}  // namespace
+
+std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
+  std::erase(nodes, node);
+  return nodes;
+}
+
+std::vector<NodeId> GroupState::final_nodes() const {
+  std::vector<NodeId> nodes(record.nodes().begin(), record.nodes().end());
+  for (const NodeId node : record.leaving()) std::erase(nodes, node);
+  nodes.insert(nodes.end(), record.joining().begin(), record.joining().end());
+  return nodes;
+}
+
+uint64_t GroupState::copied_for(NodeId member) const {
+  const auto place =
+      static_cast<size_t>(std::ranges::find(record.leaving(), member) - record.leaving().begin());
+  return place < copied.size() ? copied[place] : 0;
+}
+
+Picture::Picture(const pb::ClusterView& view, const Reports& reports,
+                 const std::set<NodeId>& overdue)
+    : copies(view.copies()) {
+  for (const pb::NodeView& node : view.nodes()) {
+    nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
+  }
+  for (const pb::GroupView& listed : view.groups()) {
+    GroupState& group = groups.emplace_back(listed.group(), listed.revision());
+    // The last report of a member that is down has missed the deletions since.
+    std::array<std::optional<uint64_t>, 2> by_readability;
+    for (const NodeId id : group.record.nodes()) {
+      std::optional<uint64_t>& most = by_readability[node(id).readable && is_verified(group, id)];
+      most = std::max(most, reported_bytes(reports, id, group.record.id()));
+    }
+    const std::optional<uint64_t> bytes = by_readability[1] ? by_readability[1] : by_readability[0];
+    group.bytes = bytes.value_or(0);
+    group.measured = bytes.has_value();
+    for (const NodeId id : group.final_nodes()) {
+      const auto found = nodes.find(id);
+      if (found == nodes.end()) continue;
+      found->second.load += group.bytes;
+      ++found->second.groups;
+    }
+    for (const NodeId id : group.record.joining()) {
+      expect_copy(group, id, reported_bytes(reports, id, group.record.id()).value_or(0));
+    }
+  }
+}
+
+void Picture::expect_copy(GroupState& group, NodeId joining, uint64_t copied) {
+  group.copied.push_back(std::min(copied, group.bytes));
+  const auto found = nodes.find(joining);
+  if (found == nodes.end()) return;
+  ++found->second.incoming;
+  found->second.room -= std::min(found->second.room, group.bytes - group.copied.back());
+}
+
+const NodeState& Picture::node(NodeId id) const {
+  static const NodeState gone{.name = "a node that was wiped or removed"};
+  const auto found = nodes.find(id);
+  return found == nodes.end() ? gone : found->second;
+}
+
+int Picture::registered_members(const GroupState& group) const {
+  return static_cast<int>(std::ranges::count_if(group.record.nodes(),
+                                                [this](NodeId id) { return nodes.contains(id); }));
+}
+
+bool Picture::is_verified(const GroupState& group, NodeId member) const {
+  return nodes.contains(member) && pool::is_verified(group.record, member, node(member).boot);
+}
+
+bool Picture::has_source(const GroupState& group) const {
+  bool some = false;
+  bool all = true;
+  for (const NodeId id : group.record.nodes()) {
+    if (node(id).readable && is_verified(group, id)) return true;
+    some |= node(id).readable;
+    all &= node(id).readable || node(id).presence == Presence::kGone;
+  }
+  return some && all;
+}
+
+bool Picture::shares_domain(NodeId id, const std::vector<NodeId>& partners) const {
+  return std::ranges::any_of(partners, [&](NodeId partner) {
+    return nodes.contains(partner) && node(partner).domain == node(id).domain;
+  });
+}
+
+const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_t bytes) const {
+  const NodeState* best = nullptr;
+  for (const auto& [id, node] : nodes) {
+    if (!node.takes_groups() || node.room < bytes || shares_domain(id, partners)) continue;
+    if (best == nullptr ||
+        std::pair(node.fill(), node.groups) < std::pair(best->fill(), best->groups)) {
+      best = &node;
+    }
+  }
+  return best;
+}
+
+std::string Picture::why_homeless(const std::vector<NodeId>& partners) const {
+  return find_home(partners, 0) == nullptr
+             ? "no other node is up in a failure domain of its own: add one"
+             : "no other node has room: add a node, or delete data";
+}
+
+void Picture::add_group(const std::vector<NodeId>& members) {
+  pb::Group& record = groups.emplace_back().record;
+  for (const NodeId id : members) {
+    record.add_nodes(id);
+    record.add_boots(node(id).boot);
+    ++nodes.at(id).groups;
+  }
+}
+
+void Picture::add_move(GroupState& group, NodeId from, NodeId to) {
+  group.record.set_closed(true);
+  group.record.add_leaving(from);
+  group.record.add_joining(to);
+  if (const auto old = nodes.find(from); old != nodes.end()) {
+    old->second.load -= group.bytes;
+    --old->second.groups;
+  }
+  NodeState& home = nodes.at(to);
+  home.load += group.bytes;
+  ++home.groups;
+  expect_copy(group, to, 0);
+}
+
+}  // namespace millpond::repair

@@ -1,0 +1,87 @@
+// One manager's hints about nodes and groups, put together for deciding what to do.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "manager/repair/assessment.h"
+
+namespace millpond::repair {
+
+enum class Presence : uint8_t {
+  kServing,
+  kAway,  // down, but not yet for long enough to be replaced
+  kLost,  // down for too long, or its pool has failed; its copies may still be good
+  kGone,  // wiped or removed
+};
+
+struct NodeState {
+  NodeId id = 0;
+  Presence presence = Presence::kGone;
+  bool readable = false;  // true of a failed pool that is still up
+  bool draining = false;
+  std::string name;
+  std::string domain;
+  BootId boot;
+  uint64_t capacity = 0;
+  uint64_t destage_room = 0;
+  uint64_t room = 0;    // for repair, once the moves under way have finished
+  uint64_t load = 0;    // the bytes of its groups, likewise
+  uint32_t groups = 0;  // likewise
+  uint32_t incoming = 0;
+
+  bool takes_groups() const { return presence == Presence::kServing && !draining; }
+  double fill() const { return static_cast<double>(load) / static_cast<double>(capacity); }
+};
+
+struct GroupState {
+  pb::Group record;
+  Revision revision = 0;
+  uint64_t bytes = 0;            // of one copy
+  bool measured = false;         // some member has reported them
+  std::vector<uint64_t> copied;  // by each joining node so far
+
+  bool is_moving() const { return !record.joining().empty(); }
+  // The members once the move under way, if any, has finished.
+  std::vector<NodeId> final_nodes() const;
+  // How much the node that replaces `member` has already.
+  uint64_t copied_for(NodeId member) const;
+};
+
+class Picture {
+ public:
+  // `overdue` has the nodes that have been down for longer than the repair delay.
+  Picture(const pb::ClusterView& view, const Reports& reports,
+          const std::set<NodeId>& overdue = {});
+
+  // A node that is not registered is gone.
+  const NodeState& node(NodeId id) const;
+
+  int registered_members(const GroupState& group) const;
+  // Whether the member is known to hold every committed segment, in its present boot.
+  bool is_verified(const GroupState& group, NodeId member) const;
+  // Whether the members that can be read are sure to have all that is left of the group.
+  bool has_source(const GroupState& group) const;
+
+  // The emptiest node that could join `partners` with `bytes`, in a failure domain of its own.
+  const NodeState* find_home(const std::vector<NodeId>& partners, uint64_t bytes) const;
+  // Why find_home gives nothing, for an operator.
+  std::string why_homeless(const std::vector<NodeId>& partners) const;
+  bool shares_domain(NodeId id, const std::vector<NodeId>& partners) const;
+
+  // These keep the picture in step with what is being planned.
+  void add_group(const std::vector<NodeId>& members);
+  void add_move(GroupState& group, NodeId from, NodeId to);
+
+  uint32_t copies = 0;
+  std::map<NodeId, NodeState> nodes;
+  std::vector<GroupState> groups;
+
+ private:
+  void expect_copy(GroupState& group, NodeId joining, uint64_t copied);
+};
+
+std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node);
+
+}  // namespace millpond::repair

@@ -1,0 +1,25 @@
+// What should change about the groups. Pure: it rests on hints, and a wrong plan costs only time.
+#pragma once
+
+#include "manager/repair/picture.h"
+
+namespace millpond::repair {
+
+struct Change {
+  pb::Group record;   // as it should be, but for its version
+  Revision revision;  // of the record that it was computed from
+  std::string reason;
+};
+
+struct Plan {
+  std::vector<pb::Group> new_groups;  // without ids
+  std::vector<Change> changes;        // moves that start, or are given up
+  std::vector<GroupId> to_settle;     // they have nodes that should catch up now
+  bool uneven = false;                // a move would be planned if `rebalance` were set
+};
+
+Change give_up_move(pb::Group record, Revision revision, std::string reason);
+
+Plan make_plan(Picture picture, bool rebalance);
+
+}  // namespace millpond::repair

@@ -1,0 +1,151 @@
+#include "manager/repair/repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/repair/plan.h"
+#include "manager/repair/settle.h"
+#include "protocol/pool/space.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::repair {
+
+namespace {
+
+constexpr Duration kMinInterval = 100ms;
+constexpr Duration kMaxInterval = 1s;
+// Writers even out a passing imbalance by themselves.
+constexpr Duration kRebalanceAfter = 10s;
+constexpr Duration kMaxRetryPause = 10s;
+
+// Whether much of the pool's room is where too few failure domains share it. Writers cannot even
+// that out, and will be refused when the rest is gone.
+bool has_stranded_room(const pb::ClusterView& view) {
+  uint64_t all = 0;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (node.up()) all += pool::room_on(node, pool::Purpose::kDestage);
+  }
+  const std::optional<uint64_t> usable = pool::destage_room(view);
+  return usable && *usable * view.copies() < all / 4 * 3;
+}
+
+class Maintainer {
+ public:
+  Maintainer(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+             Options options)
+      : env_(network.env()),
+        peers_(network, directory),
+        meta_(meta),
+        options_(std::move(options)) {}
+
+  Task<> run() {
+    while (true) {
+      const std::set<NodeId> overdue = track_absences();
+      if (options_.leads() && view().copies() > 0) {
+        co_await attempt(act(overdue));
+      } else {
+        jobs_.clear();
+      }
+      co_await env_.sleep(kMinInterval);
+      co_await peers_.directory().changed().wait_until(env_.now() + kMaxInterval);
+    }
+  }
+
+ private:
+  const pb::ClusterView& view() const { return peers_.directory().view(); }
+
+  std::set<NodeId> track_absences() {
+    std::map<NodeId, Time> down_since;
+    std::set<NodeId> overdue;
+    for (const pb::NodeView& node : view().nodes()) {
+      if (node.up() && node.pool_capacity_bytes() > 0) continue;
+      const NodeId id = node.node().id();
+      down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
+      if (env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
+    }
+    down_since_ = std::move(down_since);
+    return overdue;
+  }
+
+  Task<> act(std::set<NodeId> overdue) {
+    Plan plan = make_plan(Picture(view(), options_.reports(), overdue),
+                          env_.now() > last_even_ + kRebalanceAfter || has_stranded_room(view()));
+    if (!plan.uneven) last_even_ = env_.now();
+    std::erase_if(
+        jobs_, [&](const auto& job) { return std::ranges::count(plan.to_settle, job.first) == 0; });
+    for (const GroupId id : plan.to_settle) {
+      TaskGroup& job = jobs_.try_emplace(id, env_).first->second;
+      if (job.empty()) job.spawn(keep_settling(id));
+    }
+    std::vector<Task<>> commits;
+    if (!plan.new_groups.empty()) commits.push_back(create(std::move(plan.new_groups)));
+    for (Change& change : plan.changes) commits.push_back(apply(std::move(change)));
+    co_await run_all(env_, std::move(commits));
+  }
+
+  Task<> create(std::vector<pb::Group> records) {
+    const auto known = static_cast<uint32_t>(view().groups_size());
+    meta::Reader reader(meta_);
+    auto cluster = co_await reader.get(meta::cluster_key());
+    // Groups that the plan did not know of may have been all that was needed.
+    if (!cluster || cluster->record.last_group() != known) co_return;
+    meta::Transaction transaction(meta_);
+    transaction.expect(meta::cluster_key(), cluster->revision);
+    for (pb::Group& record : records) {
+      cluster->record.set_last_group(cluster->record.last_group() + 1);
+      record.set_id(cluster->record.last_group());
+      record.set_version(1);
+      transaction.expect(meta::groups() / record.id(), 0);
+      transaction.put(meta::groups() / record.id(), record);
+    }
+    transaction.put(meta::cluster_key(), cluster->record);
+    if (co_await transaction.commit()) spdlog::info("created {} placement groups", records.size());
+  }
+
+  Task<> apply(Change change) {
+    if (co_await change_group(meta_, change.record, change.revision)) {
+      probe(change.record.closed() ? "repair.move_started" : "repair.move_given_up");
+      spdlog::info("group {} {}: {}", change.record.id(),
+                   change.record.closed() ? "closes" : "reopens", change.reason);
+    }
+  }
+
+  Task<> keep_settling(GroupId id) {
+    std::string reported;
+    for (Duration pause = 250ms;; pause = std::min(2 * pause, kMaxRetryPause)) {
+      const Result<> result = co_await attempt(settle(peers_, meta_, id));
+      if (!result && result.error().code() == Code::kNoSpace) co_await attempt(give_up(id));
+      if (!result && pause > 1s && reported != result.error().what()) {
+        reported = result.error().what();
+        spdlog::warn("group {} cannot get its copies yet: {}", id, reported);
+      }
+      co_await env_.sleep(pause);
+      if (result) co_return;
+    }
+  }
+
+  // The node that was to join has filled up meanwhile.
+  Task<> give_up(GroupId id) {
+    const pb::GroupView* listed = peers_.directory().group(id);
+    if (listed == nullptr || !listed->group().closed()) co_return;
+    co_await apply(give_up_move(listed->group(), listed->revision(), "its new node is full"));
+  }
+
+  Env& env_;
+  pool::Peers peers_;
+  meta::Client meta_;
+  Options options_;
+  std::map<NodeId, Time> down_since_;
+  Time last_even_ = env_.now();
+  std::map<GroupId, TaskGroup> jobs_;  // each is cancelled when the plan no longer wants it
+};
+
+}  // namespace
+
+Task<> maintain(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+                Options options) {
+  Maintainer maintainer(network, directory, meta, std::move(options));
+  co_await maintainer.run();
+}
+
+}  // namespace millpond::repair

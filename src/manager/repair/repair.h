@@ -1,0 +1,25 @@
+// The managers' care of placement groups. Managers only change records and give orders: the data
+// goes from node to node. Any number of managers may do this at once, and die at any step.
+#pragma once
+
+#include <functional>
+
+#include "manager/repair/assessment.h"
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/client.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::repair {
+
+struct Options {
+  Duration delay = 75s;              // how long a node may be away before its copies are rebuilt
+  std::function<Reports()> reports;  // called a few times a second at most
+  std::function<bool()> leads;       // a hint: whether this manager should do the work now
+};
+
+// Creates groups, compares returning nodes with their partners, rebuilds lost copies, empties
+// draining nodes and evens out the rest. Runs until cancelled.
+Task<> maintain(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+                Options options);
+
+}  // namespace millpond::repair

@@ -1,0 +1,152 @@
+#include "manager/repair/settle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::repair {
+
+namespace {
+
+// The registered nodes of one group, as they were when its record was read.
+using Registered = std::map<NodeId, meta::Versioned<pb::Node>>;
+
+// A whole copy can be made from one verified member, or else from all that may have a part.
+std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
+                                   const Registered& registered, bool& someone_is_away) {
+  std::vector<NodeId> sources;
+  bool verified = false;
+  for (const NodeId id : group.nodes()) {
+    if (!registered.contains(id)) continue;
+    if (!peers.is_up(id)) {
+      someone_is_away = true;
+      continue;
+    }
+    sources.push_back(id);
+    verified |= pool::is_verified(group, id, registered.at(id).record.boot());
+  }
+  if (sources.empty() || (someone_is_away && !verified)) {
+    throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
+  }
+  return sources;
+}
+
+void check_boot(const Registered& registered, NodeId node, const BootId& boot) {
+  if (registered.at(node).record.boot() != boot) {
+    probe("repair.node_restarted_meanwhile");
+    throw Error(Code::kStale, "{} has restarted", registered.at(node).record.name());
+  }
+}
+
+Task<> catch_up(pool::Peers& peers, pb::CatchUpRequest request, const Registered& registered) {
+  while (true) {
+    const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
+    check_boot(registered, request.node(), reply.boot());
+    for (const pb::Member& source : reply.sources()) {
+      check_boot(registered, source.node(), source.boot());
+    }
+    if (!reply.damaged().empty() && !request.accept_damage()) {
+      throw Error(Code::kDamaged, "{} is damaged, and a node that is down may have a good copy",
+                  describe(pool::id_of(reply.damaged(0))));
+    }
+    if (!reply.has_next()) co_return;
+  }
+}
+
+// The record after `caught_up` have done so.
+pb::Group settled(const pb::Group& group, const std::vector<NodeId>& caught_up,
+                  const Registered& registered) {
+  pb::Group next = group;
+  next.clear_nodes();
+  next.clear_boots();
+  next.clear_joining();
+  next.clear_leaving();
+  next.set_closed(false);
+  const auto keep = [&](NodeId id, const BootId& old_boot) {
+    next.add_nodes(id);
+    next.add_boots(std::ranges::count(caught_up, id) > 0 ? registered.at(id).record.boot()
+                                                         : old_boot);
+  };
+  for (int i = 0; i < group.nodes_size(); ++i) {
+    if (std::ranges::count(group.leaving(), group.nodes(i)) > 0) continue;
+    keep(group.nodes(i), i < group.boots_size() ? group.boots(i) : BootId());
+  }
+  for (const NodeId id : group.joining()) keep(id, {});
+  return next;
+}
+
+}  // namespace
+
+Task<std::optional<Revision>> change_group(meta::Client meta, pb::Group& record,
+                                           Revision revision) {
+  record.set_version(record.version() + 1);
+  meta::Transaction transaction(meta);
+  transaction.expect(meta::groups() / record.id(), revision);
+  transaction.put(meta::groups() / record.id(), record);
+  co_return co_await transaction.commit();
+}
+
+Task<pb::CatchUpReply> catch_up_some(pool::Peers& peers, pb::CatchUpRequest& request) {
+  pb::CatchUpReply reply =
+      co_await peers.caller(request.node(), pool::Lane::kSmall).call(pool::kCatchUp, request, 2min);
+  *request.mutable_from() = reply.next();
+  co_return reply;
+}
+
+Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
+  meta::Reader reader(meta);
+  std::optional<meta::Versioned<pb::Group>> found = co_await reader.get(meta::groups() / id);
+  if (!found) co_return;
+  auto& [group, revision] = *found;
+  Registered registered;
+  for (auto& node : co_await reader.list(meta::nodes())) registered[node.record.id()] = node;
+
+  bool someone_is_away = false;
+  const std::vector<NodeId> sources = choose_sources(peers, group, registered, someone_is_away);
+  std::vector<NodeId> behind(group.joining().begin(), group.joining().end());
+  for (const NodeId node : sources) {
+    if (!pool::is_verified(group, node, registered.at(node).record.boot()) &&
+        std::ranges::count(group.leaving(), node) == 0) {
+      behind.push_back(node);
+    }
+  }
+  if (behind.empty() ||
+      !std::ranges::all_of(behind, [&](NodeId node) { return registered.contains(node); })) {
+    co_return;
+  }
+
+  // A segment that a node took before it restarted may be on its way to the partner still, and so
+  // be in no inventory. It must not be committed afterwards.
+  if (!group.closed() && std::ranges::any_of(behind, [&](NodeId node) {
+        return registered.at(node).revision > revision;
+      })) {
+    const std::optional<Revision> raised = co_await change_group(meta, group, revision);
+    if (!raised) co_return;
+    revision = *raised;
+  }
+
+  std::vector<Task<>> copies;
+  for (const NodeId node : behind) {
+    pb::CatchUpRequest request;
+    request.set_node(node);
+    request.set_group(id);
+    request.set_version(group.version());
+    request.set_accept_damage(!someone_is_away);
+    for (const NodeId source : sources) {
+      if (source != node) request.add_sources(source);
+    }
+    copies.push_back(catch_up(peers, std::move(request), registered));
+  }
+  co_await run_all(meta.env, std::move(copies));
+
+  pb::Group next = settled(group, behind, registered);
+  if (co_await change_group(meta, next, revision)) {
+    probe(group.closed() ? "repair.move_finished" : "repair.node_verified");
+    if (group.closed()) spdlog::info("group {} has moved", id);
+  }
+}
+
+}  // namespace millpond::repair

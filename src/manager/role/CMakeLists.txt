@@ -1,0 +1,1 @@
+millpond_library(manager_role manager_health)

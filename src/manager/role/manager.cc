@@ -1,0 +1,254 @@
+#include "manager/role/manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/commands/commands.h"
+#include "manager/commands/era.h"
+#include "manager/commands/reaper.h"
+#include "manager/health/chronicle.h"
+#include "manager/health/status.h"
+#include "manager/repair/repair.h"
+#include "protocol/admin/client.h"
+#include "protocol/admin/methods.h"
+#include "protocol/cluster/methods.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kTicketLife = 1min;
+constexpr Duration kListenInterval = 50ms;
+
+// Keys of the work that one manager does for all.
+constexpr uint64_t kRepairWork = 1;
+constexpr uint64_t kTicketWork = 2;
+
+Attempt attempt_of(const Env& env, const pb::Intent& intent) {
+  Attempt attempt{.era = intent.era()};
+  if (intent.has_clock_ns()) {
+    // A time that is yet to come is from before this machine restarted.
+    const Time greeted{Duration(intent.clock_ns())};
+    attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
+  }
+  return attempt;
+}
+
+template <class Request, class Reply>
+Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
+  if constexpr (requires { request.intent(); }) {
+    EraStore store(shared.meta.store, request.intent().era());
+    Context context{
+        shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
+        shared.roster,   shared.liveness,
+        shared.overview, shared.hosts,
+        shared.cleaner,  attempt_of(shared.env(), request.intent())};
+    co_return co_await command(context, std::move(request));
+  } else {
+    co_return co_await command(shared, std::move(request));
+  }
+}
+
+class Manager {
+ public:
+  Manager(rpc::Network& network, meta::Store& store, const Options& options);
+
+  Task<> run() { return tasks_.join(); }
+
+ private:
+  template <class Request, class Reply>
+  void on(rpc::Method<Request, Reply> method, Task<Reply> (Manager::*handler)(Request)) {
+    router_.on(method, std::bind_front(handler, this));
+  }
+  template <class Request, class Reply>
+  void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
+    router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_), command));
+  }
+  void add_routes();
+
+  Task<pb::PulseReply> pulse(pb::Pulse pulse);
+  Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
+  Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
+  Task<pb::HelloReply> hello(pb::HelloRequest request);
+  Task<pb::HelloReply> new_era(pb::HelloRequest request);
+
+  bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
+  Task<> sweep_tickets();
+  Task<> erase_tickets(Revision through);
+
+  Env& env_;
+  WatchedStore store_;
+  meta::Client meta_;
+  Liveness liveness_;
+  Roster roster_;
+  Overview overview_;
+  Peers peers_;
+  Hosts hosts_;
+  Failover failover_;
+  cleaner::Cleaner cleaner_;
+  Context context_;
+  Status status_;
+  Chronicle chronicle_;
+  rpc::Router router_;
+  TaskGroup tasks_;
+  rpc::Server server_;
+};
+
+Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
+    : env_(network.env()),
+      store_(env_, store, options.copies),
+      meta_{env_, store_, std::nullopt, &store_.mirror()},
+      liveness_(env_),
+      roster_(env_, store_),
+      overview_(env_, roster_, liveness_, store_),
+      peers_(network, options.address, options.managers),
+      hosts_(network, roster_, liveness_, store_),
+      failover_(meta_, roster_, liveness_, hosts_, peers_),
+      cleaner_(network, overview_.directory(), meta_,
+               {.is_mine = [this](LayerId layer) { return leads(layer); }}),
+      context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
+               roster_,   liveness_,
+               overview_, hosts_,
+               cleaner_},
+      status_(context_, store_, peers_, failover_),
+      chronicle_(context_, peers_),
+      tasks_(env_),
+      server_(network, env_.listen(options.address), router_) {
+  store_.on_roster_change = [this](Revision revision) {
+    roster_.want(revision);
+    peers_.announce(revision);
+  };
+  add_routes();
+  tasks_.spawn(sweep_tickets());
+  tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
+  tasks_.spawn(cleaner_.run());
+  tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
+                                {.delay = options.repair_delay,
+                                 .reports = [this] { return liveness_.last_pool_reports(); },
+                                 .leads = [this] { return leads(kRepairWork); }}));
+}
+
+void Manager::add_routes() {
+  router_.on(cluster::kRead, std::bind_front(&WatchedStore::read, &store_));
+  router_.on(cluster::kCommit, std::bind_front(&WatchedStore::commit, &store_));
+  on(cluster::kPulse, &Manager::pulse);
+  on(cluster::kIncumbent, &Manager::incumbent);
+  on(cluster::kIsSilent, &Manager::is_silent);
+
+  on(admin::kHello, &Manager::hello);
+  on(admin::kStartEra, &Manager::new_era);
+  on(admin::kCreateDisk, create_disk);
+  on(admin::kListDisks, list_disks);
+  on(admin::kDiskInfo, disk_info);
+  on(admin::kAttach, attach);
+  on(admin::kDetach, detach);
+  on(admin::kRemoveDisks, remove_disks);
+  on(admin::kResize, resize);
+  on(admin::kRename, rename);
+  on(admin::kRollback, rollback);
+  on(admin::kReset, reset);
+  on(admin::kSetLimits, set_limits);
+  on(admin::kAcceptLoss, accept_loss);
+  on(admin::kMigrate, migrate);
+  on(admin::kRenew, renew);
+  on(admin::kCreateSnapshot, create_snapshot);
+  on(admin::kCreateSnapshots, create_snapshots);
+  on(admin::kAdopt, adopt);
+  on(admin::kListSnapshots, list_snapshots);
+  on(admin::kRemoveSnapshots, remove_snapshots);
+  on(admin::kClone, clone);
+  on(admin::kCheck, check);
+  on(admin::kResumeDeletion, resume_deletion);
+  on(admin::kDrainNode, drain_node);
+  on(admin::kRemoveNode, remove_node);
+  on(admin::kRemoveHost, remove_host);
+  router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
+}
+
+Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
+  const bool from_peer = !pulse.has_heartbeat();
+  liveness_.hear(std::move(*pulse.mutable_heartbeat()));
+  store_.hear_of(pulse.revision());
+  if (pulse.changed() != 0) roster_.want(pulse.changed());
+  pb::PulseReply reply = overview_.answer(pulse);
+  if (from_peer) {
+    reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
+    for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);
+  }
+  co_return reply;
+}
+
+Task<pb::IncumbentReply> Manager::incumbent(pb::IncumbentQuery query) {
+  const Time asked = env_.now();
+  const auto last_heard = [&] {
+    if (const auto* host = liveness_.host(query.session())) return host->last;
+    if (const auto* log = liveness_.log(query.boot())) return log->last;
+    return Time::min();
+  };
+  // A heartbeat from before the question may be the last of a process that has just been killed.
+  const auto undecided = [&] {
+    return last_heard() <= asked && (!liveness_.settled() || last_heard() > env_.now() - kSilence);
+  };
+  while (query.listen() && undecided()) co_await env_.sleep(kListenInterval);
+
+  pb::IncumbentReply reply;
+  reply.set_up(last_heard() > asked);
+  if (const auto* host = liveness_.host(query.session()))
+    *reply.mutable_last_report() = host->report;
+  co_return reply;
+}
+
+Task<pb::SilenceReply> Manager::is_silent(pb::SilenceQuery query) {
+  pb::SilenceReply reply;
+  reply.set_silent(hosts_.is_silent(query.session()));
+  co_return reply;
+}
+
+Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
+  pb::HelloReply reply;
+  if (request.want_revision()) {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    reply.set_era(co_await meta::current_era(reader));
+    reply.set_revision(reader.revision());
+    reply.set_clock_ns(env_.now().time_since_epoch().count());
+  }
+  reply.set_gaps(overview_.gaps());
+  co_return reply;
+}
+
+Task<pb::HelloReply> Manager::new_era(pb::HelloRequest /*request*/) {
+  pb::HelloReply reply;
+  reply.set_era(co_await meta::start_era(context_.meta));
+  reply.set_revision(reply.era());
+  reply.set_clock_ns(env_.now().time_since_epoch().count());
+  co_return reply;
+}
+
+// A ticket outlives its commit only if the sender died. Erasing one early just fails that commit.
+Task<> Manager::sweep_tickets() {
+  for (;;) {
+    const Revision old = roster_.records().revision;
+    co_await env_.sleep(kTicketLife);
+    if (leads(kTicketWork)) co_await attempt(erase_tickets(old));
+  }
+}
+
+Task<> Manager::erase_tickets(Revision through) {
+  meta::Reader reader(meta_);
+  for (const pb::Entry& entry : co_await reader.list_entries(meta::tickets().text)) {
+    if (entry.revision() > through) continue;
+    const meta::Key<pb::Ticket> key{entry.key()};
+    meta::Transaction transaction(meta_);
+    transaction.expect(key, entry.revision());
+    transaction.erase(key);
+    co_await transaction.commit();
+  }
+}
+
+}  // namespace
+
+Task<> serve(rpc::Network& network, meta::Store& store, Options options) {
+  Manager manager(network, store, options);
+  spdlog::info("the manager listens at {}", options.address);
+  co_await manager.run();
+}
+
+}  // namespace millpond::manager

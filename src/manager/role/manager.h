@@ -1,0 +1,23 @@
+// The manager role: the only client of etcd. It keeps no state of its own.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/meta/store.h"
+#include "runtime/base/units.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::manager {
+
+struct Options {
+  std::string address;
+  std::vector<std::string> managers;  // all of them, with this one
+  uint32_t copies = 2;                // used when the cluster is first set up
+  Duration repair_delay = 75s;        // how long a node may be away before its copies are rebuilt
+};
+
+// Runs until cancelled.
+Task<> serve(rpc::Network& network, meta::Store& store, Options options);
+
+}  // namespace millpond::manager

@@ -1,1 +1,0 @@
-millpond_library(meta io absl::strings)

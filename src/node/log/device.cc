@@ -1,0 +1,170 @@
+#include "node/log/device.h"
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/blank.h"
+
+namespace millpond::logstore {
+namespace {
+
+constexpr uint64_t kMinChunkBytes = log::kMaxRecordBytes + 64 * kKiB;
+constexpr uint64_t kMaxChunkBytes = 32 * kMiB;
+constexpr uint64_t kChunksWanted = 256;
+constexpr uint64_t kMinLogBytes = 2 * kMiB;
+constexpr uint64_t kMaxLogBytes = 2 * kTiB;  // what Entry::sector can address
+constexpr int kReadAttempts = 3;
+
+// Written first. No other format keeps its only mark here, so a torn one may be written over.
+constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
+
+struct Superblock {
+  static constexpr std::array<char, 16> kMagic{"millpond log"};
+  static constexpr uint32_t kVersion = 1;
+
+  std::array<char, 16> magic = kMagic;
+  uint32_t version = kVersion;
+  uint32_t own_checksum = 0;  // of the whole block, with this field zero
+  NodeId node = 0;
+  Layout layout;
+  std::array<uint8_t, kBlockBytes - 48> unused{};
+
+  uint32_t expected_checksum() const {
+    Superblock copy = *this;
+    copy.own_checksum = 0;
+    return checksum(bytes_of(copy));
+  }
+  bool intact() const { return magic == kMagic && own_checksum == expected_checksum(); }
+};
+static_assert(sizeof(Superblock) == kBlockBytes);
+
+Task<Bytes> read_patiently(File& file, uint64_t start, uint64_t size) {
+  for (int attempts = 1;; ++attempts) {
+    Result<Bytes> bytes = co_await attempt(file.read(start, size));
+    if (bytes || attempts == kReadAttempts) co_return unwrap(std::move(bytes));
+    probe("log.read_retried");
+  }
+}
+
+Superblock superblock_in(const Bytes& front) {
+  const auto first = load<Superblock>(front, 0);
+  return first.intact() ? first : load<Superblock>(front, kSpareAt);
+}
+
+Superblock new_superblock(Env& env, uint64_t size, NodeId node) {
+  const uint64_t room = std::min(size, kMaxLogBytes) - Layout::kFirstChunkAt;
+  const uint64_t chunk_bytes =
+      std::clamp(round_down(room / kChunksWanted, kBlockBytes), kMinChunkBytes, kMaxChunkBytes);
+  Superblock superblock{.node = node,
+                        .layout = {.secret = env.random(),
+                                   .chunk_bytes = static_cast<uint32_t>(chunk_bytes),
+                                   .chunks = static_cast<uint32_t>(room / chunk_bytes)}};
+  superblock.own_checksum = superblock.expected_checksum();
+  return superblock;
+}
+
+void check_usable(const Superblock& superblock, const std::string& path, uint64_t size,
+                  NodeId node) {
+  if (superblock.version != Superblock::kVersion) {
+    throw Error(Code::kInvalid, "{} holds a log of format {}: run a newer millpond", path,
+                superblock.version);
+  }
+  if (superblock.node != node) {
+    throw Error(Code::kInvalid,
+                "{} is the log of node {:016x}, but the pool is that of node {:016x}: correct the "
+                "paths, or wipe the log if that node's pool is gone",
+                path, superblock.node, node);
+  }
+  const Layout& layout = superblock.layout;
+  if (layout.chunk_bytes < kMinChunkBytes || layout.chunk_bytes > kMaxChunkBytes ||
+      layout.chunk_bytes % kBlockBytes != 0 || layout.start_of(layout.chunks) > size) {
+    throw Error(Code::kInvalid, "{} is smaller than the log that it held: restore it or wipe it",
+                path);
+  }
+}
+
+}  // namespace
+
+Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, NodeId node) {
+  std::unique_ptr<File> file = co_await env.open(path, size_if_new);
+  const uint64_t size = round_down(file->size(), kBlockBytes);
+  if (size < kMinLogBytes) {
+    throw Error(Code::kInvalid, "{} is too small for a log: it needs {} MiB or more", path,
+                kMinLogBytes / kMiB);
+  }
+  const Bytes front = co_await read_patiently(*file, 0, kBlankBytes);
+  Superblock superblock = superblock_in(front);
+  if (!superblock.intact()) {
+    const Bytes back = co_await read_patiently(*file, size - kBlankBytes, kBlankBytes);
+    if (!is_blank(front, back, kSpareAt)) {
+      throw Error(Code::kInvalid,
+                  "{} holds something other than a Millpond log: choose another path, or wipe it",
+                  path);
+    }
+    superblock = new_superblock(env, size, node);
+  }
+  check_usable(superblock, path, size, node);
+
+  // A killed process may have left writes that can be read but are not yet durable.
+  co_await file->sync();
+  Bytes block = Bytes::allocate_aligned(kBlockBytes);
+  std::ranges::copy(bytes_of(superblock), block.mutable_data());
+  for (const uint64_t position : {kSpareAt, uint64_t{0}}) {
+    if (front.slice(position, kBlockBytes) == block) continue;
+    co_await file->write(position, block, File::Durability::kOnReturn);
+  }
+  co_return Device(std::move(file), superblock.layout);
+}
+
+Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
+  const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
+  if (file->size() < kMinLogBytes) co_return 0;
+  const Superblock superblock = superblock_in(co_await read_patiently(*file, 0, kBlankBytes));
+  co_return superblock.intact() ? superblock.node : 0;
+}
+
+Task<Window> Device::read(uint64_t start, uint64_t end) {
+  start = round_down(start, kBlockBytes);
+  Bytes bytes = co_await read_patiently(*file_, start, round_up(end, kBlockBytes) - start);
+  co_return Window(layout_, start, std::move(bytes));
+}
+
+Task<std::optional<std::vector<Listing>>> Device::read_summary(ChunkId chunk,
+                                                               Generation generation) {
+  const uint64_t end = layout_.end_of(chunk);
+  Result<Window> window = co_await attempt(read(end - kBlockBytes, end));
+  const std::optional<Header> header = window ? window->summary_header() : std::nullopt;
+  if (!header || header->generation != generation || header->bytes > layout_.chunk_bytes) {
+    co_return std::nullopt;
+  }
+  if (header->bytes > kBlockBytes) window = co_await attempt(read(end - header->bytes, end));
+  co_return window ? window->summary_table(*header) : std::nullopt;
+}
+
+Task<> Device::write(const Window& window) {
+  written_bytes_ += window.bytes().size();
+  return file_->write(window.start(), window.bytes(), File::Durability::kOnReturn);
+}
+
+Task<> Device::prepare(ChunkId chunk) {
+  const uint64_t start = layout_.start_of(chunk);
+  const uint64_t last_block = layout_.end_of(chunk) - kBlockBytes;
+  for (uint64_t at = start + kBlockBytes; at < last_block; at += kMiB) {
+    co_await file_->write(at, Bytes::zeros(std::min(kMiB, last_block - at)),
+                          File::Durability::kAtNextSync);
+  }
+  // A stamp vouches only for earlier chunks, whose stamps are known to be durable.
+  const Header stamp{.prepared = chunk};
+  Window first = allocate(start, start + kBlockBytes);
+  first.put_batch(stamp, {}, {});
+  Window last = allocate(last_block, last_block + kBlockBytes);
+  last.put_summary(stamp, {}, last_block);
+  co_await file_->write(start, first.bytes(), File::Durability::kAtNextSync);
+  co_await file_->write(last_block, last.bytes(), File::Durability::kAtNextSync);
+  co_await file_->sync();
+}
+
+}  // namespace millpond::logstore

@@ -1,0 +1,47 @@
+// The file or block device under a log, and its superblock. Belongs to the log's thread.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "node/log/format.h"
+#include "runtime/base/ids.h"
+#include "runtime/io/env.h"
+
+namespace millpond::logstore {
+
+class Device {
+ public:
+  // Formats it if it is blank. Throws kInvalid if it is too small, or holds anything other than
+  // the log of `node`.
+  static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node);
+  // The node whose log it holds, or zero.
+  static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
+
+  const Layout& layout() const { return layout_; }
+  uint64_t written_bytes() const { return written_bytes_; }
+
+  // Reads the blocks that cover the range. Tries a few times before it throws.
+  Task<Window> read(uint64_t start, uint64_t end);
+  // The table that ends a chunk, unless it is unreadable or of another generation.
+  Task<std::optional<std::vector<Listing>>> read_summary(ChunkId chunk, Generation generation);
+
+  // An uninitialised window, to fill and write.
+  Window allocate(uint64_t start, uint64_t end) const {
+    return {layout_, start, file_->write_buffer(end - start)};
+  }
+  // Durable on return.
+  Task<> write(const Window& window);
+  // Fills a chunk that was never used, so that appends find its space allocated, and stamps both
+  // its ends with generation 0.
+  Task<> prepare(ChunkId chunk);
+
+ private:
+  Device(std::unique_ptr<File> file, Layout layout) : file_(std::move(file)), layout_(layout) {}
+
+  std::unique_ptr<File> file_;
+  Layout layout_;
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace millpond::logstore

@@ -1,0 +1,31 @@
+#include "node/log/fetcher.h"
+
+#include "node/log/reader.h"
+#include "protocol/log/protocol.h"
+
+namespace millpond::logstore {
+
+Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
+  std::vector<Listing> wanted;
+  uint64_t data_bytes = 0;
+  for (const pb::RecordName& name : request.records()) {
+    const Entry* entry = index_.find(request.disk(), name.epoch(), name.seq());
+    if (entry == nullptr) continue;
+    wanted.push_back({request.disk(), name.epoch(), *entry});
+    data_bytes += entry->data_bytes();
+  }
+  if (data_bytes > log::kMaxFetchBytes ||
+      wanted.size() > log::kMaxFetchBytes / sizeof(log::RecordHeader)) {
+    throw Error(Code::kInvalid, "a fetch may ask for {} MiB at most", log::kMaxFetchBytes / kMiB);
+  }
+  const Semaphore::Permit memory = co_await memory_.acquire(data_bytes);
+  Rope reply;
+  for (Stored& record : co_await read_records(env_, device_, index_, std::move(wanted))) {
+    if (record.listing.entry.lost) continue;
+    reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
+    if (!record.data.empty()) reply.push_back(std::move(record.data));
+  }
+  co_return reply;
+}
+
+}  // namespace millpond::logstore

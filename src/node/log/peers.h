@@ -1,0 +1,39 @@
+// The connections that append to a log, and the answers on their way to them. Belongs to the log's
+// thread. All that one batch has to tell a connection leaves in one message.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "protocol/log/protocol.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/connection.h"
+
+namespace millpond::logstore {
+
+struct Peer {
+  std::shared_ptr<rpc::Connection> connection;
+  std::vector<log::Ack> unsent;
+};
+
+class Peers {
+ public:
+  explicit Peers(Env& env);
+
+  // The reference lasts until the next call.
+  const std::shared_ptr<Peer>& of(const std::shared_ptr<rpc::Connection>& connection);
+  void acknowledge(const std::shared_ptr<Peer>& peer, const log::Ack& ack);
+
+ private:
+  Task<> send_acks();
+  Task<> forget_when_closed(std::shared_ptr<rpc::Connection> connection);
+
+  absl::flat_hash_map<const rpc::Connection*, std::shared_ptr<Peer>> peers_;
+  std::vector<std::shared_ptr<Peer>> owed_;
+  Condition owing_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::logstore

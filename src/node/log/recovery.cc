@@ -1,0 +1,270 @@
+#include "node/log/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::logstore {
+namespace {
+
+constexpr size_t kParallelScans = 16;
+
+// The batches of one generation in a chunk.
+struct Scan {
+  std::vector<Listing> listings;
+  std::optional<Header> last;  // of the last batch that is kept
+  uint64_t end = 0;            // of that batch
+  bool gap = false;            // a batch was passed over that was known to be durable
+  std::vector<std::pair<uint64_t, uint64_t>> torn;  // start and end of the others passed over
+};
+
+std::vector<Header> batch_headers(const Window& chunk) {
+  std::vector<Header> headers;
+  for (uint64_t at = chunk.start(); at < chunk.end(); at += kBlockBytes) {
+    const std::optional<Header> header = chunk.batch_header(at);
+    if (header && header->bytes < chunk.end() - at) headers.push_back(*header);
+  }
+  return headers;
+}
+
+// Marks the listings whose data is bad, and says whether there were none.
+bool verify(const Window& chunk, std::vector<Listing>& listings) {
+  bool intact = true;
+  for (Listing& listing : listings) {
+    if (chunk.data(listing.entry)) continue;
+    listing.entry.lost = 1;
+    intact = false;
+  }
+  return intact;
+}
+
+Scan scan(const Window& chunk, Generation generation, bool newest) {
+  std::vector<Header> headers = batch_headers(chunk);
+  std::erase_if(headers, [&](const Header& header) { return header.generation != generation; });
+  // A crash can have torn only what no batch says was durable.
+  uint64_t durable_end = newest ? chunk.start() : chunk.end();
+  for (const Header& header : headers) {
+    durable_end = std::max(durable_end, header.position - header.unsettled);
+  }
+  Scan scan{.end = chunk.start()};
+  for (const Header& header : headers) {
+    if (header.position < scan.end) continue;  // of a torn batch, within the one that covers it
+    std::optional<std::vector<Listing>> table = chunk.batch_table(header);
+    if (!(table && verify(chunk, *table)) && header.position >= durable_end) {
+      probe("log.torn_tail");
+      continue;
+    }
+    if (header.position != scan.end) {
+      if (scan.end >= durable_end) scan.torn.emplace_back(scan.end, header.position);
+      scan.gap |= scan.end < durable_end;
+    }
+    scan.gap |= !table;
+    if (table) scan.listings.insert(scan.listings.end(), table->begin(), table->end());
+    scan.last = header;
+    scan.end = header.position + header.bytes;
+  }
+  if (newest && scan.end < durable_end) {
+    scan.gap = true;
+    scan.end = durable_end;
+  }
+  return scan;
+}
+
+class Recovery {
+ public:
+  Recovery(Env& env, Device& device, Space& space, Index& index)
+      : env_(env),
+        device_(device),
+        layout_(device.layout()),
+        space_(space),
+        index_(index),
+        generations_(layout_.chunks) {}
+
+  Task<Recovered> run();
+
+ private:
+  Task<Window> salvage(ChunkId chunk);
+  void note(ChunkId chunk, const Header& header);
+  Task<> read_ends(ChunkId chunk, std::vector<ChunkId>& headless);
+  Task<> find_generations();
+  Task<> cover(const Scan& tail, ChunkId chunk);
+  Task<> rewrite_summary(const Scan& tail, ChunkId chunk);
+  Task<Head> find_head(ChunkId chunk, Generation generation);
+  Task<> load_closed(ChunkId chunk, Generation generation);
+  void load(ChunkId chunk, const std::vector<Listing>& listings);
+  void report_damage(ChunkId chunk);
+
+  Env& env_;
+  Device& device_;
+  const Layout& layout_;
+  Space& space_;
+  Index& index_;
+  std::vector<std::optional<Generation>> generations_;  // the highest that each chunk shows
+  Header latest_{.damaged = 1};                         // of the highest generation
+  Generation floor_ = 1;
+  uint32_t prepared_ = 0;
+  bool damaged_ = false;
+};
+
+void Recovery::report_damage(ChunkId chunk) {
+  probe("log.damage");
+  spdlog::error("log chunk {} is damaged: its records now depend on their other copies", chunk);
+  damaged_ = true;
+}
+
+// Reads a whole chunk, with zeros for the blocks that the device will not give.
+Task<Window> Recovery::salvage(ChunkId chunk) {
+  const uint64_t start = layout_.start_of(chunk);
+  Result<Window> whole = co_await attempt(device_.read(start, layout_.end_of(chunk)));
+  if (whole) co_return std::move(*whole);
+  Bytes bytes = Bytes::allocate(layout_.chunk_bytes);
+  bool complete = true;
+  for (uint64_t at = 0; at < bytes.size(); at += kBlockBytes) {
+    const Result<Window> block = co_await attempt(device_.read(start + at, start + at + 1));
+    complete &= block.has_value();
+    const Bytes found = block ? block->bytes() : Bytes::zeros(kBlockBytes);
+    std::copy_n(found.data(), kBlockBytes, bytes.mutable_data() + at);
+  }
+  // A crash tears a write, but does not make it unreadable.
+  if (!complete) report_damage(chunk);
+  co_return Window(layout_, start, std::move(bytes));
+}
+
+void Recovery::note(ChunkId chunk, const Header& header) {
+  generations_[chunk] = std::max(generations_[chunk].value_or(0), header.generation);
+  if (header.generation > latest_.generation) latest_ = header;
+  floor_ = std::max(floor_, header.floor);
+  prepared_ = std::clamp(header.prepared, prepared_, layout_.chunks);
+}
+
+Task<> Recovery::read_ends(ChunkId chunk, std::vector<ChunkId>& headless) {
+  const uint64_t start = layout_.start_of(chunk);
+  const uint64_t end = layout_.end_of(chunk);
+  const Result<Window> front = co_await attempt(device_.read(start, start + 1));
+  const Result<Window> back = co_await attempt(device_.read(end - 1, end));
+  const std::optional<Header> first = front ? front->batch_header(start) : std::nullopt;
+  const std::optional<Header> last = back ? back->summary_header() : std::nullopt;
+  if (first) note(chunk, *first);
+  if (last) note(chunk, *last);
+  if (!first) headless.push_back(chunk);
+}
+
+Task<> Recovery::find_generations() {
+  std::vector<ChunkId> headless;
+  std::vector<Task<>> reads;
+  reads.reserve(layout_.chunks);
+  for (ChunkId chunk = 0; chunk < layout_.chunks; ++chunk) {
+    reads.push_back(read_ends(chunk, headless));
+  }
+  co_await run_all(env_, std::move(reads), kParallelScans);
+
+  // With no first batch to go by, the summary may be left from an earlier use.
+  std::ranges::sort(headless);
+  for (const ChunkId chunk : headless) {
+    if (chunk > prepared_) break;
+    for (const Header& header : batch_headers(co_await salvage(chunk))) note(chunk, header);
+  }
+}
+
+// The next batch will say that all before it is durable, so what was torn becomes an empty batch.
+Task<> Recovery::cover(const Scan& tail, ChunkId chunk) {
+  for (const auto& [start, end] : tail.torn) {
+    probe("log.torn_batch_covered");
+    Window block = device_.allocate(start, start + kBlockBytes);
+    block.put_cover({.generation = tail.last->generation,
+                     .damaged = tail.last->damaged,
+                     .unsettled = static_cast<uint32_t>(start - layout_.start_of(chunk))},
+                    end);
+    co_await device_.write(block);
+  }
+}
+
+// The summary went out in the same write as the last batch, and may not have arrived.
+Task<> Recovery::rewrite_summary(const Scan& tail, ChunkId chunk) {
+  probe("log.summary_rewritten");
+  const uint64_t end = layout_.end_of(chunk);
+  Window summary = device_.allocate(end - framed_bytes(tail.listings.size()), end);
+  Header header = *tail.last;
+  header.damaged |= damaged_;
+  summary.put_summary(header, tail.listings, summary.start());
+  co_await device_.write(summary);
+}
+
+// A chunk's later batches may land without its first, so one that is named as next is searched too.
+Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
+  for (;; ++generation) {
+    const Scan tail = scan(co_await salvage(chunk), generation, true);
+    if (tail.gap) report_damage(chunk);
+    if (tail.last) note(chunk, latest_ = *tail.last);
+    co_await cover(tail, chunk);
+    if (!tail.last || tail.last->next >= prepared_) {
+      co_return Head{chunk, generation, tail.end, tail.listings};
+    }
+    co_await rewrite_summary(tail, chunk);
+    chunk = tail.last->next;
+  }
+}
+
+void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
+  for (const Listing& listing : listings) {
+    if (layout_.chunk_at(listing.entry.position()) == chunk) {
+      index_.add(listing);
+    } else {
+      report_damage(chunk);
+    }
+  }
+}
+
+Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
+  std::optional<std::vector<Listing>> listings = co_await device_.read_summary(chunk, generation);
+  if (!listings) {
+    probe("log.summary_bad");
+    Scan batches = scan(co_await salvage(chunk), generation, false);
+    if (batches.gap || !batches.last || batches.last->next == kNoChunk) report_damage(chunk);
+    listings = std::move(batches.listings);
+  }
+  space_.open(chunk, generation);
+  load(chunk, *listings);
+  space_.close(chunk);
+}
+
+Task<Recovered> Recovery::run() {
+  co_await find_generations();
+  if (prepared_ == 0) {
+    co_await device_.prepare(0);
+    prepared_ = 1;
+  }
+  while (space_.prepared() < prepared_) space_.add_prepared();
+
+  const auto newest = std::ranges::max_element(generations_);
+  Head head =
+      co_await (newest->value_or(0) == 0 ? find_head(0, 1)
+                                         : find_head(newest - generations_.begin(), **newest));
+
+  // Oldest first, so that a record's latest copy replaces the others.
+  std::map<Generation, ChunkId> used;
+  for (ChunkId chunk = 0; chunk < prepared_; ++chunk) {
+    if (generations_[chunk] >= floor_) used.emplace(*generations_[chunk], chunk);
+  }
+  for (ChunkId chunk = 0; chunk < prepared_; ++chunk) {
+    if (!generations_[chunk] && chunk != head.chunk) report_damage(chunk);
+  }
+  for (const auto& [generation, chunk] : used) {
+    if (chunk != head.chunk) co_await load_closed(chunk, generation);
+  }
+  space_.open(head.chunk, head.generation);
+  load(head.chunk, head.listings);
+  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0};
+}
+
+}  // namespace
+
+Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index) {
+  co_return co_await Recovery(env, device, space, index).run();
+}
+
+}  // namespace millpond::logstore

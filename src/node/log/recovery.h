@@ -1,0 +1,41 @@
+// Reading a log back after a start.
+//
+//   The chunk is               and                                  so
+//   -------------------------  -----------------------------------  ------------------------------
+//   never used, or below the   anything                             it is free
+//     floor, or named as next
+//     by the newest
+//   of no readable generation  anything                             damage
+//   older than the newest      its summary is good                  the summary is believed
+//                              its batches run to a closing one     they are believed
+//                              otherwise                            damage; keep what is good
+//   the newest                 a batch is bad, and no later one     torn: write over it, or cover
+//                                says that it was durable             it if a good one follows
+//                              another batch's table is bad         damage; keep what is good
+//                              another batch's data is bad          those records are marked lost
+//                              its last batch closes it             its summary is written again
+#pragma once
+
+#include "node/log/device.h"
+#include "node/log/index.h"
+
+namespace millpond::logstore {
+
+// Where the next batch goes.
+struct Head {
+  ChunkId chunk = 0;
+  Generation generation = 1;
+  uint64_t position = 0;
+  std::vector<Listing> listings;  // of the chunk so far, for its summary
+};
+
+struct Recovered {
+  Head head;
+  // Records may be missing that nothing names. A log with no batch yet may replace a lost one.
+  bool damaged = false;
+};
+
+// Fills `space` and `index`, which are empty, and leaves the head's chunk open.
+Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index);
+
+}  // namespace millpond::logstore

@@ -1,0 +1,241 @@
+#include "node/log/service.h"
+
+#include "node/log/compactor.h"
+#include "node/log/debt.h"
+#include "node/log/fences.h"
+#include "node/log/fetcher.h"
+#include "node/log/peers.h"
+#include "node/log/reclaimer.h"
+#include "node/log/sessions.h"
+#include "node/log/suspects.h"
+#include "protocol/cluster/figures.h"
+#include "runtime/base/probe.h"
+#include "storage/admission/governor.h"
+
+namespace millpond::logstore {
+namespace {
+
+using log::Verdict;
+using ConnectionPtr = std::shared_ptr<rpc::Connection>;
+
+// The log as recovery found it.
+struct Storage {
+  explicit Storage(Device opened)
+      : device(std::move(opened)), space(device.layout()), index(space) {}
+
+  Device device;
+  Space space;
+  Index index;
+};
+
+}  // namespace
+
+class Service::State {
+ public:
+  State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage, Recovered start);
+
+  pb::LogReport report();
+  Task<> catch_up(meta::Client meta);
+  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
+
+ private:
+  void append(const ConnectionPtr& from, const Bytes& message);
+  std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
+  void answer(std::span<const Append> appends, Verdict verdict);
+  admission::Grant grant(Time now);
+  Task<pb::RenewReply> renew(pb::RenewRequest request);
+  Task<pb::SurveyReply> survey(pb::SurveyRequest request);
+
+  rpc::Network& network_;
+  Env& env_;
+  Options options_;
+  std::unique_ptr<Storage> storage_;
+  Index& index_;
+  Fences fences_;
+  Sessions sessions_;
+  admission::Governor governor_;
+  Debt debt_;
+  Fetcher fetcher_;
+  Peers peers_;
+  Writer writer_;
+  Reclaimer reclaimer_;
+  Compactor compactor_;
+  Suspects suspects_;
+  rpc::Router router_;
+};
+
+Service::State::State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage,
+                      Recovered start)
+    : network_(network),
+      env_(network.env()),
+      options_(std::move(options)),
+      storage_(std::move(storage)),
+      index_(storage_->index),
+      fences_(env_.now()),
+      governor_(env_.now()),
+      debt_(storage_->space, index_),
+      fetcher_(env_, storage_->device, index_),
+      peers_(env_),
+      writer_(env_, storage_->device, storage_->space, index_, std::move(start),
+              std::bind_front(&State::answer, this)),
+      reclaimer_(env_, storage_->space, index_, writer_),
+      compactor_(env_, storage_->device, storage_->space, index_, writer_),
+      suspects_(env_, writer_, options_.node, options_.boot) {
+  router_.on(log::kAppend, std::bind_front(&State::append, this));
+  router_.on(log::kRenew, std::bind_front(&State::renew, this));
+  router_.on(log::kSurvey, std::bind_front(&State::survey, this));
+  router_.on(log::kFetch, std::bind_front(&Fetcher::fetch, &fetcher_));
+  router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
+    pb::Figures figures;
+    *figures.mutable_log() = report();
+    figures.mutable_log()->clear_renewals();
+    return cluster::stamped(env_, std::move(figures));
+  });
+  router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
+    index_.release(release);
+  });
+}
+
+// The answer to an append that is not to be written.
+std::optional<Verdict> Service::State::judge(std::string_view boot,
+                                             const log::RecordHeader& header) const {
+  if (boot != options_.boot) return Verdict::kWrongBoot;
+  if (fences_.is_fenced(header.disk, log::term_of(header.epoch))) return Verdict::kFenced;
+  if (!writer_.failure().empty()) return Verdict::kFailed;
+  const Entry* held = index_.find(header.disk, header.epoch, header.seq);
+  if (held != nullptr && !held->lost) {
+    probe("log.duplicate");
+    return Verdict::kDurable;
+  }
+  return std::nullopt;
+}
+
+void Service::State::append(const ConnectionPtr& from, const Bytes& message) {
+  if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
+  Bytes rest = message.slice(log::kBootIdBytes);
+  log::Record record = log::take_record(rest);
+  const log::RecordHeader& header = record.header;
+  const std::shared_ptr<Peer>& peer = peers_.of(from);
+  if (const auto verdict = judge(message.text().substr(0, log::kBootIdBytes), header)) {
+    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
+    return;
+  }
+  const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
+  writer_.submit({Listing::of(header), std::move(record.data),
+                  header.recovery != 0 ? Claim::kRecovery : claim, peer});
+}
+
+void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
+  const Time now = env_.now();
+  for (const Append& append : appends) {
+    if (!append.from) continue;
+    const Listing& listing = append.listing;
+    peers_.acknowledge(append.from, {listing.disk, listing.epoch, listing.entry.seq, verdict});
+    if (verdict == Verdict::kDurable) {
+      reclaimer_.note_stored(listing.disk, append.from->connection, now);
+      governor_.note_stored(listing.disk, listing.credits());
+      if (listing.entry.data_bytes() <= kSmallRecordBytes)
+        options_.small_records.add(listing.stored_bytes());
+    }
+  }
+}
+
+admission::Grant Service::State::grant(Time now) {
+  if (!writer_.failure().empty()) return {};
+  if (governor_.is_due(now)) {
+    const Space& space = storage_->space;
+    governor_.update(now, {.fill = space.fill(),
+                           .room_bytes = space.ordinary_bytes(),
+                           .live_credits = space.live_credits(),
+                           .weight = sessions_.weight(now)});
+  }
+  return governor_.grant();
+}
+
+Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
+  const Time now = env_.now();
+  sessions_.note_renewal(request.session(), request.weight(), now);
+  pb::RenewReply reply;
+  reply.set_node(options_.node);
+  reply.set_boot(options_.boot);
+  reply.set_accepting(writer_.failure().empty());
+  reply.set_window(storage_->space.recovery_bytes() / 2);
+  const admission::Grant granted = grant(now);
+  reply.set_share(granted.share);
+  reply.set_burst(granted.burst);
+  for (const pb::Tenure& tenure : request.disks()) {
+    if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
+  }
+  co_return reply;
+}
+
+Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
+  const DiskId disk = request.successor().disk();
+  const Time leased_until = fences_.fence(disk, request.successor().term());
+  co_await writer_.settle();
+  if (leased_until > env_.now()) co_await env_.sleep_until(leased_until);
+
+  const Index::Disk* held = index_.find(disk);
+  pb::SurveyReply reply;
+  reply.set_node(options_.node);
+  reply.set_boot(options_.boot);
+  reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
+  reply.set_headers(index_.headers(disk, request.after()));
+  co_return reply;
+}
+
+pb::LogReport Service::State::report() {
+  pb::LogReport report;
+  report.set_node(options_.node);
+  report.set_boot(options_.boot);
+  report.set_used_bytes(storage_->space.live_bytes());
+  report.set_capacity_bytes(storage_->space.capacity_bytes());
+  report.set_device_written_bytes(storage_->device.written_bytes());
+  report.set_failure(writer_.failure());
+  report.set_damaged(writer_.damaged());
+  const Time now = env_.now();
+  report.set_debt_bytes(debt_.bytes_to_report(now));
+  report.set_share(grant(now).share);
+  sessions_.describe(report, now);
+  return report;
+}
+
+Task<> Service::State::catch_up(meta::Client meta) {
+  // What a failure leaves undone is done again in the background.
+  co_await attempt(reclaimer_.audit_all(meta));
+  co_await attempt(suspects_.refresh(meta));
+}
+
+Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+  TaskGroup upkeep(env_);
+  upkeep.spawn(reclaimer_.ask_owners());
+  upkeep.spawn(reclaimer_.audit_stragglers(meta));
+  upkeep.spawn(compactor_.run());
+  upkeep.spawn(suspects_.outlast(meta));
+  const rpc::Server server(network_, std::move(listener), router_);
+  while (true) {
+    co_await env_.sleep(1min);
+    fences_.forget_expired(env_.now());
+  }
+}
+
+Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options) {
+  CHECK(options.boot.size() == log::kBootIdBytes);
+  Env& env = network.env();
+  auto storage = std::make_unique<Storage>(
+      co_await Device::open(env, options.path, options.size_if_new, options.node));
+  Recovered start = co_await recover(env, storage->device, storage->space, storage->index);
+  co_return std::unique_ptr<Service>(new Service(
+      std::make_unique<State>(network, std::move(options), std::move(storage), std::move(start))));
+}
+
+Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Service::~Service() = default;
+
+pb::LogReport Service::report() { return state_->report(); }
+Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
+Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+  return state_->serve(std::move(listener), meta);
+}
+
+}  // namespace millpond::logstore

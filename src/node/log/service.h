@@ -1,0 +1,45 @@
+// A node's log as the cluster sees it: the server of protocol/log/protocol.h. It belongs to the
+// thread of the Network that opened it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/cluster/cluster.pb.h"
+#include "protocol/meta/client.h"
+#include "runtime/rpc/network.h"
+#include "storage/admission/flow.h"
+
+namespace millpond::logstore {
+
+struct Options {
+  std::string path;  // a file or a block device
+  uint64_t size_if_new = kGiB;
+  NodeId node = 0;
+  BootId boot;
+  admission::ByteCount small_records = {};  // of the bytes of those that it stores
+};
+
+class Service {
+ public:
+  // Recovers the log, or formats it if it is blank. Throws kInvalid if it holds something else.
+  static Task<std::unique_ptr<Service>> open(rpc::Network& network, Options options);
+  ~Service();
+
+  pb::LogReport report();
+
+  // Frees the records that stopped counting while the node was down. Until then a restarted log may
+  // look full, so call it before owners hear of this boot.
+  Task<> catch_up(meta::Client meta);
+
+  // Serves until cancelled. Appends, leases, surveys and fetches do not depend on `meta`.
+  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
+
+ private:
+  class State;
+  explicit Service(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::logstore

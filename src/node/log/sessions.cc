@@ -1,0 +1,35 @@
+#include "node/log/sessions.h"
+
+#include "protocol/log/protocol.h"
+
+namespace millpond::logstore {
+namespace {
+
+constexpr Duration kSessionMemory = 10min;
+
+}  // namespace
+
+void Sessions::note_renewal(SessionId session, uint64_t weight, Time now) {
+  if (!renewals_.insert_or_assign(session, Renewal{now, weight}).second) return;
+  absl::erase_if(renewals_,
+                 [now](const auto& renewal) { return renewal.second.time + kSessionMemory < now; });
+}
+
+uint64_t Sessions::weight(Time now) const {
+  uint64_t weight = 0;
+  for (const auto& [session, renewal] : renewals_) {
+    if (now < renewal.time + log::kLease) weight += renewal.weight;
+  }
+  return weight;
+}
+
+void Sessions::describe(pb::LogReport& report, Time now) const {
+  for (const auto& [session, renewed] : renewals_) {
+    if (renewed.time + kSessionMemory < now) continue;
+    pb::Renewal& renewal = *report.add_renewals();
+    renewal.set_session(session);
+    renewal.set_age_ms(static_cast<uint32_t>((now - renewed.time) / 1ms));
+  }
+}
+
+}  // namespace millpond::logstore

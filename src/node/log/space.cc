@@ -1,0 +1,98 @@
+#include "node/log/space.h"
+
+#include <algorithm>
+
+namespace millpond::logstore {
+
+Space::Space(const Layout& layout)
+    : layout_(layout), chunks_(layout.chunks), obtainable_(layout.chunks) {}
+
+// The chunks that are kept for stronger claims.
+uint32_t Space::reserve(Claim claim) const {
+  uint32_t chunks = 0;
+  if (claim < Claim::kCopy) chunks += 1;
+  if (claim < Claim::kRecovery) chunks += std::max(obtainable_ < 12 ? 1U : 2U, obtainable_ / 16);
+  if (claim < Claim::kFront) chunks += std::max(1U, obtainable_ / 64);
+  return chunks;
+}
+
+uint64_t Space::ordinary_bytes() const {
+  const uint32_t others = reserve(Claim::kOrdinary) + 1;
+  return uint64_t{layout_.chunk_bytes} * (std::max(obtainable_, others + 1) - others);
+}
+
+double Space::fill() const {
+  const uint64_t pinned = (std::max<size_t>(in_use_.size(), 1) - 1) * layout_.chunk_bytes;
+  return static_cast<double>(pinned) / static_cast<double>(ordinary_bytes());
+}
+
+uint64_t Space::distance(uint64_t position) const {
+  const ChunkId id = layout_.chunk_at(position);
+  return chunks_[id].generation * layout_.chunk_bytes + (position - layout_.start_of(id));
+}
+
+std::optional<ChunkId> Space::emptiest(const absl::btree_set<Generation>& except) const {
+  std::optional<ChunkId> best;
+  for (const auto& [generation, id] : in_use_) {
+    if (chunks_[id].held || except.contains(generation)) continue;
+    if (!best || chunks_[id].live_bytes < chunks_[*best].live_bytes) best = id;
+  }
+  return best;
+}
+
+bool Space::allows(Claim claim, uint32_t more_chunks) const {
+  return free_chunks() >= reserve(claim) + more_chunks;
+}
+
+std::optional<ChunkId> Space::first_free() const {
+  return free_.empty() ? std::nullopt : std::optional(*free_.begin());
+}
+
+void Space::open(ChunkId id, Generation generation) {
+  CHECK(free_.erase(id) == 1 && in_use_.emplace(generation, id).second);
+  chunks_[id] = {.generation = generation, .held = true};
+  changed_.notify_all();
+}
+
+void Space::close(ChunkId id) {
+  chunks_[id].held = false;
+  free_if_unused(id);
+}
+
+void Space::add(const Listing& listing) {
+  Chunk& chunk = chunks_[layout_.chunk_at(listing.entry.position())];
+  CHECK(chunk.held || chunk.live_bytes > 0);
+  chunk.live_bytes += listing.stored_bytes();
+  live_bytes_ += listing.stored_bytes();
+  live_credits_ += listing.credits();
+  live_pool_bytes_ += listing.pool_bytes();
+}
+
+void Space::remove(const Listing& listing) {
+  const ChunkId id = layout_.chunk_at(listing.entry.position());
+  CHECK(chunks_[id].live_bytes >= listing.stored_bytes());
+  chunks_[id].live_bytes -= listing.stored_bytes();
+  live_bytes_ -= listing.stored_bytes();
+  live_credits_ -= listing.credits();
+  live_pool_bytes_ -= listing.pool_bytes();
+  free_if_unused(id);
+}
+
+void Space::free_if_unused(ChunkId id) {
+  if (chunks_[id].held || chunks_[id].live_bytes > 0) return;
+  in_use_.erase(chunks_[id].generation);
+  free_.insert(id);
+  changed_.notify_all();
+}
+
+void Space::add_prepared() {
+  free_.insert(prepared_++);
+  set_can_grow(true);
+}
+
+void Space::set_can_grow(bool can_grow) {
+  obtainable_ = can_grow ? layout_.chunks : prepared_;
+  changed_.notify_all();
+}
+
+}  // namespace millpond::logstore

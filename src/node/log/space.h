@@ -1,0 +1,92 @@
+// Which chunks of a log hold records that still count, and which are free. Belongs to the log's
+// thread.
+//
+// A chunk is free exactly when it has been pre-written, is not the head, and holds no such record.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "node/log/format.h"
+#include "runtime/io/scheduler.h"
+
+namespace millpond::logstore {
+
+// How far into the reserve an append may go.
+enum class Claim : uint8_t {
+  kOrdinary,
+  // A disk's first unacknowledged record. Until it is stored, the later ones cannot be released;
+  // once it is, it can be released itself. So a log never fills with records that wait for others.
+  kFront,
+  kRecovery,  // a takeover's, without which a dead owner's records cannot be released
+  kCopy,      // records on their way out of a chunk that will then be free
+};
+
+class Space {
+ public:
+  struct Chunk {
+    Generation generation = 0;
+    uint64_t live_bytes = 0;
+    bool held = false;  // by the writer or by recovery, and so not free even if empty
+  };
+
+  explicit Space(const Layout& layout);
+
+  const Chunk& chunk(ChunkId id) const { return chunks_[id]; }
+  // Three measures of the records that count.
+  uint64_t live_bytes() const { return live_bytes_; }
+  uint64_t live_credits() const { return live_credits_; }
+  uint64_t live_pool_bytes() const { return live_pool_bytes_; }
+  uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
+  // What ordinary appends can fill, not counting the head.
+  uint64_t ordinary_bytes() const;
+  // What takeovers can append to a log that is otherwise full.
+  uint64_t recovery_bytes() const {
+    return uint64_t{layout_.chunk_bytes} * (reserve(Claim::kFront) - reserve(Claim::kRecovery));
+  }
+  // The share of ordinary_bytes() that is pinned: at 1 the log is full.
+  double fill() const;
+  Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }
+  // How much had been written, over the log's life, up to `position` in a chunk in use.
+  uint64_t distance(uint64_t position) const;
+  // The closed chunk with the fewest live bytes; of equals, the oldest.
+  std::optional<ChunkId> emptiest(const absl::btree_set<Generation>& except) const;
+
+  // Whether `claim` allows appending after `more_chunks` have been taken.
+  bool allows(Claim claim, uint32_t more_chunks) const;
+  // Nothing while the only free chunks have yet to be pre-written.
+  std::optional<ChunkId> first_free() const;
+  void open(ChunkId id, Generation generation);
+  void close(ChunkId id);
+
+  void add(const Listing& listing);
+  void remove(const Listing& listing);
+
+  uint32_t prepared() const { return prepared_; }
+  void add_prepared();
+  // While the file system is full, chunks that have not been pre-written do not count.
+  void set_can_grow(bool can_grow);
+
+  // Notified when a chunk is opened or freed.
+  Condition& changed() { return changed_; }
+
+ private:
+  uint32_t reserve(Claim claim) const;
+  uint32_t free_chunks() const { return obtainable_ - static_cast<uint32_t>(in_use_.size()); }
+  void free_if_unused(ChunkId id);
+
+  Layout layout_;
+  std::vector<Chunk> chunks_;
+  absl::btree_map<Generation, ChunkId> in_use_;
+  absl::btree_set<ChunkId> free_;
+  uint32_t prepared_ = 0;
+  uint32_t obtainable_;
+  uint64_t live_bytes_ = 0;
+  uint64_t live_credits_ = 0;
+  uint64_t live_pool_bytes_ = 0;
+  Condition changed_;
+};
+
+}  // namespace millpond::logstore

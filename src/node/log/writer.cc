@@ -1,0 +1,253 @@
+#include "node/log/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::logstore {
+namespace {
+
+using log::Verdict;
+
+constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
+// A lane's share of one batch. While small appends are arriving, the other lanes get the smaller
+// one, since everybody in a batch waits for all of it.
+constexpr uint64_t kShareBytes = 4 * kMiB;
+constexpr uint64_t kModestShareBytes = 512 * kKiB;
+constexpr Duration kSharedFor = 100ms;
+// A device that is quicker than this has one write at a time.
+constexpr Duration kOverlapAfter = 400us;
+constexpr size_t kMostInFlight = 8;
+
+}  // namespace
+
+Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered start, Report report)
+    : env_(env),
+      device_(device),
+      space_(space),
+      index_(index),
+      head_(std::move(start.head)),
+      damaged_(start.damaged),
+      report_(std::move(report)),
+      tasks_(env) {
+  tasks_.spawn(write_batches());
+  tasks_.spawn(prepare_chunks());
+}
+
+void Writer::submit(Append append) {
+  if (queued_bytes_ > kMaxQueuedBytes) {
+    probe("log.queue_full");
+    report_({&append, 1}, Verdict::kFull);
+    return;
+  }
+  const LaneId bulk_or_small = append.data.size() > kSmallRecordBytes ? kBulk : kSmall;
+  Lane& lane = lanes_[append.claim == Claim::kCopy ? kCopies : bulk_or_small];
+  queued_bytes_ += append.listing.stored_bytes();
+  ++lane.submitted;
+  lane.queue.push_back(std::move(append));
+  arrived_.notify_all();
+}
+
+Task<> Writer::settle() {
+  std::array<uint64_t, kLanes> submitted{};
+  for (size_t lane = 0; lane < kLanes; ++lane) submitted[lane] = lanes_[lane].submitted;
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    while (lanes_[lane].settled < submitted[lane]) co_await settled_.wait();
+  }
+}
+
+Task<> Writer::clear_damage() {
+  damaged_ = false;
+  batch_wanted_ = true;
+  arrived_.notify_all();
+  while (batch_wanted_) co_await settled_.wait();
+}
+
+uint64_t Writer::share_of(LaneId lane) const {
+  return lane == kSmall || env_.now() >= shared_until_ ? kShareBytes : kModestShareBytes;
+}
+
+// What the head's chunk would have left, besides its summary and a block for a closing batch.
+int64_t Writer::room_after(uint64_t listings, uint64_t data_bytes) const {
+  const uint64_t needed = framed_bytes(listings, data_bytes) + framed_bytes(0) +
+                          framed_bytes(head_.listings.size() + listings);
+  return static_cast<int64_t>(device_.layout().end_of(head_.chunk) - head_.position - needed);
+}
+
+void Writer::take_from(LaneId lane, Batch& batch) {
+  std::deque<Append>& queue = lanes_[lane].queue;
+  const uint64_t share = share_of(lane);
+  for (uint64_t taken = 0; !queue.empty() && taken < share; queue.pop_front()) {
+    Append& append = queue.front();
+    const bool fits =
+        room_after(batch.appends.size() + 1, batch.data_bytes + append.data.size()) >= 0;
+    // The reserve for front records may be the head itself, which only closing can free.
+    const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
+                            in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0;
+    const bool allowed =
+        failure_.empty() && space_.allows(append.claim, fits || swaps_head ? 0 : 1);
+    if (allowed && !fits) {
+      // It goes first in the next chunk, so that no lane can keep another out.
+      if (!batch.overflows) first_lane_ = lane;
+      batch.overflows = true;
+      batch.stays_empty = swaps_head;
+      return;
+    }
+    queued_bytes_ -= append.listing.stored_bytes();
+    if (allowed) {
+      taken += append.listing.stored_bytes();
+      batch.data_bytes += append.data.size();
+    }
+    (allowed ? batch.appends : batch.refused).push_back(std::move(append));
+  }
+}
+
+Writer::Batch Writer::take_batch() {
+  if (!lanes_[kSmall].queue.empty()) shared_until_ = env_.now() + kSharedFor;
+  Batch batch;
+  const size_t first = first_lane_;
+  for (size_t i = 0; i < kLanes && !batch.stays_empty; ++i) {
+    take_from(static_cast<LaneId>((first + i) % kLanes), batch);
+  }
+  for (size_t i = 0; i < kLanes; ++i)
+    batch.settled[i] = lanes_[i].submitted - lanes_[i].queue.size();
+  return batch;
+}
+
+// A chunk is closed by the same write as its last records, so a nearly full one is closed early.
+std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
+  const bool nearly_full =
+      !batch.appends.empty() &&
+      room_after(batch.appends.size(), batch.data_bytes) < static_cast<int64_t>(2 * kBlockBytes);
+  const bool closes = batch.overflows || (nearly_full && space_.allows(Claim::kOrdinary, 1));
+  return closes ? space_.first_free() : std::nullopt;
+}
+
+// Gives the batch its place at the head.
+Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
+  in_flight_.push_back(head_.position);
+  const Header header{.generation = head_.generation,
+                      .floor = space_.floor(),
+                      .next = next.value_or(kNoChunk),
+                      .prepared = space_.prepared(),
+                      .damaged = damaged_,
+                      .unsettled = static_cast<uint32_t>(head_.position - in_flight_.front())};
+  std::vector<Bytes> data;
+  data.reserve(batch.appends.size());
+  batch.placed.reserve(batch.appends.size());
+  for (Append& append : batch.appends) {
+    batch.placed.push_back(append.listing);
+    data.push_back(std::move(append.data));
+  }
+  const uint64_t batch_end = head_.position + framed_bytes(data.size(), batch.data_bytes);
+  Window window =
+      device_.allocate(head_.position, next ? device_.layout().end_of(head_.chunk) : batch_end);
+  window.put_batch(header, batch.placed, data);
+  head_.listings.insert(head_.listings.end(), batch.placed.begin(), batch.placed.end());
+  head_.position = batch_end;
+  if (next) {
+    window.put_summary(header, head_.listings, batch_end);
+    space_.open(*next, head_.generation + 1);
+  }
+  return window;
+}
+
+Task<> Writer::write(Batch batch, Window window) {
+  const Result<> written = co_await attempt(device_.write(window));
+  if (!written) fail(written.error());
+  while (in_flight_.front() != window.start()) {
+    probe("log.landed_out_of_order");
+    co_await settled_.wait();
+  }
+  for (size_t i = 0; i < batch.appends.size() && failure_.empty(); ++i) {
+    // The original of a copy may have been released meanwhile.
+    const Append& append = batch.appends[i];
+    if (append.claim != Claim::kCopy || index_.holds(append.listing)) index_.add(batch.placed[i]);
+  }
+  report_(batch.appends, failure_.empty() ? Verdict::kDurable : Verdict::kFailed);
+  in_flight_.pop_front();
+  mark_settled(batch);
+}
+
+void Writer::mark_settled(const Batch& batch) {
+  for (size_t i = 0; i < kLanes; ++i) lanes_[i].settled = batch.settled[i];
+  settled_.notify_all();
+}
+
+// Returns when another batch may start. One has just started.
+Task<> Writer::await_room() {
+  const Time overlap_from = env_.now() + kOverlapAfter;
+  while (!in_flight_.empty() && env_.now() < overlap_from)
+    co_await settled_.wait_until(overlap_from);
+  while (in_flight_.size() >= kMostInFlight) co_await settled_.wait();
+}
+
+Task<> Writer::await_all_landed() {
+  while (!in_flight_.empty()) co_await settled_.wait();
+}
+
+void Writer::move_to(ChunkId next) {
+  space_.close(head_.chunk);
+  head_ = {next, head_.generation + 1, device_.layout().start_of(next), {}};
+}
+
+Task<> Writer::write_batches() {
+  while (true) {
+    while (queued_bytes_ == 0 && !batch_wanted_) co_await arrived_.wait();
+    const bool wanted = batch_wanted_;
+    Batch batch = take_batch();
+    if (!batch.refused.empty()) {
+      probe("log.refused");
+      report_(batch.refused, failure_.empty() ? Verdict::kFull : Verdict::kFailed);
+    }
+    const std::optional<ChunkId> next = choose_next(batch);
+    bool blocked = false;
+    if (!batch.appends.empty() || next || (wanted && failure_.empty() && room_after(0, 0) >= 0)) {
+      Window window = lay_out(batch, next);
+      tasks_.spawn(write(std::move(batch), std::move(window)));
+      co_await (next || wanted ? await_all_landed() : await_room());
+      if (next && failure_.empty()) move_to(*next);
+    } else {
+      blocked = batch.overflows && in_flight_.empty();
+      co_await await_all_landed();
+      mark_settled(batch);
+    }
+    if (wanted) {
+      batch_wanted_ = false;
+      settled_.notify_all();
+    }
+    if (blocked) {
+      probe("log.waited_for_preparation");
+      co_await space_.changed().wait();
+    }
+  }
+}
+
+Task<> Writer::prepare_chunks() {
+  bool warned = false;
+  while (space_.prepared() < device_.layout().chunks && failure_.empty()) {
+    const Result<> prepared = co_await attempt(device_.prepare(space_.prepared()));
+    if (prepared) {
+      space_.add_prepared();
+    } else if (prepared.error().code() == Code::kNoSpace) {
+      probe("log.file_system_full");
+      if (!std::exchange(warned, true)) {
+        spdlog::warn("the log cannot reach its full size: {}", prepared.error().what());
+      }
+      space_.set_can_grow(false);
+      co_await env_.sleep(5s);
+    } else {
+      fail(prepared.error());
+    }
+  }
+}
+
+void Writer::fail(const Error& error) {
+  if (!failure_.empty()) return;
+  probe("log.failed");
+  failure_ = error.what();
+  spdlog::error("the log takes no more writes until this node restarts: {}", failure_);
+  space_.changed().notify_all();
+}
+
+}  // namespace millpond::logstore

@@ -1,0 +1,106 @@
+// Group commit: the only writer of a log's device. Belongs to the log's thread.
+//
+// A batch takes whatever has arrived, and an idle log waits for nobody. If the device is slow to
+// finish one, a few more may start behind it in the same chunk. Batches land in order: a record is
+// indexed and answered only once its batch and all earlier ones are durable. After a failed write
+// nothing more is written.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "node/log/recovery.h"
+#include "protocol/log/protocol.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::logstore {
+
+// Somebody is waiting for a record up to this size. Larger ones are bulk, which wants bandwidth.
+inline constexpr uint64_t kSmallRecordBytes = 32 * kKiB;
+
+struct Peer;
+
+struct Append {
+  Listing listing;  // for a copy, with the place that it comes from
+  Bytes data;
+  Claim claim = Claim::kOrdinary;
+  std::shared_ptr<Peer> from;  // none for a copy
+};
+
+class Writer {
+ public:
+  // Hears of every append exactly once, a batch at a time.
+  using Report = std::function<void(std::span<const Append>, log::Verdict)>;
+
+  Writer(Env& env, Device& device, Space& space, Index& index, Recovered start, Report report);
+
+  void submit(Append append);
+  // Returns once all that had been submitted is durable and indexed, or has been refused.
+  Task<> settle();
+
+  // Space::distance of the next batch.
+  uint64_t distance() const { return space_.distance(head_.position); }
+  // Empty while the device works.
+  const std::string& failure() const { return failure_; }
+
+  // Whether unknown records are missing. Every batch carries this, so that it outlives the damage.
+  bool damaged() const { return damaged_; }
+  // Returns once a batch says so, or at once if the log has no room for one.
+  Task<> clear_damage();
+
+ private:
+  // Each lane keeps its order, and has its own share of a batch.
+  enum LaneId : uint8_t { kSmall, kBulk, kCopies, kLanes };
+  struct Lane {
+    std::deque<Append> queue;
+    uint64_t submitted = 0;
+    uint64_t settled = 0;
+  };
+  struct Batch {
+    std::vector<Append> appends;
+    std::vector<Append> refused;
+    uint64_t data_bytes = 0;
+    bool overflows = false;                  // something is waiting for the next chunk
+    bool stays_empty = false;                // so that the chunk which it closes is free at once
+    std::array<uint64_t, kLanes> settled{};  // each lane's count, once it has landed
+    std::vector<Listing> placed;             // the listings of its appends, with their places
+  };
+
+  Task<> write_batches();
+  Task<> prepare_chunks();
+  Batch take_batch();
+  void take_from(LaneId lane, Batch& batch);
+  uint64_t share_of(LaneId lane) const;
+  int64_t room_after(uint64_t listings, uint64_t data_bytes) const;
+  std::optional<ChunkId> choose_next(const Batch& batch) const;
+  Window lay_out(Batch& batch, std::optional<ChunkId> next);
+  Task<> write(Batch batch, Window window);
+  void mark_settled(const Batch& batch);
+  Task<> await_room();
+  Task<> await_all_landed();
+  void move_to(ChunkId next);
+  void fail(const Error& error);
+
+  Env& env_;
+  Device& device_;
+  Space& space_;
+  Index& index_;
+  Head head_;
+  std::deque<uint64_t> in_flight_;  // the position of each batch that has not landed
+  bool damaged_;
+  bool batch_wanted_ = false;  // even an empty one
+  Report report_;
+  std::string failure_;
+  std::array<Lane, kLanes> lanes_;
+  LaneId first_lane_ = kSmall;
+  uint64_t queued_bytes_ = 0;
+  Time shared_until_;  // small appends have been arriving
+  Condition arrived_;
+  Condition settled_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::logstore

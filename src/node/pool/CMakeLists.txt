@@ -1,0 +1,1 @@
+millpond_library(node_pool storage_admission storage_pool)

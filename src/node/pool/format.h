@@ -1,0 +1,99 @@
+// What a pool keeps on its device: two superblocks, an index, and data. docs/formats/pool.md gives
+// the reasons.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+#include "protocol/pool/seal.h"
+
+namespace millpond::poolstore {
+
+inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
+
+struct Superblock {
+  std::array<char, 16> magic{"millpond pool"};
+  uint32_t version = kFormatVersion;
+  uint32_t checksum = 0;  // of the whole, with this field zero
+  NodeId node = 0;
+  uint64_t cluster = 0;  // zero until the node first joins one
+  uint64_t blocks = 0;   // the size of the pool
+  uint64_t index_pages = 0;
+};
+static_assert(sizeof(Superblock) == 56);
+
+// In the order of writing. A format that is cut short can spoil only the first, which is therefore
+// where no other kind of device has its signature.
+inline constexpr std::array<uint64_t, 2> kSuperblockHomes{3, 0};
+
+// Each page of the index has two neighbouring homes, its sides.
+inline constexpr uint64_t kFirstIndexBlock = 4;
+constexpr uint64_t index_block(uint64_t page, uint64_t side) {
+  return kFirstIndexBlock + 2 * page + side;
+}
+
+// Consecutive blocks of the device.
+struct Run {
+  uint64_t first = 0;
+  uint64_t count = 0;
+
+  uint64_t end() const { return first + count; }
+  bool operator==(const Run&) const = default;
+};
+using Runs = absl::InlinedVector<Run, 2>;
+
+struct Name {
+  GroupId group = 0;
+  pool::SegmentId segment{};
+
+  pool::Address address(uint32_t slot = 0) const { return {segment, group, slot}; }
+  auto operator<=>(const Name&) const = default;
+};
+
+inline constexpr size_t kRunsPerEntry = 4;
+
+// One slot of the index: free, or a part of the list of runs that hold one segment.
+struct Entry {
+  uint32_t checksum = 0;  // of the rest, the node's id and the slot's number
+  GroupId group = 0;
+  pool::SegmentId segment;
+  uint64_t serial = 0;  // orders all changes to the index; the same in all parts of a segment
+  uint32_t group_version = 0;
+  uint16_t blocks = 0;  // of the segment; zero in a free slot
+  uint16_t part = 0;
+  // The low 32 bits of each run's start. A segment of one block keeps its seal in the last three.
+  std::array<uint32_t, kRunsPerEntry> starts{};
+  // Each run's length in 11 bits, under five more bits of its start.
+  std::array<uint16_t, kRunsPerEntry> lengths{};
+
+  Name name() const { return {group, segment}; }
+  Run run(size_t i) const {
+    return {uint64_t{lengths[i]} >> 11 << 32 | starts[i], lengths[i] & 2047U};
+  }
+  void set_run(size_t i, Run run) {
+    starts[i] = static_cast<uint32_t>(run.first);
+    lengths[i] = static_cast<uint16_t>(run.first >> 32 << 11 | run.count);
+  }
+  pool::Seal only_seal() const { return {{starts[1], starts[2]}, starts[3]}; }
+  void set_only_seal(pool::Seal seal) {
+    starts = {starts[0], seal.tag_halves[0], seal.tag_halves[1], seal.checksum};
+  }
+};
+static_assert(sizeof(Entry) == 64);
+
+inline constexpr uint64_t kEntriesPerPage = kBlockBytes / sizeof(Entry);
+inline constexpr uint64_t kMaxPoolBlocks = uint64_t{1} << 34;
+
+// A segment is stored as one record for each block: its seal, then its data. That would double a
+// segment of one block, which is stored as its data alone.
+constexpr uint64_t record_bytes(uint32_t blocks) {
+  return kBlockBytes + (blocks == 1 ? 0 : sizeof(pool::Seal));
+}
+constexpr uint64_t stored_blocks(uint32_t blocks) {
+  return ceil_div(blocks * record_bytes(blocks), kBlockBytes);
+}
+static_assert(stored_blocks(pool::kMaxSegmentBlocks) < 2048);
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,264 @@
+#include "node/pool/mender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/pool/space.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+constexpr uint32_t kMendBlocks = 64;
+constexpr size_t kSegmentsInFlight = 64;
+constexpr Duration kSliceTime = 1s;
+constexpr size_t kMaxSuspects = 1024;
+
+constexpr uint64_t kBusyRequestsPerSecond = 200;
+constexpr uint64_t kBusyBytesPerSecond = 48 * kMiB;
+constexpr uint64_t kIdleBytesPerSecond = 512 * kMiB;
+constexpr uint64_t kMinScrubBytesPerSecond = kMiB;
+// A small transfer costs a device about as much as one of this size.
+constexpr uint64_t kMinTransferBytes = 32 * kKiB;
+
+}  // namespace
+
+// One call's share of catching up.
+struct Mender::Slice {
+  void stop_at(pool::SegmentId id) { next = std::min(id, next.value_or(id)); }
+
+  Time deadline;
+  std::optional<pool::SegmentId> next;  // the first name that has not been dealt with
+  pb::CatchUpReply reply;
+};
+
+Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta)
+    : store_(store),
+      peers_(peers),
+      groups_(peers.directory(), meta),
+      copies_(peers, groups_),
+      pacer_(peers.env(), 1ms),
+      counting_since_(peers.env().now()),
+      tasks_(peers.env()) {
+  tasks_.spawn(mend_suspects());
+}
+
+Task<> Mender::pace(uint64_t bytes) {
+  if (const Duration elapsed = peers_.env().now() - counting_since_; elapsed >= 250ms) {
+    busy_ = guest_requests_ > kBusyRequestsPerSecond * (elapsed / 1ms) / 1000;
+    guest_requests_ = 0;
+    counting_since_ += elapsed;
+  }
+  return pacer_.pass(std::max(bytes, kMinTransferBytes),
+                     busy_ ? kBusyBytesPerSecond : kIdleBytesPerSecond);
+}
+
+// Empty if the node has no copy.
+Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
+  pool::SealedBlocks blocks;
+  while (blocks.size() < count) {
+    const auto slot = static_cast<uint32_t>(blocks.size());
+    const uint32_t size = std::min(kMendBlocks, count - slot);
+    co_await pace(size * kBlockBytes);
+    std::optional<pool::SealedBlocks> piece = co_await store_.read(name.address(slot), size);
+    if (!piece) co_return pool::SealedBlocks();
+    std::ranges::move(*piece, std::back_inserter(blocks));
+  }
+  co_return blocks;
+}
+
+// Keeps the good blocks of the node's own copy, if it has one, and fetches the rest.
+Task<Mender::Outcome> Mender::restore(Order order) {
+  const bool had_copy = store_.blocks_in(order.name) > 0;
+  pool::SealedBlocks blocks(order.blocks);
+  if (had_copy) {
+    blocks = co_await read_own(order.name, order.blocks);
+    if (blocks.empty()) co_return Outcome::kGone;
+    if (is_complete(blocks)) co_return Outcome::kWhole;
+  }
+  bool gained = false;
+  for (uint32_t slot = 0; slot < order.blocks; slot += kMendBlocks) {
+    const auto first = blocks.begin() + slot;
+    pool::SealedBlocks piece(first, first + std::min(kMendBlocks, order.blocks - slot));
+    if (is_complete(piece)) continue;
+    co_await pace(piece.size() * kBlockBytes);
+    const pool::CopyReader::Answers answers = co_await copies_.ask(
+        order.sources, order.name.address(slot), piece, pool::Purpose::kUpkeep);
+    if (!is_complete(piece)) {
+      if (!answers.all_answered) throw Error(Code::kUnavailable, "a partner does not answer");
+      if (!had_copy && answers.damaged.empty()) co_return Outcome::kGone;
+    }
+    for (size_t i = 0; i < piece.size(); ++i) {
+      gained |= blocks[slot + i].data.empty() && !piece[i].data.empty();
+      blocks[slot + i] = std::move(piece[i]);
+    }
+  }
+  const bool complete = is_complete(blocks);
+  if (had_copy && store_.blocks_in(order.name) == 0) co_return Outcome::kGone;
+  if (had_copy ? gained : complete || order.accept_damage) {
+    co_await store_.put({.name = order.name,
+                         .group_version = order.group_version,
+                         .blocks = std::move(blocks),
+                         .fill_limit = order.fill_limit,
+                         .replace = had_copy});
+    repaired_bytes_ += order.blocks * kBlockBytes;
+  }
+  co_return complete ? Outcome::kRestored : Outcome::kDamaged;
+}
+
+// The next segments that the sources hold, and the node itself when it scrubs.
+Task<std::vector<pool::StoredSegment>> Mender::list_all(const pb::CatchUpRequest& request,
+                                                        Slice& slice) {
+  const Name from{request.group(), pool::id_of(request.from())};
+  std::set<pool::StoredSegment> all;
+  const auto add = [&](const std::vector<pool::StoredSegment>& page) {
+    all.insert(page.begin(), page.end());
+    if (page.size() == pool::kInventoryPage) slice.stop_at(successor(page.back().id));
+  };
+  slice.reply.clear_sources();
+  for (const NodeId node : request.sources()) {
+    const pool::Inventory inventory =
+        co_await peers_.inventory(node, from.group, from.segment, pool::kInventoryPage);
+    add(inventory.segments);
+    pb::Member& source = *slice.reply.add_sources();
+    source.set_node(node);
+    source.set_boot(inventory.boot);
+  }
+  co_await store_.finish_writes(from.group);
+  if (request.scrub()) add(store_.list(from, pool::kInventoryPage));
+  co_return std::vector(all.begin(), slice.next ? all.lower_bound({*slice.next}) : all.end());
+}
+
+Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment,
+                           Slice& slice) {
+  const uint64_t bytes = segment.blocks * kBlockBytes;
+  const Semaphore::Permit permit = co_await window_.acquire(bytes);
+  if (peers_.env().now() > slice.deadline) co_return slice.stop_at(segment.id);
+  const Name name{segment.group, segment.id};
+  const pb::NodeView* self = peers_.directory().node(store_.id());
+  const uint64_t limit =
+      pool::repair_limit(store_.capacity_bytes(), self ? self->log_used_bytes() : 0);
+  const bool had_copy = store_.blocks_in(name) > 0;
+  const Result<Outcome> restored = co_await attempt(
+      restore({.name = name,
+               .blocks = segment.blocks,
+               .group_version = static_cast<uint32_t>(request.version()),
+               .sources = pool::Nodes(request.sources().begin(), request.sources().end()),
+               .fill_limit = had_copy ? UINT64_MAX : limit,
+               .accept_damage = request.accept_damage()}));
+  pb::CatchUpReply& reply = slice.reply;
+  if (!restored && restored.error().code() == Code::kNoSpace && request.scrub() && !had_copy) {
+    *reply.add_uncopied() = name_of(segment.id);
+    co_return;
+  }
+  const Outcome outcome = unwrap(restored);
+  // Either it has just been deleted, or a source has restarted: the next inventories will tell.
+  if (outcome == Outcome::kGone) co_return slice.stop_at(segment.id);
+  reply.set_checked_bytes(reply.checked_bytes() + bytes);
+  if (outcome == Outcome::kDamaged) *reply.add_damaged() = name_of(segment.id);
+  if (outcome == Outcome::kRestored) {
+    probe("poolstore.segment_copied");
+    reply.set_copied_bytes(reply.copied_bytes() + bytes);
+    reply.set_mended_segments(reply.mended_segments() + 1);
+  }
+}
+
+Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
+  Env& env = peers_.env();
+  store_.note_version(request.group(), static_cast<uint32_t>(request.version()));
+  const auto is_missing = [this](const pool::StoredSegment& segment) {
+    return store_.blocks_in({segment.group, segment.id}) == 0;
+  };
+  Slice slice;
+  std::vector<pool::StoredSegment> segments = co_await list_all(request, slice);
+  if (!request.scrub()) {
+    std::erase_if(segments, std::not_fn(is_missing));
+  } else if (std::ranges::any_of(segments, is_missing)) {
+    // Writes and deletions that are on their way should not be reported as faults.
+    co_await env.sleep(1s);
+    co_await store_.finish_writes(request.group());
+  }
+  slice.deadline = env.now() + kSliceTime;
+  std::vector<Task<>> tasks;
+  tasks.reserve(segments.size());
+  for (const pool::StoredSegment& segment : segments) {
+    tasks.push_back(catch_up_on(request, segment, slice));
+  }
+  co_await run_all(env, std::move(tasks), kSegmentsInFlight);
+  if (slice.next) *slice.reply.mutable_next() = name_of(*slice.next);
+  co_return std::move(slice.reply);
+}
+
+void Mender::suspect(const Name& name) {
+  if (suspects_.size() < kMaxSuspects) suspects_.insert(name);
+  suspected_.notify_all();
+}
+
+Task<> Mender::mend(Name name) {
+  const pb::GroupView* view = groups_.find(name.group);
+  if (view == nullptr || std::ranges::count(view->group().nodes(), store_.id()) == 0) co_return;
+  Order order{.name = name,
+              .blocks = store_.blocks_in(name),
+              .group_version = static_cast<uint32_t>(view->group().version())};
+  for (const NodeId node : view->group().nodes()) {
+    if (node != store_.id() && peers_.is_up(node)) order.sources.push_back(node);
+  }
+  for (size_t i = 0; i < order.sources.size() && order.blocks == 0; ++i) {
+    const pool::Inventory found =
+        co_await peers_.inventory(order.sources[i], name.group, name.segment, 1);
+    if (!found.segments.empty() && found.segments[0].id == name.segment) {
+      order.blocks = found.segments[0].blocks;
+    }
+  }
+  if (order.blocks == 0) co_return;
+  const Outcome outcome = co_await restore(std::move(order));
+  if (outcome == Outcome::kRestored) {
+    probe("poolstore.segment_mended");
+    spdlog::warn("mended the bad copy of {} from a partner", describe(name.segment));
+  } else if (outcome == Outcome::kDamaged) {
+    throw Error(Code::kDamaged, "no partner that is up has its bad blocks");
+  }
+}
+
+Task<> Mender::mend_suspects() {
+  for (Name last;;) {
+    while (suspects_.empty()) co_await suspected_.wait();
+    const auto next = suspects_.upper_bound(last);
+    last = next == suspects_.end() ? *suspects_.begin() : *next;
+    if (const Result<> mended = co_await attempt(mend(last)); !mended) {
+      spdlog::warn("cannot mend {}: {}", describe(last.segment), mended.error().what());
+      co_await peers_.env().sleep(1s);
+    }
+    suspects_.erase(last);
+  }
+}
+
+Task<> Mender::scrub(Duration period) {
+  Env& env = peers_.env();
+  Pacer pacer(env, 0ms);
+  co_await env.sleep(std::min<Duration>(period / 2, 10min));
+  while (true) {
+    const Time start = env.now();
+    // In random order, so that frequent restarts do not leave the same groups unread.
+    std::vector<std::pair<uint64_t, GroupId>> order;
+    for (const auto& [id, group] : store_.groups()) order.emplace_back(env.random(), id);
+    std::ranges::sort(order);
+    for (const auto& [rank, group] : order) {
+      for (Name name{group};; name.segment = successor(name.segment)) {
+        const std::vector<pool::StoredSegment> next = store_.list(name, 1);
+        if (next.empty()) break;
+        name.segment = next[0].id;
+        const uint64_t rate = 2 * store_.used_bytes() / std::max<int64_t>(1, period / 1s);
+        co_await pacer.pass(std::max(next[0].blocks * kBlockBytes, kMinTransferBytes),
+                            std::max(rate, kMinScrubBytesPerSecond));
+        if (!is_complete(co_await read_own(name, next[0].blocks))) {
+          probe("poolstore.scrub_found_damage");
+          suspect(name);
+        }
+      }
+    }
+    co_await env.sleep_until(start + period);
+  }
+}
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,68 @@
+// Brings a node's copies up to its partners', on the pool's thread. Segments never change and their
+// names are never reused, so a copy from anywhere, at any time, is at worst garbage.
+#pragma once
+
+#include <set>
+
+#include "node/pool/store.h"
+#include "storage/pool/copy_reader.h"
+
+namespace millpond::poolstore {
+
+class Mender {
+ public:
+  Mender(Store& store, pool::Peers& peers, meta::Client meta);
+
+  // See pool::kCatchUp. The reply lacks the node's own boot id.
+  Task<pb::CatchUpReply> catch_up(pb::CatchUpRequest request);
+
+  // Has the segment checked and mended soon, unless too many are waiting.
+  void suspect(const Name& name);
+
+  // Reads every copy about once a `period`, for ever.
+  Task<> scrub(Duration period);
+
+  uint64_t repaired_bytes() const { return repaired_bytes_; }
+
+  // Upkeep slows down while guests keep the node busy.
+  void count_guest_request() { ++guest_requests_; }
+
+ private:
+  enum class Outcome : uint8_t { kWhole, kRestored, kGone, kDamaged };
+
+  struct Order {
+    Name name;
+    uint32_t blocks = 0;
+    uint32_t group_version = 0;
+    pool::Nodes sources;
+    uint64_t fill_limit = UINT64_MAX;
+    bool accept_damage = false;
+  };
+  struct Slice;
+
+  Task<std::vector<pool::StoredSegment>> list_all(const pb::CatchUpRequest& request, Slice& slice);
+  Task<> catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment, Slice& slice);
+  Task<Outcome> restore(Order order);
+  Task<pool::SealedBlocks> read_own(const Name& name, uint32_t count);
+  Task<> pace(uint64_t bytes);
+  Task<> mend_suspects();
+  Task<> mend(Name name);
+
+  Store& store_;
+  pool::Peers& peers_;
+  pool::GroupRecords groups_;
+  pool::CopyReader copies_;
+  Pacer pacer_;
+  Semaphore window_{16 * kMiB};
+
+  uint64_t repaired_bytes_ = 0;
+  uint64_t guest_requests_ = 0;
+  Time counting_since_;
+  bool busy_ = false;
+
+  std::set<Name> suspects_;
+  Condition suspected_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,298 @@
+#include "node/pool/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/pool/mender.h"
+#include "node/pool/routes.h"
+#include "protocol/cluster/figures.h"
+#include "protocol/pool/space.h"
+#include "runtime/base/probe.h"
+#include "storage/pool/read_through.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
+constexpr uint32_t kPieceBlocks = 64;
+constexpr size_t kStepsReadAtOnce = 8;
+// Routes may take 4% as much memory as the cache.
+constexpr uint64_t kCacheBytesPerStep = 2 * kKiB;
+
+// The requests of one run of Service::serve.
+class Handlers {
+ public:
+  Handlers(rpc::Network& network, cluster::Directory& directory, meta::Client meta, Store& store,
+           const Options& options, BootId boot)
+      : env_(network.env()),
+        store_(store),
+        boot_(std::move(boot)),
+        queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
+                                             : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
+        peers_(network, directory),
+        mender_(store, peers_, meta),
+        cache_(env_, options.cache_bytes,
+               [this](pool::Address address, uint32_t count) { return load(address, count); }),
+        routes_(options.cache_bytes / kCacheBytesPerStep) {
+    route(pool::kRead, &Handlers::read);
+    route(pool::kReadSteps, &Handlers::read_steps);
+    route(pool::kFollow, &Handlers::follow);
+    route(pool::kWrite, &Handlers::write);
+    route(pool::kPing, &Handlers::ping);
+    route(pool::kInventory, &Handlers::inventory);
+    route(pool::kErase, &Handlers::erase);
+    route(pool::kMend, &Handlers::mend);
+    route(pool::kCatchUp, &Handlers::catch_up);
+  }
+
+  rpc::Router& router() { return router_; }
+  Mender& mender() { return mender_; }
+
+ private:
+  template <class Method, class Reply, class Request>
+  void route(Method method, Task<Reply> (Handlers::*handler)(Request)) {
+    router_.on(method,
+               [this, handler](Request request) { return (this->*handler)(std::move(request)); });
+  }
+
+  void check_addressee(NodeId node) const {
+    if (node != store_.id()) {
+      throw Error(Code::kUnavailable, "node {:016x} is no longer at this address", node);
+    }
+  }
+
+  bool is_backlogged() const { return store_.queued_bytes() >= queue_limit_; }
+
+  // Throws kNotFound.
+  Task<pool::SealedBlocks> load(pool::Address address, uint32_t count) {
+    std::optional<pool::SealedBlocks> blocks = co_await store_.read(address, count);
+    if (!blocks) throw Error(Code::kNotFound, "the segment has just been deleted");
+    if (!is_complete(*blocks)) mender_.suspect({address.group, address.segment});
+    co_return std::move(*blocks);
+  }
+
+  // Past the cache, and in pieces, so that guests' reads and the log get their turns.
+  Task<pool::SealedBlocks> scan(pool::Address address, uint32_t count) {
+    const Semaphore::Permit turn = co_await scans_.acquire();
+    pool::SealedBlocks blocks;
+    for (uint32_t done = 0; done < count; done += kPieceBlocks) {
+      pool::SealedBlocks piece =
+          co_await load(address + done, std::min(kPieceBlocks, count - done));
+      std::ranges::move(piece, std::back_inserter(blocks));
+    }
+    co_return blocks;
+  }
+
+  Task<Rope> read(Bytes request) {
+    const pool::Transfer transfer = pool::decode_transfer(request);
+    const pool::Address address = transfer.address;
+    check_addressee(transfer.node);
+    if (address.slot + transfer.count <= store_.blocks_in({address.group, address.segment})) {
+      const bool upkeep = transfer.purpose == pool::Purpose::kUpkeep;
+      if (!upkeep) mender_.count_guest_request();
+      try {
+        Rope reply;
+        append_blocks(reply, co_await (upkeep ? scan(address, transfer.count)
+                                              : cache_.read(address, transfer.count)));
+        co_return reply;
+      } catch (const Error& error) {
+        if (error.code() != Code::kNotFound) throw;
+      }
+    }
+    co_return Rope{Bytes::copy(boot_)};
+  }
+
+  Task<pool::SealedBlocks> read_step(pool::Step step) {
+    const pool::Address address = step.address;
+    if (address.slot + step.count <= store_.blocks_in({address.group, address.segment})) {
+      Result<pool::SealedBlocks> blocks = co_await attempt(cache_.read(address, step.count));
+      if (blocks) co_return std::move(*blocks);
+    }
+    co_return pool::SealedBlocks(step.count);
+  }
+
+  Task<Rope> read_steps(pb::ReadStepsRequest request) {
+    check_addressee(request.node());
+    std::vector<Task<pool::SealedBlocks>> reads;
+    for (const pool::Step& step : pool::decode_steps(request.steps())) {
+      mender_.count_guest_request();
+      cache_.cache().anticipate(step.address, step.count);
+      reads.push_back(read_step(step));
+    }
+    pool::SealedBlocks blocks;
+    for (pool::SealedBlocks& part : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
+      std::ranges::move(part, std::back_inserter(blocks));
+    }
+    Rope reply;
+    append_blocks(reply, blocks);
+    co_return reply;
+  }
+
+  Task<pb::Steps> follow(pb::Steps taken) {
+    pb::Steps ahead;
+    ahead.set_steps(pool::encode_steps(routes_.follow(pool::decode_steps(taken.steps()))));
+    co_return ahead;
+  }
+
+  Task<pb::PoolDone> write(Bytes request) {
+    const pool::Transfer transfer = pool::decode_transfer(request);
+    check_addressee(transfer.node);
+    if (is_backlogged()) throw Error(Code::kBusy, "too many segments are waiting to be written");
+    if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
+    NewSegment segment{
+        .name = {transfer.address.group, transfer.address.segment},
+        .group_version = transfer.group_version,
+        .blocks = pool::decode_blocks(request.slice(sizeof transfer), transfer.count),
+        .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose)};
+    for (uint32_t slot = 0; slot < transfer.count; ++slot) {
+      if (!is_intact(segment.name.address(slot), segment.blocks[slot])) {
+        throw Error(Code::kDamaged, "a segment was damaged on its way to the node");
+      }
+      if (slot % (4 * kPieceBlocks) == 4 * kPieceBlocks - 1) co_await env_.sleep(0ns);
+    }
+    co_await store_.put(std::move(segment));
+    co_return pb::PoolDone();
+  }
+
+  Task<pb::PoolPingReply> ping(pb::PoolPingRequest request) {
+    check_addressee(request.node());
+    if (store_.is_stalled()) throw Error(Code::kUnavailable, "the pool's device has stalled");
+    pb::PoolPingReply reply;
+    reply.set_backlogged(is_backlogged());
+    co_return reply;
+  }
+
+  Task<pb::InventoryReply> inventory(pb::InventoryRequest request) {
+    check_addressee(request.node());
+    co_await store_.finish_writes(request.group());
+    pb::InventoryReply reply;
+    reply.set_boot(boot_);
+    reply.set_segments(
+        pool::encode_segments(store_.list({request.group(), pool::id_of(request.from())},
+                                          std::min(request.limit(), pool::kInventoryPage))));
+    co_return reply;
+  }
+
+  Task<pb::PoolDone> erase(pb::EraseRequest request) {
+    check_addressee(request.node());
+    std::vector<Name> names;
+    for (const pool::StoredSegment& segment : pool::decode_segments(request.segments())) {
+      names.push_back({segment.group, segment.id});
+    }
+    co_await store_.erase(std::move(names));
+    co_return pb::PoolDone();
+  }
+
+  Task<pb::PoolDone> mend(pb::MendRequest request) {
+    check_addressee(request.node());
+    mender_.suspect({request.group(), pool::id_of(request.segment())});
+    co_return pb::PoolDone();
+  }
+
+  Task<pb::CatchUpReply> catch_up(pb::CatchUpRequest request) {
+    check_addressee(request.node());
+    pb::CatchUpReply reply = co_await mender_.catch_up(std::move(request));
+    reply.set_boot(boot_);
+    co_return reply;
+  }
+
+  Env& env_;
+  Store& store_;
+  BootId boot_;
+  uint64_t queue_limit_;
+  pool::Peers peers_;
+  Mender mender_;
+  pool::ReadThrough cache_;
+  Routes routes_;
+  Semaphore scans_{2};
+  rpc::Router router_;
+};
+
+bool includes(const pb::Group& group, NodeId node) {
+  return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
+}
+
+// The node reads the record itself, so no order that was delayed can make it drop a group.
+Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
+  meta::Reader reader(meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  const auto group = co_await reader.get(meta::groups() / id);
+  if (!cluster || cluster->record.deletion_stopped() || !group ||
+      includes(group->record, store.id())) {
+    co_return;
+  }
+  probe("poolstore.group_dropped");
+  co_await store.drop(id, static_cast<uint32_t>(group->record.version()));
+}
+
+Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Client meta) {
+  while (true) {
+    std::vector<GroupId> left;
+    for (const auto& [id, held] : store.groups()) {
+      const pb::GroupView* view = directory.group(id);
+      if (held.bytes > 0 && view != nullptr && view->group().version() >= held.version &&
+          !includes(view->group(), store.id())) {
+        left.push_back(id);
+      }
+    }
+    for (const GroupId id : left) co_await attempt(drop_if_left(store, meta, id));
+    co_await meta.env.sleep(1s);
+  }
+}
+
+}  // namespace
+
+struct Service::State {
+  rpc::Network& network;
+  Options options;
+  BootId boot;
+  std::unique_ptr<Store> store;
+};
+
+Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Service::~Service() = default;
+
+Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options, BootId boot) {
+  std::unique_ptr<Store> store = co_await Store::open(
+      network.env(), options.path, options.size_if_new, options.pace, options.id_if_new);
+  co_return std::unique_ptr<Service>(new Service(
+      std::make_unique<State>(network, std::move(options), std::move(boot), std::move(store))));
+}
+
+NodeId Service::id() const { return state_->store->id(); }
+
+pb::PoolReport Service::report() const {
+  const Store& store = *state_->store;
+  pb::PoolReport report;
+  report.set_node(store.id());
+  report.set_boot(state_->boot);
+  report.set_used_bytes(store.used_bytes());
+  report.set_capacity_bytes(store.capacity_bytes());
+  report.set_device_written_bytes(store.bytes_written());
+  report.set_failure(store.failure());
+  for (const auto& [id, group] : store.groups()) {
+    if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
+  }
+  return report;
+}
+
+Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
+                      meta::Client meta) {
+  State& state = *state_;
+  while (directory.view().cluster() == 0) co_await directory.changed().wait();
+  co_await state.store->join_cluster(directory.view().cluster());
+  Handlers handlers(state.network, directory, meta, *state.store, state.options, state.boot);
+  handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
+    pb::Figures figures;
+    *figures.mutable_pool() = report();
+    figures.mutable_pool()->clear_group_bytes();
+    figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
+    return cluster::stamped(meta.env, std::move(figures));
+  });
+  const rpc::Server server(state.network, std::move(listener), handlers.router());
+  TaskGroup background(meta.env);
+  background.spawn(handlers.mender().scrub(state.options.scrub_period));
+  co_await drop_groups_left(*state.store, directory, meta);
+}
+
+}  // namespace millpond::poolstore

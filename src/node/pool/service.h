@@ -1,0 +1,44 @@
+// A node's pool as the cluster sees it. It belongs to the thread of the Network that opened it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "node/pool/superblock.h"
+#include "node/pool/throttle.h"
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/client.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::poolstore {
+
+struct Options {
+  std::string path;  // a file or a block device
+  uint64_t size_if_new = 16 * kGiB;
+  uint64_t cache_bytes = kGiB;
+  Pace pace = {};
+  Duration scrub_period = 7 * 24h;  // in which every block is read once
+  IdSource id_if_new = {};
+};
+
+class Service {
+ public:
+  // Opens the pool, or formats it if it is blank. Throws kInvalid if it holds something else.
+  static Task<std::unique_ptr<Service>> open(rpc::Network& network, Options options, BootId boot);
+  ~Service();
+
+  NodeId id() const;
+  pb::PoolReport report() const;
+
+  // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.
+  Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
+               meta::Client meta);
+
+ private:
+  struct State;
+  explicit Service(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,284 @@
+#include "node/pool/store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+constexpr Duration kFullFileSystemRetry = 5s;
+constexpr size_t kDropBatch = 256;
+constexpr Duration kIdleSpacePeriod = 30s;
+constexpr uint64_t kDiscardBlocks = 64 * kMiB / kBlockBytes;
+
+}  // namespace
+
+uint64_t Store::data_blocks() const {
+  return superblock_.blocks - index_block(superblock_.index_pages, 0);
+}
+
+// A pool of tiny segments runs out of slots first, and so counts as that full.
+uint64_t Store::used_bytes() const {
+  const auto by_slots =
+      static_cast<uint64_t>(__uint128_t{index_.taken()} * data_blocks() / index_.capacity());
+  const uint64_t by_blocks = data_blocks() - space_.free_blocks() - discarding_blocks_;
+  return std::max(by_blocks, by_slots) * kBlockBytes;
+}
+
+uint64_t Store::capacity_bytes() const {
+  const uint64_t out_of_reach = env_.now() < file_system_full_until_ ? space_.cold.blocks() : 0;
+  return (data_blocks() - out_of_reach) * kBlockBytes;
+}
+
+void Store::check_writable() const {
+  if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
+}
+
+Layout Store::layout_of(const Slots& slots) const {
+  const Entry& first = index_[slots.front()];
+  Layout layout{.blocks = first.blocks, .only_seal = first.only_seal()};
+  for (const Slot slot : slots) {
+    for (size_t i = 0; i < kRunsPerEntry && index_[slot].run(i).count > 0; ++i) {
+      layout.runs.push_back(index_[slot].run(i));
+    }
+  }
+  return layout;
+}
+
+void Store::add_to_catalog(Slots slots) {
+  const Entry& entry = index_[slots.front()];
+  note_version(entry.group, entry.group_version);
+  groups_[entry.group].bytes += stored_blocks(entry.blocks) * kBlockBytes;
+  catalog_.emplace(entry.name(), std::move(slots));
+}
+
+// Empty if there is no such segment.
+Slots Store::take_from_catalog(const Name& name) {
+  auto taken = catalog_.extract(name);
+  if (!taken) return {};
+  groups_[name.group].bytes -= stored_blocks(index_[taken.mapped().front()].blocks) * kBlockBytes;
+  return std::move(taken.mapped());
+}
+
+void Store::note_version(GroupId group, uint32_t version) {
+  uint32_t& latest = groups_[group].version;
+  latest = std::max(latest, version);
+}
+
+uint32_t Store::blocks_in(const Name& name) const {
+  const auto found = catalog_.find(name);
+  return found == catalog_.end() ? 0 : index_[found->second.front()].blocks;
+}
+
+std::vector<pool::StoredSegment> Store::list(const Name& from, size_t limit) const {
+  std::vector<pool::StoredSegment> segments;
+  for (auto at = catalog_.lower_bound(from);
+       at != catalog_.end() && at->first.group == from.group && segments.size() < limit; ++at) {
+    segments.push_back({at->first.segment, from.group, index_[at->second.front()].blocks});
+  }
+  return segments;
+}
+
+Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint32_t count) {
+  const Name name{address.group, address.segment};
+  while (true) {
+    const auto found = catalog_.find(name);
+    if (found == catalog_.end()) co_return std::nullopt;
+    Layout layout = layout_of(found->second);
+    if (address.slot + count > layout.blocks) co_return std::nullopt;
+    const Slot slot = found->second.front();
+    const uint64_t serial = index_[slot].serial;
+    pool::SealedBlocks blocks = co_await device_.read(std::move(layout), address, count);
+    if (index_[slot].serial == serial) co_return blocks;
+    probe("poolstore.erased_during_read");
+  }
+}
+
+Task<> Store::put(NewSegment segment) {
+  check_writable();
+  const Name name = segment.name;
+  note_version(name.group, segment.group_version);
+  if (const auto found = writing_.find(name); found != writing_.end()) {
+    probe("poolstore.write_repeated");
+    co_await found->second.get();
+    co_return;
+  }
+  if (!segment.replace && catalog_.contains(name)) co_return;
+  const uint64_t needed = stored_blocks(static_cast<uint32_t>(segment.blocks.size()));
+  if (needed > space_.free_blocks() ||
+      used_bytes() + needed * kBlockBytes > std::min(segment.fill_limit, capacity_bytes())) {
+    throw Error(Code::kNoSpace, "the pool in {} is full", path_);
+  }
+  Runs runs = space_.allocate(needed, env_.now() < file_system_full_until_);
+  least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
+  queued_bytes_ += segment.blocks.size() * kBlockBytes;
+  const Promise<> done = writing_[name];
+  tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
+  co_await done.get();
+}
+
+// Gives the slots for the segment's entries, once its data is durable.
+Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
+  Slots slots;
+  try {
+    slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
+    co_await device_.write(runs, segment.blocks);
+  } catch (const Error& error) {
+    probe("poolstore.write_error");
+    for (const Slot slot : slots) index_.release(slot);
+    for (const Run& run : runs) space_.cold.add(run);
+    if (error.code() == Code::kNoSpace) {
+      file_system_full_until_ = env_.now() + kFullFileSystemRetry;
+    }
+    spdlog::warn("cannot write to the pool in {}: {}", path_, error.what());
+    throw;
+  }
+  co_await barrier();
+  co_return slots;
+}
+
+Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
+  const auto count = static_cast<uint16_t>(segment.blocks.size());
+  try {
+    Slots slots = co_await write_data(segment, runs);
+    const uint64_t serial = index_.next_serial();
+    for (size_t part = 0; part < slots.size(); ++part) {
+      Entry entry{.group = segment.name.group,
+                  .segment = segment.name.segment,
+                  .serial = serial,
+                  .group_version = segment.group_version,
+                  .blocks = count,
+                  .part = static_cast<uint16_t>(part)};
+      for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
+        entry.set_run(i, runs[part * kRunsPerEntry + i]);
+      }
+      if (count == 1) entry.set_only_seal(segment.blocks.front().seal);
+      index_.set(slots[part], entry);
+    }
+    segment.blocks.clear();
+    co_await barrier();
+    if (Slots replaced = take_from_catalog(segment.name); !replaced.empty()) {
+      remove({std::move(replaced)});
+    }
+    add_to_catalog(std::move(slots));
+    done.set();
+  } catch (const Error& error) {
+    done.fail(error);
+  }
+  queued_bytes_ -= count * kBlockBytes;
+  writing_.erase(segment.name);
+}
+
+Task<> Store::finish_writes(GroupId group) {
+  std::vector<Promise<>> begun;
+  for (auto at = writing_.lower_bound({group}); at != writing_.end() && at->first.group == group;
+       ++at) {
+    begun.push_back(at->second);
+  }
+  for (const Promise<>& write : begun) co_await attempt(write.get());
+}
+
+Task<> Store::erase(std::vector<Name> names) {
+  check_writable();
+  for (const Name& name : names) {
+    if (const auto found = writing_.find(name); found != writing_.end()) {
+      co_await attempt(found->second.get());
+    }
+  }
+  std::vector<Slots> segments;
+  for (const Name& name : names) {
+    if (Slots slots = take_from_catalog(name); !slots.empty()) segments.push_back(std::move(slots));
+  }
+  if (!segments.empty()) co_await remove(segments).get();
+}
+
+Task<> Store::drop(GroupId group, uint32_t version) {
+  while (groups_[group].bytes > 0 && groups_[group].version <= version) {
+    check_writable();
+    std::vector<Slots> segments;
+    for (const pool::StoredSegment& segment : list({group}, kDropBatch)) {
+      segments.push_back(take_from_catalog({group, segment.id}));
+    }
+    co_await remove(segments).get();
+  }
+}
+
+// Frees the slots and the space of segments that have left the catalog.
+Promise<> Store::remove(const std::vector<Slots>& segments) {
+  Slots all_slots;
+  Runs all_runs;
+  for (const Slots& slots : segments) {
+    std::ranges::copy(layout_of(slots).runs, std::back_inserter(all_runs));
+    std::ranges::copy(slots, std::back_inserter(all_slots));
+  }
+  for (const Slot slot : all_slots) index_.clear(slot);
+  Promise<> done;
+  tasks_.spawn(release_when_durable(std::move(all_slots), std::move(all_runs), done));
+  return done;
+}
+
+Task<> Store::release_when_durable(Slots slots, Runs runs, Promise<> done) {
+  if (const Result<> synced = co_await attempt(barrier()); !synced) {
+    done.fail(synced.error());
+    co_return;
+  }
+  for (const Slot slot : slots) index_.release(slot);
+  for (const Run& run : runs) space_.warm.add(run);
+  space_freed_.notify_all();
+  done.set();
+}
+
+Task<> Store::barrier() {
+  const uint64_t needed = syncs_wanted_ = syncs_begun_ + 1;
+  sync_wanted_.notify_all();
+  while (syncs_done_ < needed) {
+    check_writable();
+    co_await sync_done_.wait();
+  }
+}
+
+// One sync serves the data of some segments and the entries of those before them.
+Task<> Store::sync_when_wanted() {
+  try {
+    while (true) {
+      while (syncs_done_ == syncs_wanted_) co_await sync_wanted_.wait();
+      const Time start = env_.now();
+      ++syncs_begun_;
+      co_await index_.write_changes();
+      co_await device_.sync();
+      ++syncs_done_;
+      sync_done_.notify_all();
+      co_await env_.sleep_until(start + device_.sync_interval());
+    }
+  } catch (const Error& error) {
+    probe("poolstore.failed");
+    failure_ = fmt::format("the pool in {} takes no more writes: {}", path_, error.what());
+    spdlog::error("{}", failure_);
+    sync_done_.notify_all();
+  }
+}
+
+// Gives back to the file system as much warm space as a whole period has passed without needing.
+Task<> Store::return_idle_space() {
+  while (failure_.empty()) {
+    while (space_.warm.blocks() == 0) co_await space_freed_.wait();
+    least_warm_blocks_ = space_.warm.blocks();
+    co_await env_.sleep(kIdleSpacePeriod);
+    while (least_warm_blocks_ > 0 && failure_.empty() && env_.now() >= file_system_full_until_) {
+      const Run run = space_.warm.take(std::min(least_warm_blocks_, kDiscardBlocks));
+      least_warm_blocks_ -= run.count;
+      discarding_blocks_ = run.count;
+      const Time start = env_.now();
+      // A device that cannot discard loses nothing by it.
+      co_await attempt(file_->discard(run.first * kBlockBytes, run.count * kBlockBytes));
+      space_.cold.add(run);
+      discarding_blocks_ = 0;
+      // The file takes no other request during a discard.
+      co_await env_.sleep(1ms + 100 * (env_.now() - start));
+    }
+  }
+}
+
+}  // namespace millpond::poolstore

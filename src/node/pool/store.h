@@ -1,0 +1,119 @@
+// The segments in one node's pool, for one thread.
+//
+// A segment's data is durable before its entries are written, and it is visible only once they are
+// durable too. Space is reused only when its release is durable. Changes run in the store's own
+// tasks, so a caller that is cancelled leaves nothing half done. After a failed sync or a failed
+// write to the index, the store only reads.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "node/pool/device.h"
+#include "node/pool/free_space.h"
+#include "node/pool/index.h"
+#include "node/pool/superblock.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::poolstore {
+
+struct NewSegment {
+  Name name;
+  uint32_t group_version = 0;
+  pool::SealedBlocks blocks;  // an empty one is stored as damaged
+  uint64_t fill_limit = UINT64_MAX;
+  bool replace = false;  // takes the place of a damaged copy
+};
+
+class Store {
+ public:
+  struct Group {
+    uint64_t bytes = 0;
+    uint32_t version = 0;  // the latest under which the node has been asked to hold it
+  };
+
+  // Throws as open_or_format does.
+  static Task<std::unique_ptr<Store>> open(Env& env, std::string path, uint64_t size_if_new,
+                                           Pace pace = {}, IdSource id_if_new = {});
+
+  NodeId id() const { return superblock_.node; }
+  // Throws kInvalid if the pool belongs to another cluster.
+  Task<> join_cluster(uint64_t cluster);
+
+  // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.
+  Task<> put(NewSegment segment);
+  // Nothing if there is no such segment, or it is shorter. A damaged block comes back empty.
+  Task<std::optional<pool::SealedBlocks>> read(pool::Address address, uint32_t count);
+  // Returns once the deletions are durable.
+  Task<> erase(std::vector<Name> names);
+  // Erases a group that the node is not in at `version`. Stops on hearing of a later version.
+  Task<> drop(GroupId group, uint32_t version);
+  void note_version(GroupId group, uint32_t version);
+
+  // Zero if there is no such segment.
+  uint32_t blocks_in(const Name& name) const;
+  std::vector<pool::StoredSegment> list(const Name& from, size_t limit) const;
+  // Waits for the puts to `group` that have begun.
+  Task<> finish_writes(GroupId group);
+  const std::map<GroupId, Group>& groups() const { return groups_; }
+
+  uint64_t used_bytes() const;
+  // Shrinks for a while to what the file has already, if its file system is full.
+  uint64_t capacity_bytes() const;
+  uint64_t queued_bytes() const { return queued_bytes_; }
+  uint64_t bytes_written() const { return device_.bytes_written(); }
+  bool is_stalled() const { return device_.is_stalled(); }
+  const std::string& failure() const { return failure_; }
+
+ private:
+  Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
+        Pace pace);
+
+  Task<> recover();
+  bool adopt(const Slots& slots);
+  Layout layout_of(const Slots& slots) const;
+  void add_to_catalog(Slots slots);
+  Slots take_from_catalog(const Name& name);
+
+  Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
+  Task<Slots> write_data(const NewSegment& segment, const Runs& runs);
+  Promise<> remove(const std::vector<Slots>& segments);
+  Task<> release_when_durable(Slots slots, Runs runs, Promise<> done);
+
+  void check_writable() const;
+  // Makes durable every write and every change to the index so far.
+  Task<> barrier();
+  Task<> sync_when_wanted();
+  Task<> return_idle_space();
+
+  uint64_t data_blocks() const;
+
+  Env& env_;
+  std::string path_;
+  std::unique_ptr<File> file_;
+  Superblock superblock_;
+  Device device_;
+  Index index_;
+  Allocator space_;
+  absl::btree_map<Name, Slots> catalog_;
+  std::map<GroupId, Group> groups_;
+
+  std::map<Name, Promise<>> writing_;
+  uint64_t queued_bytes_ = 0;
+
+  uint64_t syncs_wanted_ = 0;
+  uint64_t syncs_begun_ = 0;
+  uint64_t syncs_done_ = 0;
+  Condition sync_wanted_;
+  Condition sync_done_;
+  std::string failure_;
+
+  Time file_system_full_until_ = Time::min();
+  uint64_t least_warm_blocks_ = 0;  // in the present period
+  uint64_t discarding_blocks_ = 0;
+  Condition space_freed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,107 @@
+#include "node/pool/superblock.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/blank.h"
+
+namespace millpond::poolstore {
+
+namespace {
+
+constexpr uint64_t kSmallPoolBlocks = 4 * kGiB / kBlockBytes;
+
+uint32_t checksum_of(Superblock superblock) {
+  superblock.checksum = 0;
+  return checksum(bytes_of(superblock));
+}
+
+Task<> write_copy(File& file, uint64_t home, Superblock superblock) {
+  superblock.checksum = checksum_of(superblock);
+  Bytes block = Bytes::allocate_aligned(kBlockBytes);
+  std::memset(block.mutable_data(), 0, kBlockBytes);
+  std::ranges::copy(bytes_of(superblock), block.mutable_data());
+  co_await file.write(home * kBlockBytes, std::move(block), File::Durability::kOnReturn);
+}
+
+// Throws kNotFound if the block has no trace of a superblock.
+Task<Superblock> read_copy(File& file, uint64_t home) {
+  const auto superblock = load<Superblock>(co_await file.read(home * kBlockBytes, kBlockBytes));
+  if (superblock.magic != Superblock().magic) throw Error(Code::kNotFound, "it is not there");
+  if (superblock.checksum != checksum_of(superblock)) throw Error(Code::kDamaged, "it is damaged");
+  co_return superblock;
+}
+
+Task<bool> may_format(File& file) {
+  const Bytes head = co_await file.read(0, kBlankBytes);
+  const Bytes tail =
+      co_await file.read(round_down(file.size(), kBlockBytes) - kBlankBytes, kBlankBytes);
+  co_return is_blank(head, tail, kSuperblockHomes.front() * kBlockBytes);
+}
+
+// A small pool has a slot for every block. A large one has a slot for every kRunsPerEntry blocks,
+// which no fragmentation can exhaust.
+Superblock design(Env& env, uint64_t bytes, NodeId node) {
+  Superblock superblock{.blocks = std::min(bytes / kBlockBytes, kMaxPoolBlocks - kEntriesPerPage)};
+  superblock.node = node;
+  while (superblock.node == 0) superblock.node = env.random();
+  const uint64_t slots =
+      std::max(std::min(superblock.blocks, kSmallPoolBlocks), superblock.blocks / kRunsPerEntry);
+  superblock.index_pages = slots / kEntriesPerPage;
+  return superblock;
+}
+
+}  // namespace
+
+Task<> write_superblock(File& file, Superblock superblock) {
+  for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
+}
+
+Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new) {
+  if (file.size() < kMinPoolBytes) {
+    throw Error(Code::kInvalid, "{} is too small for a pool: give it at least {} MiB", path,
+                kMinPoolBytes / kMiB);
+  }
+  const Result<Superblock> first = co_await attempt(read_copy(file, kSuperblockHomes[0]));
+  const Result<Superblock> second = co_await attempt(read_copy(file, kSuperblockHomes[1]));
+  if (!first && !second) {
+    if (!co_await may_format(file)) {
+      for (const Error& error : {first.error(), second.error()}) {
+        if (error.code() == Code::kNotFound) continue;
+        throw Error(error.code(), "cannot read either superblock of the pool in {}: {}", path,
+                    error.what());
+      }
+      throw Error(Code::kInvalid, "{} holds something other than a pool: name another, or erase it",
+                  path);
+    }
+    NodeId node = 0;
+    if (id_if_new) node = co_await id_if_new();
+    const Superblock superblock = design(env, file.size(), node);
+    co_await write_superblock(file, superblock);
+    spdlog::info("formatted a pool of {} MiB in {}", file.size() / kMiB, path);
+    co_return superblock;
+  }
+  const Superblock superblock = first ? *first : *second;
+  if (superblock.version != kFormatVersion) {
+    throw Error(Code::kInvalid, "{} has pool format {}, and this program reads format {}", path,
+                superblock.version, kFormatVersion);
+  }
+  if (superblock.index_pages == 0 || superblock.index_pages > superblock.blocks / kEntriesPerPage ||
+      superblock.blocks >= kMaxPoolBlocks) {
+    throw Error(Code::kDamaged, "the superblock of the pool in {} makes no sense", path);
+  }
+  if (superblock.blocks > file.size() / kBlockBytes) {
+    throw Error(Code::kInvalid, "{} is shorter than the pool of {} MiB that it held", path,
+                superblock.blocks * kBlockBytes / kMiB);
+  }
+  if (!first || !second || first->checksum != second->checksum) {
+    probe("poolstore.superblock_mended");
+    co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock);
+  }
+  co_return superblock;
+}
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,21 @@
+// Telling a pool from a blank device and from somebody else's data.
+#pragma once
+
+#include <functional>
+
+#include "node/pool/format.h"
+#include "runtime/io/env.h"
+
+namespace millpond::poolstore {
+
+// Gives the id for a pool that is about to be formatted, or zero for a random one.
+using IdSource = std::function<Task<NodeId>()>;
+
+// Reads the superblock and mends a bad copy of it, or formats a blank device. Throws kInvalid if
+// the device holds something else, is too small, or has a later format, and
+// kIo or kDamaged if it may be a pool but cannot be read.
+Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new);
+
+Task<> write_superblock(File& file, Superblock superblock);
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,1 @@
+millpond_library(node_role node_log node_pool)

@@ -1,0 +1,83 @@
+#include "node/role/inheritance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "node/log/device.h"
+#include "protocol/cluster/uplink.h"
+#include "protocol/pool/protocol.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::node {
+namespace {
+
+constexpr Duration kPingTimeout = 1s;
+constexpr Duration kRetryPause = 500ms;
+
+enum class Verdict : uint8_t { kInherits, kWaits, kIsNew };
+
+Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& serving) {
+  pb::PoolPingRequest ping;
+  ping.set_node(node.id());
+  if (co_await attempt(network.peer(node.pool_address()).call(pool::kPing, ping, kPingTimeout))) {
+    serving.insert(node.id());
+  }
+}
+
+Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id) {
+  meta::Reader reader(meta);
+  const auto self = co_await reader.get(meta::nodes() / name);
+  if (!self || self->record.id() != id) co_return Verdict::kIsNew;
+  const auto groups = co_await reader.list(meta::groups());
+  std::set<NodeId> others;
+  std::set<NodeId> serving;
+  std::vector<Task<>> pings;
+  for (const auto& [node, revision] : co_await reader.list(meta::nodes())) {
+    if (node.id() == id) continue;
+    others.insert(node.id());
+    pings.push_back(note_if_serving(network, node, serving));
+  }
+  co_await run_all(network.env(), std::move(pings));
+
+  Verdict verdict = Verdict::kInherits;
+  for (const auto& [group, revision] : groups) {
+    const auto has_one_of = [&members = group.nodes()](const std::set<NodeId>& nodes) {
+      return std::ranges::any_of(members, [&](NodeId member) { return nodes.contains(member); });
+    };
+    if (!has_one_of({id}) || has_one_of(serving)) continue;
+    if (!has_one_of(others)) co_return Verdict::kIsNew;
+    verdict = Verdict::kWaits;
+  }
+  co_return verdict;
+}
+
+}  // namespace
+
+Task<NodeId> inherit_id(rpc::Network& network, Options options) {
+  Env& env = network.env();
+  const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
+  if (id == 0) co_return 0;
+  cluster::Uplink uplink(network, options.managers, [] { return pb::Heartbeat(); });
+  for (bool told = false;; co_await env.sleep(kRetryPause)) {
+    const Verdict verdict =
+        (co_await attempt(ask_partners(network, uplink.meta(), options.name, id)))
+            .value_or(Verdict::kWaits);
+    if (verdict == Verdict::kIsNew) co_return 0;
+    if (verdict == Verdict::kInherits) break;
+    if (std::exchange(told, true)) continue;
+    probe("node.waited_for_partners");
+    spdlog::warn(
+        "{} is blank, and the nodes with its other copies do not answer: start them, or put the "
+        "pool back. If they are lost too, wipe {}",
+        options.pool_path, options.log_path);
+  }
+  probe("node.pool_replaced");
+  spdlog::warn("{} is blank: keeping the log, and filling the pool from its partners",
+               options.pool_path);
+  co_return id;
+}
+
+}  // namespace millpond::node

@@ -1,0 +1,17 @@
+// Who a node is when its pool is blank and its log is not.
+//
+// The log's records count only under the id that their epochs name, so the new pool takes that id.
+// To the cluster it is then a very old copy of the lost one, and is compared and filled like any.
+#pragma once
+
+#include "node/role/node.h"
+#include "runtime/base/ids.h"
+
+namespace millpond::node {
+
+// The id for a blank pool, or zero if it is to be a new node's. Waits until each of the node's
+// groups has another member with a pool: two blank ones would agree that the group is empty, though
+// their devices might only have failed to mount.
+Task<NodeId> inherit_id(rpc::Network& network, Options options);
+
+}  // namespace millpond::node

@@ -1,1 +1,0 @@
-millpond_library(pool cluster absl::node_hash_map)

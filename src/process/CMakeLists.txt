@@ -1,1 +1,0 @@
-millpond_library(process os absl::cleanup absl::strings)

@@ -1,0 +1,1 @@
+millpond_library(protocol_admin protocol_cluster)

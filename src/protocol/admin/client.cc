@@ -1,0 +1,165 @@
+#include "protocol/admin/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "runtime/base/outcome.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::admin {
+namespace {
+
+constexpr Duration kHelloTimeout = 5s;
+constexpr Duration kWaitForBetter = 300ms;
+constexpr Duration kPingInterval = 500ms;
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kRetryPause = 200ms;
+constexpr Duration kNoLimit = 24h * 365;
+
+// The answers of all managers to one hello.
+struct Poll {
+  std::vector<std::pair<std::string, pb::HelloReply>> alive;
+  std::vector<std::string> failures;
+  Code code = Code::kUnavailable;
+  Condition changed;
+};
+
+Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello, Poll& poll) {
+  const auto reply = co_await attempt(network.peer(manager).call(kHello, hello, kHelloTimeout));
+  if (reply) {
+    poll.alive.emplace_back(manager, *reply);
+  } else {
+    poll.failures.push_back(fmt::format("{}: {}", manager, reply.error().what()));
+    if (reply.error().code() == Code::kDenied) poll.code = Code::kDenied;
+  }
+  poll.changed.notify_all();
+}
+
+Task<> watch(rpc::Network& network, std::string manager, Promise<Bytes> answer) {
+  do {
+    co_await network.env().sleep(kPingInterval);
+  } while (co_await attempt(network.peer(manager).call(kHello, {}, kPingTimeout)));
+  answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
+}
+
+Error error_of(const pb::Outcome& outcome) {
+  return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
+}
+
+}  // namespace
+
+Task<Client::Answer> Client::send(uint16_t method, bool changes,
+                                  std::function<Rope(const pb::Intent&)> encode) {
+  Env& env = network_.env();
+  pb::Intent intent;
+  intent.set_id(env.random() | 1);
+  std::optional<Time> give_up;
+  bool begun = false;      // an attempt may have done some of the work
+  bool abandoned = false;  // and may still be at it
+  bool sent = false;
+  Time greeted;
+  std::string failure;
+  for (;; co_await env.sleep(kRetryPause)) {
+    sent = false;
+    try {
+      auto [manager, hello] = co_await find_manager(changes);
+      if (abandoned) {
+        hello = co_await start_era(manager);
+        abandoned = false;
+      }
+      if (!begun) intent.set_revision(hello.revision());
+      intent.set_era(hello.era());
+      if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
+      greeted = env.now();
+      sent = changes;
+      co_return Answer{co_await call_while_alive(manager, method, encode(intent)), begun};
+    } catch (const Error& error) {
+      const Code code = error.code();
+      // The intent's revision has been compacted, so this attempt did nothing.
+      if (code == Code::kStale && sent && begun) {
+        throw left_open(Error(Code::kUndecided, "a manager failed during the command"));
+      }
+      const bool refused =
+          code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale;
+      if (refused && !abandoned) throw begun ? left_open(error) : error;
+      begun = begun || (sent && code != Code::kStale);
+      abandoned = abandoned || (sent && code == Code::kUnavailable);
+      // An attempt that was only cut short by another client shows that the managers work.
+      if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
+      if (!refused && env.now() < *give_up) continue;
+      if (!begun) throw;
+      failure = error.what();
+      break;
+    }
+  }
+  if (abandoned && sent) abandoned = !co_await attempt(end_era());
+  // The margin is for the manager's clock, and a host's.
+  if (abandoned) co_await env.sleep_until(greeted + kCutWindow * 5 / 4);
+  throw Error(Code::kUnavailable, "{}{}",
+              left_open(Error(Code::kUnavailable, "{}", failure)).what(),
+              abandoned ? ", or may yet be" : "");
+}
+
+// A manager that was cut off just before its hello, or since, had not yet noticed then.
+Task<bool> Client::finds_fewer_gaps(uint32_t gaps) {
+  if (gaps == 0 || managers_.size() == 1) co_return false;
+  const Result<Contact> best = co_await attempt(find_manager(false));
+  co_return best && best->hello.gaps() < gaps;
+}
+
+void Client::leave_failures_open(pb::Outcomes& outcomes) {
+  for (pb::Outcome& outcome : *outcomes.mutable_outcomes()) {
+    if (outcome.code() != 0) outcome.set_error(left_open(error_of(outcome)).what());
+  }
+}
+
+Task<pb::HelloReply> Client::start_era(std::string manager) {
+  co_return rpc::decode<pb::HelloReply>(
+      co_await call_while_alive(manager, kStartEra.id, rpc::encode(pb::HelloRequest())));
+}
+
+Task<> Client::end_era() { co_await start_era((co_await find_manager(true)).manager); }
+
+Task<Client::Contact> Client::find_manager(bool want_revision) {
+  pb::HelloRequest hello;
+  hello.set_want_revision(want_revision);
+  Poll poll;
+  TaskGroup greetings(network_.env());
+  for (const std::string& manager : managers_) {
+    greetings.spawn(greet(network_, manager, hello, poll));
+  }
+  const auto gaps_of = [](const auto& answer) { return answer.second.gaps(); };
+  Time deadline = kNever;
+  while (poll.alive.size() + poll.failures.size() < managers_.size() &&
+         std::ranges::count(poll.alive, 0U, gaps_of) == 0) {
+    if (!poll.alive.empty()) deadline = std::min(deadline, network_.env().now() + kWaitForBetter);
+    if (!co_await poll.changed.wait_until(deadline)) break;
+  }
+  if (poll.alive.empty()) {
+    std::ranges::sort(poll.failures);
+    throw Error(poll.code, "no manager can serve ({}); check that a manager and etcd are running",
+                fmt::join(poll.failures, "; "));
+  }
+  const auto& [manager, reply] = *std::ranges::min_element(poll.alive, {}, gaps_of);
+  co_return Contact{manager, reply};
+}
+
+Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request) {
+  const Promise<Bytes> answer;
+  TaskGroup tasks(network_.env());
+  rpc::Caller& caller = network_.peer(manager);
+  tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
+  tasks.spawn(watch(network_, manager, answer));
+  co_return co_await answer.get();
+}
+
+void require_success(const pb::Outcomes& outcomes) {
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() != 0) throw error_of(outcome);
+  }
+}
+
+}  // namespace millpond::admin

@@ -1,0 +1,78 @@
+// An operator's link to the managers, on one thread.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "protocol/admin/methods.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::admin {
+
+// An attempt takes a snapshot only within this long of the manager's hello.
+inline constexpr Duration kCutWindow = 5s;
+
+// Sends each command to the live manager that hears most of the cluster, and repeats it at another
+// if that one dies, freezes or is cut off. A command takes effect once, however often it is sent.
+// Calls may overlap.
+class Client {
+ public:
+  // A command may run for any time while a manager works on it. It fails with kUnavailable once
+  // its attempts have been failing for `patience`; it may then have been carried out, or not, and
+  // its message says so. If any manager can serve, it will not be carried out later. A refusal
+  // that follows a failed attempt says so too, since it may be a refusal to do the work twice.
+  Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
+      : network_(network), managers_(std::move(managers)), patience_(patience) {}
+
+  template <class Request, class Reply>
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
+    constexpr bool kChanges = requires { request.mutable_intent(); };
+    const auto encode = [&]([[maybe_unused]] const pb::Intent& intent) {
+      if constexpr (kChanges) {
+        const uint64_t chosen = request.intent().id();
+        *request.mutable_intent() = intent;
+        if (chosen != 0) request.mutable_intent()->set_id(chosen);
+      }
+      return rpc::encode(request);
+    };
+    const Answer answer = co_await send(method.id, kChanges, encode);
+    Reply reply = rpc::decode<Reply>(answer.reply);
+    if constexpr (std::same_as<Reply, pb::Outcomes>) {
+      if (answer.repeated) leave_failures_open(reply);
+    } else if constexpr (std::same_as<Reply, pb::ClusterStatus>) {
+      if (co_await finds_fewer_gaps(reply.gaps())) {
+        reply = rpc::decode<Reply>((co_await send(method.id, kChanges, encode)).reply);
+      }
+    }
+    co_return reply;
+  }
+
+ private:
+  struct Contact {
+    std::string manager;
+    pb::HelloReply hello;
+  };
+
+  struct Answer {
+    Bytes reply;
+    bool repeated = false;  // an earlier attempt may have done some of the work
+  };
+
+  static void leave_failures_open(pb::Outcomes& outcomes);
+  Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  Task<bool> finds_fewer_gaps(uint32_t gaps);
+  Task<pb::HelloReply> start_era(std::string manager);
+  Task<> end_era();
+  Task<Contact> find_manager(bool want_revision);
+  Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request);
+
+  rpc::Network& network_;
+  std::vector<std::string> managers_;
+  Duration patience_;
+};
+
+// Throws the first failure among `outcomes`, if there is one.
+void require_success(const pb::Outcomes& outcomes);
+
+}  // namespace millpond::admin

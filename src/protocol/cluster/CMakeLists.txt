@@ -1,0 +1,1 @@
+millpond_library(protocol_cluster protocol_meta runtime_rpc)

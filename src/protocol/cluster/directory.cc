@@ -1,0 +1,42 @@
+#include "protocol/cluster/directory.h"
+
+namespace millpond::cluster {
+
+const pb::NodeView* Directory::node(NodeId id) const {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : found->second;
+}
+
+const pb::GroupView* Directory::group(GroupId id) const {
+  const auto found = groups_.find(id);
+  return found == groups_.end() ? nullptr : found->second;
+}
+
+void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
+  if (view.revision() < view_.revision()) return;
+  for (pb::NodeView& next : *view.mutable_nodes()) {
+    const pb::NodeView* known = node(next.node().id());
+    if (known == nullptr || next.up()) continue;
+    if (!informed && known->node().boot() == next.node().boot()) next.set_up(known->up());
+    if (next.pool_capacity_bytes() == 0) {
+      next.set_pool_capacity_bytes(known->pool_capacity_bytes());
+      next.set_pool_used_bytes(known->pool_used_bytes());
+      next.set_log_used_bytes(known->log_used_bytes());
+    }
+  }
+  if (groups == Groups::kChanged) {
+    for (pb::GroupView& changed : *view.mutable_groups()) {
+      const auto known = groups_.find(changed.group().id());
+      *(known == groups_.end() ? view_.add_groups() : known->second) = std::move(changed);
+    }
+    view.mutable_groups()->Swap(view_.mutable_groups());
+  }
+  view_ = std::move(view);
+  nodes_.clear();
+  groups_.clear();
+  for (const pb::NodeView& node : view_.nodes()) nodes_[node.node().id()] = &node;
+  for (pb::GroupView& group : *view_.mutable_groups()) groups_[group.group().id()] = &group;
+  changed_.notify_all();
+}
+
+}  // namespace millpond::cluster

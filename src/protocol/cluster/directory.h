@@ -1,0 +1,41 @@
+// What one thread last heard about the cluster's nodes and groups. It keeps answering from that
+// while no manager can be reached.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/cluster/cluster.pb.h"
+#include "runtime/base/ids.h"
+#include "runtime/io/scheduler.h"
+
+namespace millpond::cluster {
+
+// Pointers and references from a Directory last until the caller next suspends.
+class Directory {
+ public:
+  // Which groups a new view lists.
+  enum class Groups : uint8_t { kAll, kChanged };
+
+  // Empty, with zero copies, until the first update.
+  const pb::ClusterView& view() const { return view_; }
+  const pb::NodeView* node(NodeId id) const;
+  const pb::GroupView* group(GroupId id) const;
+
+  // Ignores a view whose records are older than the present one's. A manager that is not
+  // `informed` may itself be cut off, so its view takes no node down.
+  void update(pb::ClusterView view, bool informed = true, Groups groups = Groups::kAll);
+  Condition& changed() { return changed_; }
+
+  // When a manager was last asked, and had no newer view than this one.
+  Time confirmed_at() const { return confirmed_at_; }
+  void confirm(Time asked) { confirmed_at_ = asked; }
+
+ private:
+  pb::ClusterView view_;
+  absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
+  absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
+  Time confirmed_at_ = Time::min();
+  Condition changed_;
+};
+
+}  // namespace millpond::cluster

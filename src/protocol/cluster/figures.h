@@ -1,0 +1,24 @@
+// How hosts, logs and pools tell their figures to `millpond top`, the web page and Prometheus.
+#pragma once
+
+#include "protocol/cluster/figures.pb.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::cluster {
+
+inline constexpr rpc::Method<pb::FiguresRequest, pb::Figures> kFigures{0x0210};
+
+// The answer to kFigures: `figures`, with this thread's time and probes.
+inline Task<pb::Figures> stamped(const Scheduler& clock, pb::Figures figures) {
+  figures.set_clock_ns(clock.now().time_since_epoch().count());
+  for (const auto& [name, count] : probe_counts()) {
+    pb::Event& event = *figures.add_events();
+    event.set_name(std::string(name));
+    event.set_count(count);
+  }
+  co_return figures;
+}
+
+}  // namespace millpond::cluster

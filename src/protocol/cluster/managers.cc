@@ -1,0 +1,151 @@
+#include "protocol/cluster/managers.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/cluster/methods.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::cluster {
+namespace {
+
+// A frozen manager is given up within this plus one interval, which a takeover can afford.
+constexpr Duration kPulseTimeout = 500ms;
+constexpr Duration kCatchUpInterval = 50ms;
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kShunTime = 30s;
+
+// Heartbeats and urgent calls never queue behind a long listing.
+constexpr int kUrgentLane = 0;
+constexpr int kNormalLane = 1;
+
+}  // namespace
+
+Managers::Managers(rpc::Network& network, const std::vector<std::string>& addresses,
+                   std::function<pb::Heartbeat()> report)
+    : network_(network), report_(std::move(report)), tasks_(network.env()) {
+  if (addresses.empty()) throw Error(Code::kInvalid, "the configuration names no manager");
+  for (const std::string& address : addresses) managers_.push_back({.address = address});
+  // Until they answer, all are presumed to reach the store, so the fastest does not win everyone.
+  for (Manager& manager : managers_) {
+    manager.standing.set_reaches_store(true);
+    manager.standing.set_informed(true);
+    manager.standing.set_nodes_heard(UINT32_MAX);
+  }
+  std::swap(managers_.front(), managers_[network.env().random() % managers_.size()]);
+  chosen_ = &managers_.front();
+  tasks_.spawn(beat());
+}
+
+Task<> Managers::catch_up(Revision revision) {
+  wanted_revision_ = std::max(wanted_revision_, revision);
+  hurry_.notify_all();
+  while (directory_.view().revision() < revision) co_await directory_.changed().wait();
+}
+
+Task<pb::ReadReply> Managers::read(pb::ReadRequest request) {
+  const bool urgent = request.urgent();
+  return call(kRead, std::move(request), urgent);
+}
+
+Task<pb::CommitReply> Managers::commit(pb::CommitRequest request) {
+  const bool urgent = request.urgent();
+  return call(kCommit, std::move(request), urgent);
+}
+
+Task<> Managers::beat() {
+  for (;;) {
+    const pb::Heartbeat heartbeat = report_();
+    choose();
+    for (Manager& manager : managers_) {
+      if (!std::exchange(manager.pulsing, true)) tasks_.spawn(pulse(manager, heartbeat));
+    }
+    const bool behind = directory_.view().revision() < wanted_revision_;
+    co_await hurry_.wait_until(network_.env().now() + (behind ? kCatchUpInterval : kPulseInterval));
+  }
+}
+
+Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
+  pb::Pulse pulse;
+  pulse.set_host(heartbeat.host().name());
+  *pulse.mutable_heartbeat() = std::move(heartbeat);
+  pulse.set_want_view(&manager == chosen_);
+  pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));
+  if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
+  pulse.set_groups_tag(groups_tag_);
+  pulse.set_takes_changed_groups(true);
+  rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
+  const Time asked = network_.env().now();
+  Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, kPulseTimeout));
+
+  const auto was = manager.usefulness();
+  manager.pulsing = false;
+  manager.failed = !reply;
+  if (reply) {
+    if (reply->has_view()) take_view(pulse, *reply);
+    if (pulse.want_view() && reply->nodes_heard() > 0) directory_.confirm(asked);
+    if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
+    manager.standing = std::move(*reply);
+  }
+  if (manager.usefulness() != was) {
+    choose();
+    for (Condition& call : calls_) call.notify_all();
+  }
+  if (cut_off_ == std::ranges::all_of(managers_, &Manager::failed)) co_return;
+  cut_off_ = !cut_off_;
+  if (cut_off_) {
+    spdlog::warn("no manager answers ({}: {})", manager.address, reply.error().what());
+  } else {
+    spdlog::info("the manager at {} answers", manager.address);
+  }
+}
+
+void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
+  const std::unique_ptr<pb::ClusterView> view(reply.release_view());
+  if (!view || view->revision() < directory_.view().revision()) return;
+  const bool partial = reply.changed_groups_only() || reply.groups_tag() == sent.groups_tag();
+  if (partial && groups_tag_ != sent.groups_tag()) return;
+  nodes_tag_ = reply.nodes_tag();
+  groups_tag_ = reply.groups_tag();
+  directory_.update(std::move(*view), reply.informed(),
+                    partial ? Directory::Groups::kChanged : Directory::Groups::kAll);
+}
+
+// Ties go to the first in our own order, so load spreads again when a manager comes back.
+void Managers::choose() { chosen_ = &*std::ranges::max_element(managers_, {}, &Manager::rank); }
+
+// These calls have a connection of their own, which can fail while heartbeats get through.
+Managers::Manager& Managers::choose_for_normal_call() {
+  const Time now = network_.env().now();
+  return *std::ranges::max_element(managers_, {}, [now](const Manager& each) {
+    return std::tuple(each.usefulness(), now - std::max(now, each.shunned_until), each.rank());
+  });
+}
+
+void Managers::shun(Manager& manager, const Error& error) {
+  const Time now = network_.env().now();
+  if (std::exchange(manager.shunned_until, now + kShunTime) > now) return;
+  probe("cluster.manager_shunned");
+  spdlog::warn("a call to the manager at {} failed: {}", manager.address, error.what());
+}
+
+Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
+  Manager& manager = urgent ? *chosen_ : choose_for_normal_call();
+  rpc::Caller& peer = network_.peer(manager.address, urgent ? kUrgentLane : kNormalLane);
+  std::optional<Result<Bytes>> answer;
+  const auto changed = calls_.emplace(calls_.end());
+  const absl::Cleanup leave = [&] { calls_.erase(changed); };
+  TaskGroup call(network_.env());
+  call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
+  while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
+  if (!urgent && answer && !*answer && answer->error().code() == Code::kUnavailable) {
+    shun(manager, answer->error());
+  }
+  if (answer) co_return unwrap(std::move(*answer));
+  probe("cluster.manager_abandoned");
+  throw Error(Code::kUnavailable, "the manager at {} stopped serving", manager.address);
+}
+
+}  // namespace millpond::cluster

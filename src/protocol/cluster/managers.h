@@ -1,0 +1,77 @@
+// The managers as one thread of a host or node sees them.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/store.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::cluster {
+
+// Sends heartbeats to every manager, and relies on one at a time for the view and for calls. It
+// starts with a random one, which spreads the load, and moves on when another stands better.
+class Managers : public meta::Store {
+ public:
+  Managers(rpc::Network& network, const std::vector<std::string>& addresses,
+           std::function<pb::Heartbeat()> report);
+
+  Directory& directory() { return directory_; }
+  // Returns once the directory's records are no older than `revision`.
+  Task<> catch_up(Revision revision);
+  // Notified while this is a host, and its name is not on record.
+  Condition& unlisted() { return unlisted_; }
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override;
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+
+  // One attempt, which ends with kUnavailable as soon as another manager is a better bet.
+  template <class Request, class Reply>
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request, bool urgent) {
+    co_return rpc::decode<Reply>(co_await call_bytes(method.id, rpc::encode(request), urgent));
+  }
+
+ private:
+  struct Manager {
+    std::string address;
+    bool pulsing = false;  // a heartbeat awaits its answer
+    bool failed = false;   // the last one got none
+    pb::PulseReply standing;
+    Time shunned_until = Time::min();  // since a call that was not urgent got no answer
+
+    std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
+    auto rank() const {
+      return std::tuple(usefulness(), standing.informed(), standing.nodes_heard());
+    }
+  };
+
+  Task<> beat();
+  Task<> pulse(Manager& manager, pb::Heartbeat heartbeat);
+  void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
+  void choose();
+  Manager& choose_for_normal_call();
+  void shun(Manager& manager, const Error& error);
+  Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent);
+
+  rpc::Network& network_;
+  std::function<pb::Heartbeat()> report_;
+  std::vector<Manager> managers_;
+  Manager* chosen_;
+  bool cut_off_ = false;
+  std::list<Condition> calls_;  // in flight; each wakes when a manager's usefulness changes
+
+  Directory directory_;
+  uint64_t nodes_tag_ = 0;
+  uint64_t groups_tag_ = 0;
+  Revision wanted_revision_ = 0;
+  Condition hurry_;
+  Condition unlisted_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::cluster

@@ -1,0 +1,21 @@
+// What hosts and nodes ask of a manager.
+#pragma once
+
+#include "protocol/cluster/cluster.pb.h"
+#include "protocol/meta/store.pb.h"
+#include "runtime/base/units.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::cluster {
+
+inline constexpr Duration kPulseInterval = 250ms;
+
+// The two calls of meta::Store.
+inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kRead{0x0101};
+inline constexpr rpc::Method<pb::CommitRequest, pb::CommitReply> kCommit{0x0102};
+
+inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201};
+inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202};
+inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203};
+
+}  // namespace millpond::cluster

@@ -1,0 +1,120 @@
+#include "protocol/cluster/uplink.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/cluster/managers.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/retry.h"
+
+namespace millpond::cluster {
+namespace {
+
+template <class Request, class Reply>
+Task<Reply> insist(Managers& managers, meta::Client client, rpc::Method<Request, Reply> method,
+                   Request request) {
+  for (meta::Retry retry(client, meta::Urgency::kUrgent);;) {
+    Result<Reply> reply = co_await attempt(managers.call(method, request, true));
+    if (reply) co_return std::move(*reply);
+    co_await retry.after(reply.error());
+  }
+}
+
+// A registration is a compare-and-swap by the process itself, so one that an earlier process left
+// on its way cannot displace a later one.
+template <class Record>
+Task<bool> claim(Managers& managers, meta::Client client, meta::Key<Record> key, Revision expected,
+                 Record record) {
+  meta::Transaction transaction(client, meta::Urgency::kUrgent);
+  transaction.expect(key, expected);
+  transaction.put(key, record);
+  const auto revision = co_await attempt(transaction.commit());
+  if (!revision && revision.error().code() != Code::kUndecided) throw Error(revision.error());
+  if (!revision || !*revision) co_return false;
+  co_await managers.catch_up(**revision);
+  co_return true;
+}
+
+[[noreturn]] void refuse(std::string_view role, const std::string& name,
+                         const std::string& address) {
+  throw Error(Code::kExists, "a {} named {} is running at {}: stop it, or choose another name",
+              role, name, address);
+}
+
+}  // namespace
+
+Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
+               std::function<pb::Heartbeat()> report)
+    : env_(network.env()),
+      managers_(std::make_unique<Managers>(network, managers, std::move(report))) {}
+
+Uplink::~Uplink() = default;
+
+Directory& Uplink::directory() { return managers_->directory(); }
+
+meta::Client Uplink::meta() { return {env_, *managers_}; }
+
+Task<> Uplink::register_node(pb::Node node) {
+  meta::check_name(node.name());
+  for (;;) {
+    meta::Reader reader(meta(), meta::Urgency::kUrgent);
+    meta::Versioned<pb::Node> old;
+    for (auto& other : co_await reader.list(meta::nodes())) {
+      if (other.record.name() == node.name()) {
+        old = std::move(other);
+      } else if (other.record.id() == node.id()) {
+        throw Error(Code::kExists, "this pool belongs to the node {}: start it under that name",
+                    other.record.name());
+      }
+    }
+    if (old.revision != 0 && old.record.log_address() != node.log_address()) {
+      pb::IncumbentQuery query;
+      query.set_boot(old.record.boot());
+      query.set_listen(true);
+      if ((co_await insist(*managers_, meta(), kIncumbent, query)).up()) {
+        refuse("node", node.name(), old.record.log_address());
+      }
+    }
+    node.set_draining(old.record.id() == node.id() && old.record.draining());
+    if (co_await claim(*managers_, meta(), meta::nodes() / node.name(), old.revision, node)) break;
+  }
+}
+
+Task<> Uplink::register_host(pb::Host host) {
+  meta::check_name(host.name());
+  const meta::Key<pb::Host> key = meta::hosts() / host.name();
+  for (;;) {
+    meta::Reader reader(meta(), meta::Urgency::kUrgent);
+    const auto old = (co_await reader.get(key)).value_or(meta::Versioned<pb::Host>{});
+    pb::Totals& totals = *host.mutable_earlier() = old.record.earlier();
+    if (old.revision != 0 && old.record.session() != host.session()) {
+      pb::IncumbentQuery query;
+      query.set_session(old.record.session());
+      query.set_listen(old.record.address() != host.address());
+      const pb::IncumbentReply incumbent = co_await insist(*managers_, meta(), kIncumbent, query);
+      if (incumbent.up()) refuse("host", host.name(), old.record.address());
+      const pb::HostReport& last = incumbent.last_report();
+      totals.set_written_bytes(totals.written_bytes() + last.written_bytes());
+      totals.set_destaged_bytes(totals.destaged_bytes() + last.destaged_bytes());
+      totals.set_cleaned_bytes(totals.cleaned_bytes() + last.cleaned_bytes());
+    }
+    if (co_await claim(*managers_, meta(), key, old.revision, host)) break;
+  }
+}
+
+Task<> Uplink::stay_registered(pb::Host host) {
+  for (;;) {
+    co_await managers_->unlisted().wait();
+    spdlog::warn("host {} was removed while it ran, and registers again", host.name());
+    const Result<> registered = co_await attempt(register_host(host));
+    if (!registered) spdlog::warn("{}", registered.error().what());
+  }
+}
+
+Task<bool> Uplink::is_silent(SessionId session) {
+  pb::SilenceQuery query;
+  query.set_session(session);
+  co_return (co_await insist(*managers_, meta(), kIsSilent, query)).silent();
+}
+
+}  // namespace millpond::cluster

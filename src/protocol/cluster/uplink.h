@@ -1,0 +1,44 @@
+// A host's or node's link to the managers, on one thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/client.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::cluster {
+
+class Managers;
+
+// Sends a heartbeat to every manager a few times a second, keeps a Directory from the answers, and
+// reaches the metadata store through whichever manager responds.
+class Uplink {
+ public:
+  Uplink(rpc::Network& network, const std::vector<std::string>& managers,
+         std::function<pb::Heartbeat()> report);
+  ~Uplink();
+
+  Directory& directory();
+  meta::Client meta();
+
+  // Record this process under its name, and return once the directory has a view. They throw
+  // kExists if another node or host of that name is up at another address.
+  Task<> register_node(pb::Node node);
+  Task<> register_host(pb::Host host);
+  // Registers again whenever the record is gone: a host can be removed while it is only cut off,
+  // and nobody would then watch over its disks.
+  Task<> stay_registered(pb::Host host);
+
+  // Asks a manager whether the log nodes have stopped hearing from this run of a host.
+  Task<bool> is_silent(SessionId session);
+
+ private:
+  Env& env_;
+  std::unique_ptr<Managers> managers_;
+};
+
+}  // namespace millpond::cluster

@@ -1,0 +1,26 @@
+// What managers, and other hosts, ask of a host. Orders that only an owner can carry out throw
+// kStale on any other host: read the disk's record again.
+#pragma once
+
+#include "protocol/control/host.pb.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::control {
+
+// Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
+inline constexpr rpc::Method<pb::AttachOrder, pb::Done> kAttach{0x0501};
+// Returns once the disk is destaged and has no owner.
+inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
+// Throws kExists if the name is taken.
+inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
+// The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
+// Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
+inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
+// Reads and block status for a migration's destination. Both throw kBusy once it is over.
+inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
+inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};
+// Throws kStale once the owner has stopped waiting for the step.
+inline constexpr rpc::Method<pb::CutOrder, pb::CutReply> kCut{0x0512};
+
+}  // namespace millpond::control

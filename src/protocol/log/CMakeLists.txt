@@ -1,0 +1,1 @@
+millpond_library(protocol_log protocol_meta runtime_rpc)

@@ -1,0 +1,61 @@
+// What hosts and a node's log say to each other.
+#pragma once
+
+#include <vector>
+
+#include "protocol/log/log.pb.h"
+#include "protocol/log/record.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::log {
+
+// A node answers a survey no sooner than this after its last grant for the disk, or its own start.
+inline constexpr Duration kLease = 1s;
+inline constexpr uint64_t kMaxFetchBytes = 4 * kMiB;
+
+// Host to node: the 16 bytes of the boot id that the record's epoch names for this node, then one
+// record. A record may arrive more than once, and out of order.
+inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301};
+inline constexpr size_t kBootIdBytes = 16;
+
+enum class Verdict : uint64_t {
+  kDurable = 1,
+  kFenced = 2,     // a later term has surveyed this disk
+  kWrongBoot = 3,  // the node has restarted since the epoch was made
+  kFull = 4,       // not stored: send it again later
+  kFailed = 5,     // the log's device has failed
+};
+
+struct Ack {
+  DiskId disk;
+  EpochId epoch;
+  Seq seq;
+  Verdict verdict;
+};
+
+// Node to host: one Ack for each append, as many as are ready, then a checksum of them all.
+inline constexpr rpc::Notice<rpc::Raw> kAcks{0x0302};
+
+// Grants a read lease, for kLease from when it was asked, on each disk whose term is not fenced.
+// It counts only for epochs that name the boot id in the reply.
+inline constexpr rpc::Method<pb::RenewRequest, pb::RenewReply> kRenew{0x0303};
+
+// Fences the disk's earlier terms, waits out their leases and accepted appends, and lists headers.
+inline constexpr rpc::Method<pb::SurveyRequest, pb::SurveyReply> kSurvey{0x0304};
+
+// The records that the node holds intact, of those asked for, one after another.
+inline constexpr rpc::Method<pb::FetchRequest, rpc::Raw> kFetch{0x0305};
+
+// Host to node, after a commit. A record no longer counts if it is destaged, or past its epoch's
+// end, or in an unlisted epoch that is older than the term or than a listed epoch. A node that
+// misses this asks the metadata store.
+inline constexpr rpc::Notice<pb::Release> kRelease{0x0306};
+
+// Node to host, on the connection of each disk's latest append: these hold its oldest records.
+inline constexpr rpc::Notice<pb::DestageWanted> kDestageWanted{0x0307};
+
+Bytes encode_acks(std::span<const Ack> acks);
+std::vector<Ack> decode_acks(const Bytes& message);
+pb::Release release_for(const pb::Disk& disk);
+
+}  // namespace millpond::log

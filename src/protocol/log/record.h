@@ -1,0 +1,55 @@
+// A log record, as a host sends it and a node stores it.
+#pragma once
+
+#include "runtime/base/bytes.h"
+#include "runtime/base/ids.h"
+#include "runtime/base/units.h"
+
+namespace millpond::log {
+
+// Longer writes are split. A zeroing is one record at any length.
+inline constexpr uint64_t kMaxRecordBytes = 256 * kKiB;
+
+using EpochId = uint64_t;
+constexpr EpochId epoch_id(uint32_t term, uint32_t counter) {
+  return uint64_t{term} << 32 | counter;
+}
+constexpr uint32_t term_of(EpochId epoch) { return static_cast<uint32_t>(epoch >> 32); }
+
+enum class Kind : uint8_t { kWrite = 1, kZero = 2 };
+
+// Followed by `length` bytes of data, for a write.
+struct RecordHeader {
+  static constexpr uint8_t kVersion = 1;
+
+  DiskId disk = 0;
+  EpochId epoch = 0;
+  Seq seq = 0;
+  Seq mark = 0;  // every record of this disk up to here had been acknowledged
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint8_t version = kVersion;
+  Kind kind = Kind::kWrite;
+  uint16_t recovery = 0;  // 1 if a takeover appends it, so that it may use the log's reserve
+  uint32_t unused = 0;
+  uint32_t data_checksum = 0;
+  uint32_t header_checksum = 0;  // of the fields above
+
+  uint64_t data_bytes() const { return kind == Kind::kWrite ? length : 0; }
+};
+static_assert(sizeof(RecordHeader) == 64);
+
+struct Record {
+  RecordHeader header;
+  Bytes data;
+};
+
+// Sets the header's own checksum.
+void seal(RecordHeader& header);
+
+// Both check the version, the limits and the checksums, and throw kDamaged.
+RecordHeader parse_header(ByteSpan bytes);
+// Takes one record off the front of `bytes`.
+Record take_record(Bytes& bytes);
+
+}  // namespace millpond::log

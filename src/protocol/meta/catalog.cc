@@ -1,0 +1,145 @@
+#include "protocol/meta/catalog.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+namespace millpond::meta {
+namespace {
+
+// An ancestor stays in a layer's hints while fewer than this many nearer ones have a lower id. Ids
+// are random, so a chain of n layers leaves about 4 (1 + ln(n / 4)) of them.
+constexpr ptrdiff_t kHintDensity = 4;
+
+bool is_alphanumeric(char c) { return absl::ascii_isalnum(static_cast<unsigned char>(c)); }
+
+}  // namespace
+
+void check_size(uint64_t bytes) {
+  if (bytes == 0 || bytes > kMaxDiskBytes || bytes % kSectorBytes != 0) {
+    throw Error(Code::kInvalid,
+                "{} bytes is not a valid size: use a multiple of {} bytes, from that up to {}T",
+                bytes, kSectorBytes, kMaxDiskBytes / kTiB);
+  }
+}
+
+void check_name(std::string_view name) {
+  const auto allowed = [](char c) {
+    return is_alphanumeric(c) || c == '-' || c == '_' || c == '.';
+  };
+  if (name.empty() || name.size() > kMaxNameLength || !is_alphanumeric(name.front()) ||
+      !std::ranges::all_of(name, allowed)) {
+    throw Error(Code::kInvalid,
+                "'{}' is not a valid name: use 1 to {} ASCII letters, digits, '-', '_' and '.', "
+                "starting with a letter or a digit",
+                absl::CHexEscape(std::string(name.substr(0, kMaxNameLength + 1))), kMaxNameLength);
+  }
+}
+
+Path parse_path(std::string_view text) {
+  const size_t at = text.find('@');
+  Path path{.disk = std::string(text.substr(0, at))};
+  check_name(path.disk);
+  if (at != std::string_view::npos) {
+    path.snapshot = text.substr(at + 1);
+    check_name(path.snapshot);
+  }
+  return path;
+}
+
+Path parse_sibling(const Path& path, std::string_view text) {
+  return parse_path(text.contains('@') ? std::string(text) : fmt::format("{}@{}", path.disk, text));
+}
+
+Error no_such_disk(std::string_view name) {
+  return {Code::kNotFound, "there is no disk named {}; `millpond disk ls` lists them", name};
+}
+
+Error disk_exists(std::string_view name) {
+  return {Code::kExists, "a disk named {} exists; remove it, or choose another name", name};
+}
+
+Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name) {
+  if (const auto ref = co_await reader.get(disk_names() / name)) {
+    if (auto disk = co_await reader.get(disks() / ref->record.disk())) co_return std::move(*disk);
+  }
+  throw no_such_disk(name);
+}
+
+Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name) {
+  if (auto snapshot = co_await reader.get(snapshots(disk.id()) / name)) {
+    co_return std::move(*snapshot);
+  }
+  throw Error(Code::kNotFound,
+              "there is no snapshot {0}@{1}; `millpond snapshot ls {0}` lists them", disk.name(),
+              name);
+}
+
+uint64_t new_id(Env& env) { return std::max<uint64_t>(env.random(), 1); }
+
+pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
+  pb::Layer layer;
+  layer.set_id(new_id(env));
+  layer.set_disk(disk);
+  layer.set_term(1);
+  if (parent == nullptr) return layer;
+  layer.set_parent(parent->id());
+  layer.add_ancestors(parent->id());
+  for (const LayerId ancestor : parent->ancestors()) {
+    const auto lower = [&](LayerId nearer) { return nearer < ancestor; };
+    if (std::ranges::count_if(layer.ancestors(), lower) < kHintDensity) {
+      layer.add_ancestors(ancestor);
+    }
+  }
+  return layer;
+}
+
+void take_name(Transaction& transaction, std::string_view name, DiskId disk) {
+  pb::DiskRef ref;
+  ref.set_disk(disk);
+  transaction.expect(disk_names() / name, 0);
+  transaction.put(disk_names() / name, ref);
+}
+
+void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
+                    const std::string& snapshot) {
+  pb::Temporary mark;
+  mark.set_intent(intent);
+  mark.set_disk(disk.id());
+  mark.set_name(snapshot.empty() ? disk.name() : snapshot);
+  mark.set_snapshot(!snapshot.empty());
+  transaction.put(temporaries() / intent, mark);
+}
+
+void give_up_name(Transaction& transaction, const pb::Disk& disk) {
+  transaction.erase(disk_names() / disk.name());
+  // Clones share an intent, and commits that change one key cannot share a batch.
+  if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
+}
+
+void next_term(pb::Layer& layer) {
+  layer.set_term(layer.term() + 1);
+  layer.set_floor(0);
+}
+
+pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
+                       const std::string& name, uint64_t intent, uint64_t identity) {
+  pb::Snapshot snapshot;
+  snapshot.set_name(name);
+  snapshot.set_disk(disk.id());
+  snapshot.set_layer(top.id());
+  snapshot.set_size(disk.size());
+  snapshot.set_created(env.unix_seconds());
+  snapshot.set_intent(intent);
+  snapshot.set_identity(identity);
+  transaction.expect(snapshots(disk.id()) / name, 0);
+  transaction.put(snapshots(disk.id()) / name, snapshot);
+
+  pb::Layer next = new_layer(env, disk.id(), &top);
+  transaction.put(layers() / next.id(), next);
+  disk.set_layer(next.id());
+  return next;
+}
+
+}  // namespace millpond::meta

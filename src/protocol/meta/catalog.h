@@ -1,0 +1,69 @@
+// The rules for names, and the changes to records that both hosts and managers make.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/meta/client.h"
+
+namespace millpond::meta {
+
+// "DISK", or "DISK@SNAPSHOT".
+struct Path {
+  std::string disk;
+  std::string snapshot;
+};
+
+inline constexpr size_t kMaxNameLength = 100;
+inline constexpr uint64_t kMaxDiskBytes = 64 * kTiB;
+
+// These throw kInvalid, with the rule that was broken. A name is safe, unquoted, in a URI, a file
+// name and a shell command.
+void check_size(uint64_t bytes);
+void check_name(std::string_view name);
+Path parse_path(std::string_view text);
+// A snapshot: DISK@SNAPSHOT, or just SNAPSHOT for one of the disk of `path`.
+Path parse_sibling(const Path& path, std::string_view text);
+
+// For the user.
+Error no_such_disk(std::string_view name);
+Error disk_exists(std::string_view name);
+
+// Both throw kNotFound, with a message for the user.
+Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name);
+Task<Versioned<pb::Snapshot>> find_snapshot(Reader& reader, pb::Disk disk, std::string name);
+
+// Random, and never zero.
+uint64_t new_id(Env& env);
+
+// An empty layer for `disk` to fill, in term 1, on `parent` if there is one. Its `ancestors` are
+// the nearest few and ever sparser further ones, as in a skip list: a reader that fetches the hints
+// of every layer that it has so far loads a chain in a logarithmic number of rounds.
+pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
+
+// Has `transaction` give `name`, which it expects to be free, to `disk`.
+void take_name(Transaction& transaction, std::string_view name, DiskId disk);
+
+// Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
+void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
+                    const std::string& snapshot = {});
+
+// Has `transaction` free the name of `disk`, whose record it expects. A temporary disk stops being
+// one.
+void give_up_name(Transaction& transaction, const pb::Disk& disk);
+
+// Ends the term of the layer's writer: its uncommitted segments become garbage.
+void next_term(pb::Layer& layer);
+
+// Adds a snapshot of `disk`, whose writable layer is `top`, to `transaction`: puts the snapshot's
+// record, which it expects to be absent, and a new writable layer, which it returns and sets in
+// `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
+pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
+                       const std::string& name, uint64_t intent = 0, uint64_t identity = 0);
+
+// Names a snapshot's contents, in every cluster that a backup has brought it to.
+inline uint64_t identity_of(const pb::Snapshot& snapshot) {
+  return snapshot.identity() != 0 ? snapshot.identity() : snapshot.layer();
+}
+
+}  // namespace millpond::meta

@@ -1,0 +1,152 @@
+// Typed reads and exactly-once commits over a Store. Every call here keeps trying while the store
+// is unavailable: where somebody is waiting, set the Client's patience or use with_timeout.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "protocol/meta/keys.h"
+#include "protocol/meta/store.h"
+#include "protocol/meta/value.h"
+#include "runtime/io/env.h"
+
+namespace millpond::meta {
+
+enum class Urgency : uint8_t { kNormal, kUrgent };
+
+// A record, and the revision of its last change.
+template <class Record>
+struct Versioned {
+  Record record;
+  Revision revision = 0;
+};
+
+class Mirror;
+
+struct Client {
+  Env& env;
+  Store& store;
+  // If set, a call throws kUnavailable once it has been failing for this long.
+  std::optional<Duration> patience = std::nullopt;
+  // If set, long listings fetch only what has changed since the last.
+  Mirror* mirror = nullptr;
+};
+
+// The range that holds every key which starts with `prefix`.
+pb::KeyRange prefix_range(std::string prefix);
+
+// Reads at one revision: the latest at the time of its first read, unless one is given. Throws
+// kStale if that revision is no longer kept.
+class Reader {
+ public:
+  explicit Reader(Client client, Urgency urgency = Urgency::kNormal, Revision revision = 0)
+      : client_(client), urgency_(urgency), revision_(revision) {}
+
+  Revision revision() const { return revision_; }
+
+  template <class Record>
+  Task<std::optional<Versioned<Record>>> get(Key<Record> key) {
+    co_return std::move((co_await get_all(std::vector{std::move(key)})).front());
+  }
+
+  template <class Record>
+  Task<std::vector<std::optional<Versioned<Record>>>> get_all(std::vector<Key<Record>> keys) {
+    std::vector<std::string> texts;
+    texts.reserve(keys.size());
+    for (Key<Record>& key : keys) texts.push_back(std::move(key.text));
+    std::vector<std::optional<Versioned<Record>>> records;
+    for (const std::optional<pb::Entry>& entry : co_await get_entries(std::move(texts))) {
+      records.push_back(entry ? std::optional(decode<Record>(*entry)) : std::nullopt);
+    }
+    co_return records;
+  }
+
+  // In key order, however many there are.
+  template <class Record>
+  Task<std::vector<Versioned<Record>>> list(Prefix<Record> prefix) {
+    std::vector<Versioned<Record>> records;
+    co_await scan_entries(std::move(prefix.text), [&](const pb::Entry& entry) {
+      records.push_back(decode<Record>(entry));
+    });
+    co_return records;
+  }
+
+  // As list, holding only a page of them at a time.
+  template <class Record>
+  Task<> scan(Prefix<Record> prefix, std::function<void(const Record&)> visit) {
+    return scan_entries(std::move(prefix.text), [visit = std::move(visit)](const pb::Entry& entry) {
+      visit(decode<Record>(entry).record);
+    });
+  }
+
+  Task<std::vector<std::optional<pb::Entry>>> get_entries(std::vector<std::string> keys);
+  Task<std::vector<pb::Entry>> list_entries(std::string prefix);
+  Task<pb::ReadReply> read(pb::ReadRequest request);
+
+ private:
+  template <class Record>
+  static Versioned<Record> decode(const pb::Entry& entry) {
+    Versioned<Record> versioned{.revision = entry.revision()};
+    decode_value(entry, versioned.record);
+    return versioned;
+  }
+
+  Task<> scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit);
+
+  Client client_;
+  Urgency urgency_;
+  Revision revision_;
+};
+
+// One atomic change. It must expect the revision of every record that it was computed from, and of
+// every key that it puts or erases unless an expected record guards that key. A later put or erase
+// of a key replaces an earlier one.
+//
+// It is applied at most once because it changes a record whose revision it expects: its witness.
+// If it only creates records, which could all be gone again when a late copy of it arrives, it
+// first stores a ticket to be the witness. That takes one of its kMaxOperations.
+class Transaction {
+ public:
+  explicit Transaction(Client client, Urgency urgency = Urgency::kNormal);
+
+  // A revision of zero expects the key to be absent.
+  template <class Record>
+  void expect(const Key<Record>& key, Revision revision) {
+    add_compare(key.text, revision);
+  }
+  template <class Record>
+  void put(const Key<Record>& key, const Record& record) {
+    add_put(key.text, record);
+  }
+  template <class Record>
+  void erase(const Key<Record>& key) {
+    add_erase(key.text);
+  }
+  // Adds all that `other` expects and changes.
+  void include(const Transaction& other);
+
+  // The commit's revision, or nothing if an expectation failed and it was not applied. A commit
+  // that gets no answer is sent again unchanged, and then looked for in its keys' history. Throws
+  // kUndecided if that history is gone, or cannot tell because the commit only erases; even then,
+  // it cannot be applied any more.
+  Task<std::optional<Revision>> commit();
+
+ private:
+  void add_compare(const std::string& key, Revision revision);
+  void add_put(const std::string& key, const google::protobuf::MessageLite& record);
+  void add_erase(const std::string& key);
+  void forget_change(const std::string& key);
+
+  std::optional<pb::Compare> find_witness() const;
+  Task<pb::Compare> take_ticket();
+  Task<> spoil(pb::Compare witness);
+  Task<std::optional<Revision>> find_in_history(pb::Compare witness);
+
+  Client client_;
+  Urgency urgency_;
+  uint64_t id_;
+  pb::CommitRequest request_;
+};
+
+}  // namespace millpond::meta

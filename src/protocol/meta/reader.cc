@@ -1,0 +1,75 @@
+#include "protocol/meta/client.h"
+#include "protocol/meta/mirror.h"
+#include "protocol/meta/retry.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::meta {
+namespace {
+
+constexpr size_t kParallelReads = 8;
+
+}  // namespace
+
+pb::KeyRange prefix_range(std::string prefix) {
+  pb::KeyRange range;
+  range.set_end(prefix + '\xff');  // keys are ASCII
+  range.set_begin(std::move(prefix));
+  return range;
+}
+
+Task<pb::ReadReply> Reader::read(pb::ReadRequest request) {
+  request.set_urgent(urgency_ == Urgency::kUrgent);
+  for (Retry retry(client_, urgency_);;) {
+    request.set_revision(revision_);
+    Result<pb::ReadReply> reply = co_await attempt(client_.store.read(request));
+    if (!reply) {
+      co_await retry.after(reply.error());
+      continue;
+    }
+    if (reply->results_size() != request.ranges_size()) {
+      throw Error(Code::kDamaged, "the metadata store answered a different read");
+    }
+    if (revision_ == 0) revision_ = reply->revision();
+    // An overlapping call may have fixed another revision meanwhile.
+    if (request.revision() != 0 || reply->revision() == revision_) co_return std::move(*reply);
+  }
+}
+
+Task<std::vector<std::optional<pb::Entry>>> Reader::get_entries(std::vector<std::string> keys) {
+  std::vector<pb::ReadRequest> requests(ceil_div(keys.size(), kMaxOperations));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    requests[i / kMaxOperations].add_ranges()->set_begin(std::move(keys[i]));
+  }
+  std::vector<Task<pb::ReadReply>> reads;
+  reads.reserve(requests.size());
+  for (pb::ReadRequest& request : requests) reads.push_back(read(std::move(request)));
+
+  std::vector<std::optional<pb::Entry>> entries;
+  entries.reserve(keys.size());
+  for (pb::ReadReply& reply : co_await gather(client_.env, std::move(reads), kParallelReads)) {
+    for (pb::RangeResult& result : *reply.mutable_results()) {
+      entries.emplace_back();
+      if (!result.entries().empty()) entries.back() = std::move(*result.mutable_entries(0));
+    }
+  }
+  co_return entries;
+}
+
+Task<std::vector<pb::Entry>> Reader::list_entries(std::string prefix) {
+  std::vector<pb::Entry> entries;
+  co_await scan_entries(std::move(prefix),
+                        [&](const pb::Entry& entry) { entries.push_back(entry); });
+  co_return entries;
+}
+
+Task<> Reader::scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit) {
+  if (client_.mirror != nullptr && Mirror::keeps(prefix)) {
+    co_return co_await client_.mirror->scan(*this, std::move(prefix), visit);
+  }
+  for (pb::KeyRange rest = prefix_range(std::move(prefix)); rest.begin() != rest.end();) {
+    const Page page = co_await read_page(*this, rest);
+    for (const pb::Entry& entry : page.entries) visit(entry);
+  }
+}
+
+}  // namespace millpond::meta

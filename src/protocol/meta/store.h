@@ -1,0 +1,34 @@
+// The metadata store: a linearizable, versioned map of bytes. Managers reach etcd through it, every
+// other role reaches a manager through it, and the simulator keeps it in memory.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/meta/store.pb.h"
+#include "runtime/io/task.h"
+
+namespace millpond::meta {
+
+// The most ranges in a read, and the most compares, or puts and erases, in a commit.
+inline constexpr int kMaxOperations = 120;
+
+// Each call makes one attempt, and returns or throws kUnavailable within seconds.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Throws kStale if the revision asked for is no longer kept.
+  virtual Task<pb::ReadReply> read(pb::ReadRequest request) = 0;
+  // After kUnavailable the commit may have been applied, or may be applied at any later time.
+  virtual Task<pb::CommitReply> commit(pb::CommitRequest request) = 0;
+
+  struct Member {
+    std::string address;
+    bool up = false;  // it votes, in a quorum
+  };
+  // Asks each of the servers behind the store, if it knows them. Throws nothing.
+  virtual Task<std::vector<Member>> members() { co_return {}; }
+};
+
+}  // namespace millpond::meta

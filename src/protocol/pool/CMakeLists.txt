@@ -1,0 +1,1 @@
+millpond_library(protocol_pool protocol_cluster)

@@ -1,0 +1,84 @@
+// The pool as maps and disks see it: immutable segments of tagged, checksummed blocks.
+#pragma once
+
+#include <compare>
+#include <vector>
+
+#include "runtime/base/bytes.h"
+#include "runtime/base/ids.h"
+#include "runtime/base/units.h"
+#include "runtime/io/task.h"
+
+namespace millpond::pool {
+
+inline constexpr uint32_t kMaxSegmentBlocks = 1024;
+
+struct SegmentId {
+  LayerId layer = 0;
+  uint32_t term = 0;
+  uint32_t counter = 0;
+
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+struct Address {
+  SegmentId segment;
+  GroupId group = 0;
+  uint32_t slot = 0;  // which block of the segment
+
+  Address operator+(uint64_t slots) const {
+    return {segment, group, slot + static_cast<uint32_t>(slots)};
+  }
+  auto operator<=>(const Address&) const = default;
+  // Whether a segment can have a run of `count` blocks from here.
+  bool can_start(uint32_t count) const {
+    return count > 0 && uint64_t{slot} + count <= kMaxSegmentBlocks;
+  }
+};
+
+struct StoredSegment {
+  SegmentId id;
+  GroupId group = 0;
+  uint32_t blocks = 0;
+
+  auto operator<=>(const StoredSegment&) const = default;
+};
+
+// A block's tag says what it is: for guest data, its block number on the disk; for a page of a map,
+// kPageTag plus its slot.
+inline constexpr uint64_t kPageTag = uint64_t{1} << 63;
+
+struct Block {
+  uint64_t tag = 0;
+  Bytes data;  // kBlockBytes
+};
+
+// Who is waiting for a transfer.
+enum class Purpose : uint8_t {
+  kGuest,    // a client: cached, and hedged
+  kPage,     // a client too, but the caller has a cache of its own
+  kDestage,  // the log
+  kUpkeep,   // nobody: cleaning and checking, which may use the pool's reserve
+};
+
+class BlockSource {
+ public:
+  virtual ~BlockSource() = default;
+
+  // `count` blocks of one segment, one piece each, checked against their checksums and against the
+  // tags from `tag` upward. Waits while a copy that may be good is out of reach. Throws kStale if
+  // no copy has the segment, as after cleaning, and kDamaged if every copy is bad.
+  virtual Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) = 0;
+};
+
+class SegmentSink {
+ public:
+  virtual ~SegmentSink() = default;
+
+  // Writes a new segment of 1 to kMaxSegmentBlocks blocks, and returns the address of the first
+  // once every copy is durable. Calls may overlap. Tries other groups while nodes fail or are too
+  // few, and throws kNoSpace if none has room.
+  virtual Task<Address> write(std::vector<Block> blocks) = 0;
+};
+
+}  // namespace millpond::pool

@@ -1,0 +1,37 @@
+#include "protocol/pool/seal.h"
+
+#include <algorithm>
+
+#include "runtime/base/checksum.h"
+
+namespace millpond::pool {
+
+Seal seal_of(Address address, uint64_t tag, ByteSpan data) {
+  const struct {
+    SegmentId segment;
+    uint64_t slot;
+    uint64_t tag;
+  } identity{address.segment, address.slot, tag};
+  return {std::bit_cast<std::array<uint32_t, 2>>(tag),
+          checksum(data, checksum(bytes_of(identity)))};
+}
+
+bool is_intact(Address address, const SealedBlock& block) {
+  return block.data.size() == kBlockBytes &&
+         seal_of(address, block.seal.tag(), block.data).checksum == block.seal.checksum;
+}
+
+uint64_t hash_of(Address address) {
+  const auto mix = [](uint64_t value) {
+    const __uint128_t product = __uint128_t{value} * 0x9e3779b97f4a7c15;
+    return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  };
+  const SegmentId& id = address.segment;
+  return mix(mix(mix(id.layer) + (uint64_t{id.term} << 32 | id.counter)) + address.slot);
+}
+
+bool is_complete(const SealedBlocks& blocks) {
+  return std::ranges::none_of(blocks, [](const SealedBlock& block) { return block.data.empty(); });
+}
+
+}  // namespace millpond::pool

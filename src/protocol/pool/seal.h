@@ -1,0 +1,37 @@
+// The checksum that binds a block to its place and its tag. The writer of a segment computes it; it
+// is stored and sent unchanged, so the reader's check covers every disk, wire and cache between.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/pool/blocks.h"
+
+namespace millpond::pool {
+
+struct Seal {
+  std::array<uint32_t, 2> tag_halves{};  // so that a Seal needs no padding
+  uint32_t checksum = 0;
+
+  uint64_t tag() const { return std::bit_cast<uint64_t>(tag_halves); }
+};
+static_assert(sizeof(Seal) == 12);
+
+struct SealedBlock {
+  Seal seal;
+  Bytes data;  // empty if no good copy of the block has been found
+};
+
+// Consecutive slots of one segment.
+using SealedBlocks = std::vector<SealedBlock>;
+
+// Neither depends on the group.
+Seal seal_of(Address address, uint64_t tag, ByteSpan data);
+bool is_intact(Address address, const SealedBlock& block);
+
+// Of the segment and slot, and the same in every process.
+uint64_t hash_of(Address address);
+
+bool is_complete(const SealedBlocks& blocks);
+
+}  // namespace millpond::pool

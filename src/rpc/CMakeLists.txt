@@ -1,1 +1,0 @@
-millpond_library(rpc io absl::cleanup protobuf::libprotobuf)

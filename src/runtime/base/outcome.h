@@ -1,0 +1,12 @@
+// A plain error tells an operator that a command changed nothing. This marks those that cannot.
+#pragma once
+
+#include "runtime/base/error.h"
+
+namespace millpond {
+
+// `error`, with its code, saying once that its command may have been carried out.
+Error left_open(const Error& error);
+bool is_left_open(const Error& error);
+
+}  // namespace millpond

@@ -1,0 +1,24 @@
+#include "runtime/base/wording.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "runtime/base/units.h"
+
+namespace millpond {
+
+std::string human_size(uint64_t bytes) {
+  if (bytes < kKiB) return fmt::format("{} B", bytes);
+  size_t power = 0;
+  double value = static_cast<double>(bytes) / kKiB;
+  for (; value >= 1023.5; value /= kKiB) ++power;
+  const int decimals = value < 99.95 && value != std::floor(value) ? 1 : 0;
+  return fmt::format("{:.{}f} {}iB", value, decimals, kSizePrefixes[power]);
+}
+
+std::string count_text(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+}  // namespace millpond

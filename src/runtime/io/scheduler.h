@@ -1,0 +1,115 @@
+// The ready queue and the timers of one event loop. Everything here belongs to that loop's thread.
+//
+// A coroutine is only ever resumed from Scheduler::run, never from inside the call that wakes it,
+// so code between two suspensions runs undisturbed.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <coroutine>
+#include <optional>
+
+#include "runtime/base/units.h"
+
+namespace millpond {
+
+class Scheduler;
+
+// A place in a circular list, which it leaves when destroyed. A list is a Link of its own.
+class Link {
+ public:
+  Link() = default;
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link() { unlink(); }
+
+  bool alone() const { return next_ == this; }
+  Link& front() const { return *next_; }
+  void push_back(Link& link) {
+    link.unlink();
+    link.previous_ = previous_;
+    link.next_ = this;
+    previous_ = previous_->next_ = &link;
+  }
+  void unlink() {
+    previous_->next_ = next_;
+    next_->previous_ = previous_;
+    previous_ = next_ = this;
+  }
+
+ private:
+  Link* previous_ = this;
+  Link* next_ = this;
+};
+
+// A suspended coroutine. It lives in that coroutine's frame, so destroying the frame withdraws it.
+// Awaiting it gives true if it was woken, and false if its deadline passed.
+class [[nodiscard]] Waiter : private Link {
+ public:
+  Waiter(Link* queue, Time deadline) : queue_(queue), deadline_(deadline) {}
+  ~Waiter() { disarm(); }
+
+  static bool await_ready() { return false; }
+  template <class P>
+  void await_suspend(std::coroutine_handle<P> handle) {
+    suspend(handle, *handle.promise().scheduler);
+  }
+  bool await_resume() const { return !expired_; }
+
+ private:
+  friend class Scheduler;
+  friend class Condition;
+
+  void suspend(std::coroutine_handle<> handle, Scheduler& scheduler);
+  void wake();
+  void disarm();
+
+  Link* queue_;
+  Time deadline_;
+  bool expired_ = false;
+  std::coroutine_handle<> handle_;
+  Scheduler* scheduler_ = nullptr;
+  uint64_t timer_ = 0;  // its number in the scheduler, or zero
+};
+
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  virtual Time now() const = 0;
+
+  Waiter sleep_until(Time deadline) { return {nullptr, deadline}; }
+  Waiter sleep(Duration duration) { return sleep_until(now() + duration); }
+  // Lets the coroutines that are ready run first. It does not poll for I/O: sleep(0ns) does.
+  Waiter yield() { return {&ready_, kNever}; }
+
+  // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
+  void run();
+  bool has_ready() const { return !ready_.alone(); }
+  Time next_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
+
+ private:
+  friend class Waiter;
+
+  Link ready_;
+  // By deadline, and then in the order that they were set.
+  absl::btree_map<std::pair<Time, uint64_t>, Waiter*> timers_;
+  uint64_t timers_set_ = 0;
+};
+
+// Lets coroutines wait for a change of state. Wait in a loop that tests the state.
+class Condition {
+ public:
+  Waiter wait() { return {&waiters_, kNever}; }
+  Waiter wait_until(Time deadline) { return {&waiters_, deadline}; }
+
+  void notify_all() {
+    while (!waiters_.alone()) static_cast<Waiter&>(waiters_.front()).wake();
+  }
+  bool has_waiters() const { return !waiters_.alone(); }
+
+ private:
+  Link waiters_;
+};
+
+}  // namespace millpond

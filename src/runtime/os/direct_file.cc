@@ -1,0 +1,160 @@
+#include "runtime/os/direct_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "runtime/os/files.h"
+#include "runtime/os/write_buffers.h"
+
+namespace millpond::os {
+
+namespace {
+
+// The kernel lets go of a killed process's files a moment after the process is gone.
+constexpr Duration kLockPatience = 2s;
+
+struct Opened {
+  Descriptor fd;
+  uint64_t size = 0;
+};
+
+void create_if_missing(const std::string& path, uint64_t size) {
+  if (access(path.c_str(), F_OK) == 0 || errno != ENOENT) return;
+  // A misspelt device must not become a file in memory.
+  if (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) {
+    throw Error(Code::kNotFound, "there is no device {}", path);
+  }
+  try {
+    create_sparse_file(path, size);
+  } catch (const Error& error) {
+    if (error.code() != Code::kExists) throw;
+  }
+}
+
+Opened open_alone(const std::string& path, uint64_t size_if_new) {
+  create_if_missing(path, size_if_new);
+  struct stat status{};
+  must(stat(path.c_str(), &status), "examine", path);
+  const bool is_device = S_ISBLK(status.st_mode);
+  if (!is_device && !S_ISREG(status.st_mode)) {
+    throw Error(Code::kInvalid, "{} is neither a file nor a block device", path);
+  }
+  // O_EXCL refuses a device that is mounted or claimed.
+  const int flags = O_RDWR | O_CLOEXEC | (is_device ? O_EXCL : 0);
+  Descriptor fd(must(::open(path.c_str(), flags), "open", path));
+  if (!is_device && !lock_if_free(fd, path)) {
+    throw Error(Code::kBusy, "{} is in use by another process", path);
+  }
+  if (fcntl(fd.get(), F_SETFL, O_DIRECT) != 0) {
+    spdlog::warn("{} is on a file system without direct I/O: using the page cache", path);
+  }
+  // What a killed process left in the device's cache must be durable before anyone relies on it.
+  must(fdatasync(fd.get()), "sync", path);
+  // Pages that could not be written stay in the page cache, as if they had been.
+  posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (!is_device) sync_parent(path);
+  const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
+  return {std::move(fd), round_down(size, kBlockBytes)};
+}
+
+class DirectFile final : public File {
+ public:
+  DirectFile(Loop& loop, std::string path, Opened opened)
+      : loop_(loop),
+        path_(std::move(path)),
+        fd_(std::make_shared<Descriptor>(std::move(opened.fd))),
+        size_(opened.size) {}
+
+  uint64_t size() const override { return size_; }
+
+  Task<Bytes> read(uint64_t offset, size_t size) override {
+    check_range("read", offset, size);
+    Bytes bytes = Bytes::allocate_aligned(size);
+    co_await transfer("read", {FileCall::Kind::kRead, fd_, offset, bytes});
+    co_return bytes;
+  }
+
+  Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
+    check_range("write", offset, bytes.size());
+    CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0);
+    const auto kind = durability == Durability::kOnReturn ? FileCall::Kind::kDurableWrite
+                                                          : FileCall::Kind::kWrite;
+    co_await transfer("write", {kind, fd_, offset, std::move(bytes)});
+  }
+
+  Bytes write_buffer(size_t size) override { return buffers_.take(size); }
+
+  Task<> sync() override {
+    const ssize_t result =
+        co_await loop_.driver().perform({.kind = FileCall::Kind::kSync, .fd = fd_});
+    if (result < 0) throw failed(-result, "sync");
+  }
+
+  // On a block device, punching a hole zeroes the range, and only if the device can do that without
+  // writing.
+  Task<> discard(uint64_t offset, uint64_t size) override {
+    check_range("discard", offset, size);
+    if (size == 0) co_return;
+    const auto error = std::make_shared<int>(0);
+    co_await loop_.blocking().run([fd = fd_, offset, size, error] {
+      if (fallocate(fd->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
+        *error = errno;
+      }
+    });
+    if (*error != 0 && *error != EOPNOTSUPP) throw failed(*error, "discard in");
+  }
+
+ private:
+  void check_range(std::string_view action, uint64_t offset, uint64_t size) const {
+    CHECK(offset % kBlockBytes == 0 && size % kBlockBytes == 0);
+    if (offset <= size_ && size <= size_ - offset) return;
+    throw Error(Code::kIo, "cannot {} {} bytes at {}: {} ends at {}", action, size, offset, path_,
+                size_);
+  }
+
+  Task<> transfer(std::string_view action, FileCall call) {
+    while (!call.buffer.empty()) {
+      const ssize_t result = co_await loop_.driver().perform(call);
+      // io_uring passes on the EAGAIN of a busy device, where a system call would have waited.
+      if (result == -EINTR || result == -EAGAIN) {
+        co_await loop_.sleep(1ms);
+        continue;
+      }
+      if (result < 0) throw failed(-result, action);
+      if (result == 0) throw Error(Code::kIo, "cannot {} {}: it has shrunk", action, path_);
+      call.offset += result;
+      call.buffer = call.buffer.slice(result);
+    }
+  }
+
+  Error failed(ssize_t number, std::string_view action) const {
+    const Error error = failure(static_cast<int>(number), action, path_);
+    return {error.code() == Code::kNoSpace ? Code::kNoSpace : Code::kIo, "{}", error.what()};
+  }
+
+  Loop& loop_;
+  std::string path_;
+  // Shared with the calls in flight, so the lock is held until the last write has landed.
+  std::shared_ptr<const Descriptor> fd_;
+  uint64_t size_;
+  WriteBuffers buffers_;
+};
+
+}  // namespace
+
+Task<std::unique_ptr<File>> open_direct(Loop& loop, std::string path, uint64_t size_if_new) {
+  const Time deadline = loop.now() + kLockPatience;
+  const auto opened = std::make_shared<Opened>();
+  while (true) {
+    const Result<> result = co_await attempt(loop.blocking().run(
+        [opened, path, size_if_new] { *opened = open_alone(path, size_if_new); }));
+    if (result) co_return std::make_unique<DirectFile>(loop, std::move(path), std::move(*opened));
+    if (result.error().code() != Code::kBusy || loop.now() >= deadline) throw Error(result.error());
+    co_await loop.sleep(20ms);
+  }
+}
+
+}  // namespace millpond::os

@@ -1,0 +1,37 @@
+// The heap of a process whose caches fill while guests wait.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "runtime/io/task_group.h"
+#include "runtime/os/workers.h"
+
+namespace millpond::os {
+
+// The first touch of a page costs microseconds, and many times that if a hypervisor must find
+// memory for it. So the main thread's heap grows in large steps, and a worker touches each step
+// ahead of the loop. Belongs to the main thread, since only its allocations move the program break.
+class Heap {
+ public:
+  explicit Heap(Scheduler& scheduler);
+  ~Heap() { stopping_ = true; }
+
+  // Called once for each turn of the loop.
+  void watch();
+  // For the loop to collect from.
+  Workers& workers() { return workers_; }
+
+ private:
+  Task<> touch_top();
+  void touch(uint8_t* from, const uint8_t* to) const;
+
+  uint8_t* const small_until_;  // a heap that stays below this is left alone
+  uint8_t* touched_until_;
+  std::atomic<bool> stopping_ = false;
+  // Of its own, since on a busy machine a step can take long.
+  Workers workers_{"heap", 1, Workers::Priority::kBackground};
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::os

@@ -1,0 +1,50 @@
+// The production Env: one thread's event loop.
+#pragma once
+
+#include <array>
+
+#include "runtime/io/task_group.h"
+#include "runtime/os/driver.h"
+#include "runtime/os/os.h"
+#include "runtime/os/workers.h"
+
+namespace millpond::os {
+
+class Loop final : public Env {
+ public:
+  explicit Loop(Backend backend);
+
+  static Loop& of(Env& env) { return dynamic_cast<Loop&>(env); }
+
+  // Runs until `main` ends, and rethrows what it throws; or cancels it when `stop` is rung.
+  void drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop = nullptr);
+
+  Backend backend() const { return backend_; }
+  Driver& driver() { return *driver_; }
+  // For system calls that wait. Unlike offloaded work, they do not queue behind computation.
+  Workers& blocking() { return blocking_; }
+  // For looking up names, so that a name server that is down holds up no file.
+  Workers& resolvers() { return resolvers_; }
+
+  Time now() const override;
+  uint64_t random() override;
+  int64_t unix_seconds() const override;
+  Task<std::unique_ptr<Stream>> connect(std::string address) override;
+  std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
+  Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
+  Task<> offload(std::function<void()> work) override;
+  Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
+
+ private:
+  Task<> collect_from(Workers& workers);
+
+  Backend backend_;
+  std::array<uint64_t, 128> entropy_{};
+  size_t entropy_left_ = 0;
+  Workers background_;
+  Workers blocking_;
+  Workers resolvers_;
+  std::unique_ptr<Driver> driver_;
+};
+
+}  // namespace millpond::os

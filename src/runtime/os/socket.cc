@@ -1,0 +1,140 @@
+#include "runtime/os/socket.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/os/endpoint.h"
+#include "runtime/os/loop.h"
+#include "runtime/os/silence.h"
+
+namespace millpond::os {
+
+namespace {
+
+// Worth another try, and no news about the connection.
+bool is_transient(ssize_t result) {
+  return result == -EAGAIN || result == -EINTR || result == -ENOBUFS || result == -ENOMEM ||
+         result == -ECANCELED;
+}
+
+}  // namespace
+
+class Socket::Handle final : public Stream {
+ public:
+  Handle(Loop& loop, Descriptor fd, Route route)
+      : loop_(loop), socket_(loop.driver().adopt(std::move(fd))), route_(route), watcher_(loop) {
+    if (route != Route::kUnix) watcher_.spawn(close_once_silent());
+  }
+  ~Handle() override { close(); }
+
+  Task<Bytes> read_some(size_t least, size_t most) override { return read(socket_, least, most); }
+
+  void write(Bytes bytes) override {
+    if (socket_->output_ended_) return;
+    socket_->outbox_.push(std::move(bytes));
+    socket_->schedule();
+  }
+
+  size_t backlog() const override { return socket_->output_ended_ ? 0 : socket_->outbox_.size(); }
+  Task<> drain(size_t limit) override { return drain(socket_, limit); }
+  Task<> hung_up() override { return await_hang_up(loop_.driver(), socket_); }
+
+  void pace(uint64_t bytes_per_second) override {
+    setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, sizeof bytes_per_second);
+  }
+
+  void close() override {
+    Socket& socket = *socket_;
+    if (std::exchange(socket.closed_, true)) return;
+    socket.input_ended_ = socket.output_ended_ = true;
+    // This also completes whatever the kernel has in flight on the socket.
+    ::shutdown(socket.fd(), SHUT_RDWR);
+    socket.arrived_.notify_all();
+    socket.drained_.notify_all();
+  }
+
+  bool lost_peer() const override {
+    const int error = socket_->error_;
+    return error != 0 && error != ECONNRESET && error != EPIPE;
+  }
+  bool is_local() const override { return route_ != Route::kRemoteTcp; }
+  int fd() const { return socket_->fd(); }
+
+ private:
+  // These hold the socket, so that the stream may be destroyed while they wait.
+  static Task<Bytes> read(std::shared_ptr<Socket> socket, size_t least, size_t most) {
+    Inbox& inbox = socket->inbox_;
+    inbox.expect(least);
+    const absl::Cleanup leave = [&] { inbox.expect(0); };
+    socket->schedule();
+    while (!inbox.satisfied() && !socket->input_ended_) co_await socket->arrived_.wait();
+    if (inbox.satisfied() && !socket->closed_) co_return inbox.take(least, most);
+    if (socket->error_ == 0) throw Error(Code::kUnavailable, "the connection was closed");
+    throw failure(socket->error_, "read from", "the connection", Code::kUnavailable);
+  }
+
+  static Task<> drain(std::shared_ptr<Socket> socket, size_t limit) {
+    while (socket->outbox_.size() > limit && !socket->output_ended_) {
+      co_await socket->drained_.wait();
+    }
+  }
+
+  static Task<> await_hang_up(Driver& driver, std::shared_ptr<Socket> socket) {
+    const Descriptor proxy = make_proxy(socket->fd(), POLLHUP);
+    co_await driver.wait_ready(proxy.get(), POLLIN);
+  }
+
+  Task<> close_once_silent() {
+    co_await until_silent(loop_, fd());
+    const Endpoint far = Endpoint::far_end(fd());
+    if (far.is_tcp()) spdlog::warn("closing a connection: {} has fallen silent", far.host());
+    socket_->error_ = ETIMEDOUT;
+    close();
+  }
+
+  Loop& loop_;
+  std::shared_ptr<Socket> socket_;
+  Route route_;
+  TaskGroup watcher_;
+};
+
+std::unique_ptr<Stream> Socket::stream(Loop& loop, Descriptor fd, Route route) {
+  return std::make_unique<Handle>(loop, std::move(fd), route);
+}
+
+int Socket::fd_of(const Stream& stream) {
+  const auto* handle = dynamic_cast<const Handle*>(&stream);
+  return handle == nullptr ? -1 : handle->fd();
+}
+
+void Socket::on_received(ssize_t result) {
+  if (result <= 0 && !is_transient(result) && !std::exchange(input_ended_, true)) {
+    error_ = static_cast<int>(-result);
+  }
+  if (input_ended_ || inbox_.satisfied()) arrived_.notify_all();
+  schedule();
+}
+
+void Socket::on_sent(ssize_t result) {
+  if (result < 0 && !is_transient(result)) output_ended_ = true;
+  outbox_.pop(output_ended_ ? outbox_.size() : std::max<ssize_t>(result, 0));
+  drained_.notify_all();
+  if (wants_to_send()) schedule();
+}
+
+void Socket::Agenda::serve() {
+  // Serving one socket may reuse memory that was lent to another, or schedule it again.
+  Link due;
+  while (!empty()) {
+    static_cast<Socket&>(sockets_.front()).inbox_.keep();
+    due.push_back(sockets_.front());
+  }
+  while (!due.alone()) {
+    auto& socket = static_cast<Socket&>(due.front());
+    socket.unlink();
+    if (!socket.closed_) socket.serve();
+  }
+}
+
+}  // namespace millpond::os

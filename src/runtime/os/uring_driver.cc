@@ -1,0 +1,180 @@
+// The driver for io_uring: each turn of the loop makes one system call, which carries its sends,
+// receives, file operations and timeout.
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/os/driver.h"
+#include "runtime/os/ring.h"
+
+namespace millpond::os {
+
+namespace {
+
+// Small messages arrive through one standing (multishot) receive, into the ring's buffers. A large
+// read withdraws it, so that the kernel fills the reader's own buffer; so does a full inbox.
+class UringSocket final : public Socket, public std::enable_shared_from_this<UringSocket> {
+ public:
+  UringSocket(Descriptor fd, Agenda& agenda, Ring& ring)
+      : Socket(std::move(fd), agenda), ring_(ring) {}
+
+ private:
+  enum class Receive : uint8_t { kNone, kStanding, kWithdrawing, kOnce, kDirect };
+
+  // After a large read, this many small ones must follow before a standing receive is worth the
+  // risk that it swallows the next large one.
+  static constexpr uint8_t kSmallReadsToSettle = 16;
+
+  template <void (UringSocket::*kHandler)(int, uint32_t)>
+  struct Slot final : Ring::Operation {
+    void complete(int result, uint32_t flags) override {
+      const auto keep_alive = (flags & IORING_CQE_F_MORE) != 0 ? socket : std::move(socket);
+      ((*keep_alive).*kHandler)(result, flags);
+    }
+    std::shared_ptr<UringSocket> socket;  // set while in flight
+  };
+
+  void serve() override {
+    if (wants_to_send() && !sender_.socket) start_send();
+    if (receive_ == Receive::kStanding && (!wants_to_receive() || inbox_.wants_bulk())) {
+      receive_ = Receive::kWithdrawing;
+      ring_.cancel(receiver_);
+    }
+    if (receive_ == Receive::kNone && wants_to_receive()) start_receive();
+  }
+
+  void start_send() {
+    sender_.socket = shared_from_this();
+    ring_.start(sender_, [this](io_uring_sqe* entry) {
+      io_uring_prep_sendmsg(entry, fd(), &outbox_.offer(), MSG_NOSIGNAL);
+    });
+  }
+
+  void start_receive() {
+    receiver_.socket = shared_from_this();
+    ring_.start(receiver_, [this](io_uring_sqe* entry) {
+      if (inbox_.wants_bulk()) {
+        receive_ = Receive::kDirect;
+        unsettled_ = kSmallReadsToSettle;
+        const std::span<uint8_t> gap = inbox_.open_gap();
+        io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
+        return;
+      }
+      if (unsettled_ > 0) {
+        receive_ = Receive::kOnce;
+        --unsettled_;
+        io_uring_prep_recv(entry, fd(), nullptr, 0, 0);
+      } else {
+        receive_ = Receive::kStanding;
+        io_uring_prep_recv_multishot(entry, fd(), nullptr, 0, 0);
+      }
+      Ring::select_buffer(entry);
+    });
+  }
+
+  void finish_send(int result, uint32_t /*flags*/) { on_sent(result); }
+
+  void finish_receive(int result, uint32_t flags) {
+    if (receive_ == Receive::kDirect) inbox_.close_gap(std::max(result, 0));
+    if (const ByteSpan bytes = ring_.borrow(result, flags); !bytes.empty()) inbox_.lend(bytes);
+    if ((flags & IORING_CQE_F_MORE) == 0) receive_ = Receive::kNone;
+    // A cancellation can miss a receive that is running, so each delivery earns another.
+    if (receive_ == Receive::kWithdrawing) receive_ = Receive::kStanding;
+    on_received(result);
+  }
+
+  Ring& ring_;
+  Slot<&UringSocket::finish_send> sender_;
+  Slot<&UringSocket::finish_receive> receiver_;
+  Receive receive_ = Receive::kNone;
+  uint8_t unsettled_ = 0;
+};
+
+// An operation that a coroutine waits for. It keeps itself alive until the kernel is done with it.
+struct Awaited final : Ring::Operation {
+  static std::shared_ptr<Awaited> make() {
+    auto awaited = std::make_shared<Awaited>();
+    awaited->self = awaited;
+    return awaited;
+  }
+
+  void complete(int outcome, uint32_t /*flags*/) override {
+    const std::shared_ptr<Awaited> last_use = std::move(self);
+    result = outcome;
+    completed.notify_all();
+  }
+
+  std::shared_ptr<Awaited> self;
+  FileCall call{};
+  int result = 0;
+  Condition completed;
+};
+
+void prepare_file_call(io_uring_sqe* entry, FileCall& call) {
+  // Pinning and mapping the pages of a larger transfer would hold up the loop.
+  constexpr size_t kMaxInlineBytes = kMiB;
+  const int fd = call.fd->get();
+  const size_t size = std::min<size_t>(call.buffer.size(), kGiB);
+  switch (call.kind) {
+    case FileCall::Kind::kRead:
+      io_uring_prep_read(entry, fd, call.buffer.mutable_data(), size, call.offset);
+      break;
+    case FileCall::Kind::kWrite:
+    case FileCall::Kind::kDurableWrite:
+      io_uring_prep_write(entry, fd, call.buffer.data(), size, call.offset);
+      if (call.kind == FileCall::Kind::kDurableWrite) entry->rw_flags = RWF_DSYNC;
+      break;
+    case FileCall::Kind::kSync:
+      io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
+      break;
+  }
+  if (size > kMaxInlineBytes) entry->flags |= IOSQE_ASYNC;
+}
+
+class UringDriver final : public Driver {
+ public:
+  explicit UringDriver(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void turn(Time deadline) override {
+    // The kernel holds back a submission's disk requests until it has made all of its sends.
+    if (std::exchange(files_waiting_, false) && !agenda_.empty()) ring_.submit();
+    agenda_.serve();
+    ring_.take_back_buffers();
+    ring_.enter(deadline == kNever ? std::nullopt : std::optional(deadline - scheduler_.now()));
+  }
+
+  std::shared_ptr<Socket> adopt(Descriptor fd) override {
+    return std::make_shared<UringSocket>(std::move(fd), agenda_, ring_);
+  }
+
+  Task<> wait_for_hint(int fd, int events) override {
+    const auto poll = Awaited::make();
+    ring_.start(*poll, [&](io_uring_sqe* entry) { io_uring_prep_poll_add(entry, fd, events); });
+    const absl::Cleanup withdraw = [&] {
+      if (poll->self) ring_.cancel(*poll);
+    };
+    co_await poll->completed.wait();
+  }
+
+  Task<ssize_t> perform(FileCall call) override {
+    const auto operation = Awaited::make();
+    operation->call = std::move(call);
+    files_waiting_ = true;
+    ring_.start(*operation,
+                [&](io_uring_sqe* entry) { prepare_file_call(entry, operation->call); });
+    co_await operation->completed.wait();
+    co_return operation->result;
+  }
+
+ private:
+  const Scheduler& scheduler_;
+  Socket::Agenda agenda_;
+  Ring ring_;
+  bool files_waiting_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler) {
+  return std::make_unique<UringDriver>(scheduler);
+}
+
+}  // namespace millpond::os

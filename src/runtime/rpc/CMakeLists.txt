@@ -1,0 +1,1 @@
+millpond_library(runtime_rpc runtime_io absl::cleanup protobuf::libprotobuf)

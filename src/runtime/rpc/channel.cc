@@ -1,0 +1,198 @@
+#include "runtime/rpc/channel.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::rpc {
+
+namespace {
+
+// A handler counts as its request, or as the least cost: 2,048 of them run at once at most.
+constexpr size_t kHandlingBytes = 128 * kMiB;
+constexpr size_t kLeastHandlerCost = 64 * kKiB;
+
+// Above the first, calls wait. Notices cannot, so above the second the peer is given up.
+constexpr size_t kBacklogBytes = 32 * kMiB;
+constexpr size_t kHopelessBacklogBytes = 512 * kMiB;
+
+// A ping tells a slow handler from a peer that has gone, which TCP would take minutes to do.
+constexpr Duration kPingAfter = 1s;
+constexpr Duration kPongWithin = 3s;
+
+Error broken() { return {Code::kUnavailable, "the connection was lost"}; }
+
+Error decode_failure(const FrameHeader& header, const Bytes& message) {
+  return {static_cast<Code>(header.subject), "{}", message.text()};
+}
+
+}  // namespace
+
+// A call that awaits its answer. It lives in the caller's frame, so cancellation withdraws it.
+struct Channel::Call {
+  explicit Call(std::shared_ptr<Channel> on) : channel(std::move(on)) {
+    do {
+      id = ++channel->last_call_;
+    } while (!channel->calls_.emplace(id, this).second);
+  }
+  ~Call() { channel->calls_.erase(id); }
+
+  std::shared_ptr<Channel> channel;
+  uint32_t id;
+  std::optional<Result<Bytes>> result;
+  Condition settled;
+};
+
+Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout) {
+  if (total_size(request) > kMaxMessageBytes) throw Error(Code::kInvalid, "a request is too large");
+  Call call(shared_from_this());
+  Time now = env_.now();
+  const Time deadline = now + std::min(timeout, kNever - now);
+  unanswered_since_ = std::min(unanswered_since_, now);
+  check_silence(now);
+  while (open_ && backlog() > kBacklogBytes) {
+    probe("rpc.call_waited_for_backlog");
+    co_await with_timeout(env_, deadline - now, stream_->drain(kBacklogBytes));
+    now = env_.now();
+  }
+  if (!open_) throw broken();
+
+  send(Kind::kCall, method, call.id, std::move(request));
+  while (!call.result && !co_await call.settled.wait_until(std::min(deadline, now + kPingAfter))) {
+    now = env_.now();
+    unanswered_since_ = std::min(unanswered_since_, now);
+    check_silence(now);
+    if (!call.result && now >= deadline) {
+      throw Error(Code::kUnavailable, "no answer within {} ms", timeout / 1ms);
+    }
+  }
+  co_return unwrap(std::move(*call.result));
+}
+
+void Channel::check_silence(Time now) {
+  if (pinged_at_ == kNever && now - unanswered_since_ >= kPingAfter) {
+    pinged_at_ = now;
+    send(Kind::kPing, 0, 0, {});
+  } else if (now - pinged_at_ >= kPongWithin) {
+    probe("rpc.silent_peer_dropped");
+    close();
+  }
+}
+
+void Channel::notify_bytes(uint16_t notice, Rope message) {
+  if (backlog() > kHopelessBacklogBytes) close();
+  send(Kind::kNotice, notice, 0, std::move(message));
+}
+
+void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body) {
+  if (!open_) return;
+  const size_t size = total_size(body);
+  CHECK(size <= kMaxMessageBytes);
+  stream_->write(encode_header(
+      {.kind = kind, .subject = subject, .call = call, .size = static_cast<uint32_t>(size)}));
+  for (Bytes& piece : body) {
+    if (!piece.empty()) stream_->write(std::move(piece));
+  }
+}
+
+void Channel::send_failure(uint32_t call, const Error& error) {
+  send(Kind::kFailure, std::to_underlying(error.code()), call, {Bytes::copy(error.what())});
+}
+
+void Channel::close() {
+  if (!std::exchange(open_, false)) return;
+  stream_->close();
+  for (const auto& [id, call] : calls_) settle(id, std::unexpected(broken()));
+  handler_ended_.notify_all();
+  ended_.notify_all();
+}
+
+Task<> Channel::closed() {
+  const std::shared_ptr<Channel> self = shared_from_this();
+  while (open_) co_await ended_.wait();
+}
+
+Task<> Channel::run(std::shared_ptr<Channel> channel) {
+  const absl::Cleanup close_at_end = [&] { channel->close(); };
+  const Result<> result = co_await attempt(channel->receive());
+  if (!result && result.error().code() != Code::kUnavailable) {
+    spdlog::warn("closed a connection: {}", result.error().what());
+  }
+}
+
+Task<> Channel::receive() {
+  const std::shared_ptr<Connection> self = shared_from_this();
+  while (open_) {
+    const FrameHeader header = decode_header(co_await stream_->read(sizeof(FrameHeader)));
+    unanswered_since_ = pinged_at_ = kNever;
+    Bytes body;
+    if (header.size != 0) body = co_await stream_->read(header.size);
+    if (header.kind == Kind::kCall || header.kind == Kind::kPing) {
+      while (open_ && handling_ >= kHandlingBytes) co_await handler_ended_.wait();
+      if (backlog() > kBacklogBytes) co_await stream_->drain(kBacklogBytes);
+    }
+    // Whoever closed the channel may have destroyed the router since.
+    if (open_) dispatch(header, std::move(body), self);
+  }
+}
+
+void Channel::dispatch(const FrameHeader& header, Bytes body,
+                       const std::shared_ptr<Connection>& self) {
+  switch (header.kind) {
+    case Kind::kCall:
+      return start_handler(header, std::move(body));
+    case Kind::kReply:
+      return settle(header.call, std::move(body));
+    case Kind::kFailure:
+      return settle(header.call, std::unexpected(decode_failure(header, body)));
+    case Kind::kNotice:
+      // A newer peer may send notices that this build does not know.
+      if (router_ == nullptr) return;
+      if (const auto it = router_->notices.find(header.subject); it != router_->notices.end()) {
+        it->second(self, std::move(body));
+      }
+      return;
+    case Kind::kPing:
+      return send(Kind::kPong, 0, 0, {});
+    case Kind::kPong:
+      return;
+  }
+  throw Error(Code::kDamaged, "a frame is of unknown kind {}", std::to_underlying(header.kind));
+}
+
+void Channel::settle(uint32_t call, Result<Bytes> result) {
+  const auto it = calls_.find(call);
+  if (it == calls_.end() || it->second->result) return;
+  it->second->result.emplace(std::move(result));
+  it->second->settled.notify_all();
+}
+
+void Channel::start_handler(const FrameHeader& header, Bytes request) {
+  try {
+    if (router_ == nullptr || !router_->calls.contains(header.subject)) {
+      throw Error(Code::kInvalid, "method {:#06x} is not served here", header.subject);
+    }
+    const size_t cost = std::max(request.size(), kLeastHandlerCost);
+    Task<Rope> handler = router_->calls.at(header.subject)(std::move(request));
+    handling_ += cost;
+    handlers_.spawn(answer(shared_from_this(), header.call, cost, std::move(handler)));
+  } catch (const Error& error) {
+    send_failure(header.call, error);
+  }
+}
+
+Task<> Channel::answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
+                       Task<Rope> handler) {
+  try {
+    Rope reply = co_await handler;
+    if (total_size(reply) > kMaxMessageBytes) throw Error(Code::kInvalid, "a reply is too large");
+    channel->send(Kind::kReply, 0, call, std::move(reply));
+  } catch (const Error& error) {
+    channel->send_failure(call, error);
+  }
+  channel->handling_ -= cost;
+  channel->handler_ended_.notify_all();
+}
+
+}  // namespace millpond::rpc

@@ -1,0 +1,65 @@
+// The one implementation of Connection: frames over a Stream, on that stream's thread. Private to
+// src/runtime/rpc.
+//
+// Memory is bounded in both directions. It stops reading calls while too many are being handled or
+// the peer is not taking the replies, and calls wait while the peer is not reading them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/connection.h"
+#include "runtime/rpc/frame.h"
+
+namespace millpond::rpc {
+
+class Channel final : public Connection, public std::enable_shared_from_this<Channel> {
+ public:
+  // Calls that arrive are handled in `handlers`. `router` may be null.
+  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers)
+      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers) {}
+
+  // Reads and dispatches until the channel closes. Cancelling it closes the channel.
+  static Task<> run(std::shared_ptr<Channel> channel);
+
+  Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
+  void notify_bytes(uint16_t notice, Rope message) override;
+  size_t backlog() const override { return stream_->backlog(); }
+  bool is_open() const override { return open_; }
+  void close() override;
+  Task<> closed() override;
+
+ private:
+  struct Call;
+
+  Task<> receive();
+  void dispatch(const FrameHeader& header, Bytes body, const std::shared_ptr<Connection>& self);
+  void start_handler(const FrameHeader& header, Bytes request);
+  static Task<> answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
+                       Task<Rope> handler);
+  void settle(uint32_t call, Result<Bytes> result);
+
+  void send(Kind kind, uint16_t subject, uint32_t call, Rope body);
+  void send_failure(uint32_t call, const Error& error);
+  void check_silence(Time now);
+
+  Env& env_;
+  std::unique_ptr<Stream> stream_;
+  const Router* router_;
+  TaskGroup& handlers_;
+  bool open_ = true;
+  Condition ended_;
+
+  absl::btree_map<uint32_t, Call*> calls_;
+  uint32_t last_call_ = 0;
+  Time unanswered_since_ = kNever;  // the first call after the last frame that arrived
+  Time pinged_at_ = kNever;
+
+  size_t handling_ = 0;  // what the running handlers cost, in bytes
+  Condition handler_ended_;
+};
+
+}  // namespace millpond::rpc

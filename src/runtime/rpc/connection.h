@@ -1,0 +1,80 @@
+// One authenticated connection between two processes. Either end may call the other.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "runtime/io/env.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::rpc {
+
+class Connection;
+
+// The handlers of one service. It outlives the connections that use it.
+class Router {
+ public:
+  // `handler(Received<Request>) -> Task<Sent<Reply>>` runs as a task of its own. A thrown Error
+  // becomes the caller's. The task outlives its connection, and is cancelled with the Server.
+  template <class Request, class Reply, class Handler>
+  void on(Method<Request, Reply> method, Handler handler) {
+    calls[method.id] = [handler](Bytes request) {
+      return encode_reply(handler(decode<Request>(std::move(request))));
+    };
+  }
+
+  // `handler(const std::shared_ptr<Connection>&, Received<Message>)` runs at once, and does not
+  // suspend. A thrown Error closes the connection.
+  template <class Message, class Handler>
+  void on(Notice<Message> notice, Handler handler) {
+    notices[notice.id] = [handler](const std::shared_ptr<Connection>& from, Bytes message) {
+      handler(from, decode<Message>(std::move(message)));
+    };
+  }
+
+  absl::flat_hash_map<uint16_t, std::function<Task<Rope>(Bytes)>> calls;
+  absl::flat_hash_map<uint16_t, std::function<void(const std::shared_ptr<Connection>&, Bytes)>>
+      notices;
+
+ private:
+  template <class Reply>
+  static Task<Rope> encode_reply(Task<Reply> reply) {
+    co_return encode(co_await reply);
+  }
+};
+
+// Whatever a request can be sent through.
+class Caller {
+ public:
+  virtual ~Caller() = default;
+
+  // Throws the handler's Error, or kUnavailable if the connection breaks or `timeout` passes.
+  template <class Request, class Reply>
+  Task<Received<Reply>> call(Method<Request, Reply> method, Sent<Request> request,
+                             Duration timeout) {
+    co_return decode<Reply>(co_await call_bytes(method.id, encode(std::move(request)), timeout));
+  }
+
+  virtual Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) = 0;
+};
+
+// Stays valid, and closed, after its stream has ended. The last reference may be dropped anywhere.
+class Connection : public Caller {
+ public:
+  // Dropped silently if the connection is closed.
+  template <class Message>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a Rope is moved from
+  void notify(Notice<Message> notice, Sent<Message> message) {
+    notify_bytes(notice.id, encode(std::move(message)));
+  }
+
+  virtual void notify_bytes(uint16_t notice, Rope message) = 0;
+  virtual size_t backlog() const = 0;
+  virtual bool is_open() const = 0;
+  virtual void close() = 0;
+  virtual Task<> closed() = 0;
+};
+
+}  // namespace millpond::rpc

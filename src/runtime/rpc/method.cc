@@ -1,0 +1,34 @@
+#include "runtime/rpc/method.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+#include "runtime/base/checksum.h"
+
+namespace millpond::rpc {
+
+Rope encode(const google::protobuf::MessageLite& message) {
+  Bytes bytes = Bytes::allocate(sizeof(uint32_t) + message.ByteSizeLong());
+  {
+    google::protobuf::io::ArrayOutputStream array(
+        bytes.mutable_data() + sizeof(uint32_t), static_cast<int>(bytes.size() - sizeof(uint32_t)));
+    google::protobuf::io::CodedOutputStream out(&array);
+    // Map fields would otherwise go in the order of a hash table, which no seed repeats.
+    out.SetSerializationDeterministic(true);
+    message.SerializeWithCachedSizes(&out);
+  }
+  const uint32_t sum = checksum(ByteSpan(bytes).subspan(sizeof(uint32_t)));
+  std::memcpy(bytes.mutable_data(), &sum, sizeof sum);
+  return {std::move(bytes)};
+}
+
+void parse(const Bytes& bytes, google::protobuf::MessageLite& message) {
+  const auto sum = load<uint32_t>(bytes);
+  const ByteSpan body = ByteSpan(bytes).subspan(sizeof sum);
+  if (sum != checksum(body) ||
+      !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    throw Error(Code::kDamaged, "a {} message is damaged", message.GetTypeName());
+  }
+}
+
+}  // namespace millpond::rpc

@@ -1,0 +1,52 @@
+// What can be called, and how its messages become bytes.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <concepts>
+
+#include "runtime/base/bytes.h"
+
+namespace millpond::rpc {
+
+// A call with an answer. Each side is a protobuf message, or Raw on the data path. The high byte of
+// an id names the module that declares it: 1 meta, 2 cluster, 3 log, 4 pool, 5 host, 6 manager,
+// 7 cleaner, 8 etcd.
+template <class Request, class Reply>
+struct Method {
+  uint16_t id;
+};
+
+// A one-way message. Notices on one connection are handled in order.
+template <class Message>
+struct Notice {
+  uint16_t id;
+};
+
+// Bytes in a fixed format, with checksums of their own. Sent as a Rope, and received as Bytes.
+struct Raw {};
+
+template <class T>
+using Sent = std::conditional_t<std::same_as<T, Raw>, Rope, T>;
+template <class T>
+using Received = std::conditional_t<std::same_as<T, Raw>, Bytes, T>;
+
+inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
+
+// A protobuf message travels with a checksum. parse() throws kDamaged.
+Rope encode(const google::protobuf::MessageLite& message);
+void parse(const Bytes& bytes, google::protobuf::MessageLite& message);
+inline Rope encode(Rope rope) { return rope; }
+
+template <class T>
+Received<T> decode(Bytes bytes) {
+  if constexpr (std::same_as<T, Raw>) {
+    return bytes;
+  } else {
+    T message;
+    parse(bytes, message);
+    return message;
+  }
+}
+
+}  // namespace millpond::rpc

@@ -1,0 +1,164 @@
+#include "runtime/rpc/network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/channel.h"
+
+namespace millpond::rpc {
+
+namespace {
+
+constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kLongestBackoff = 200ms;
+
+// Until it has proved itself, a stranger gets a place for a short time only.
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr uint64_t kMaxHandshakes = 512;
+constexpr Duration kWarningInterval = 10s;
+
+Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
+  co_return co_await network.handshake().as_client(
+      co_await network.env().connect(std::move(address)));
+}
+
+// Calls share one attempt to connect. After it has failed they fail at once with its reason, until
+// the next attempt is due.
+class Peer final : public Caller {
+ public:
+  Peer(Network& network, std::string address, uint64_t pace)
+      : network_(network), env_(network.env()), address_(std::move(address)), pace_(pace) {}
+
+  Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
+    if (!connected()) {
+      const Time start = env_.now();
+      co_await reconnect(start + std::min(timeout, kNever - start));
+      timeout -= env_.now() - start;
+    }
+    co_return co_await connection_->call_bytes(method, std::move(request), timeout);
+  }
+
+ private:
+  bool connected() const { return connection_ && connection_->is_open(); }
+
+  Task<> reconnect(Time deadline) {
+    if (dialling_.empty() && env_.now() >= next_attempt_) dialling_.spawn(try_to_connect());
+    if (dialling_.empty()) {
+      // A caller that retries at once must not starve the loop.
+      co_await env_.sleep(0ns);
+    } else {
+      co_await attempted_.wait_until(deadline);
+    }
+    if (connected()) co_return;
+    if (failure_) throw Error(*failure_);
+    throw Error(Code::kUnavailable, "cannot reach {}: no answer", address_);
+  }
+
+  Task<> try_to_connect() {
+    Result<std::shared_ptr<Connection>> result =
+        co_await attempt(network_.connect(address_, nullptr, pace_));
+    if (result) {
+      connection_ = std::move(*result);
+      failure_.reset();
+      backoff_ = kFirstBackoff;
+    } else {
+      failure_.emplace(result.error());
+      next_attempt_ = env_.now() + backoff_;
+      backoff_ = std::min(2 * backoff_, kLongestBackoff);
+    }
+    attempted_.notify_all();
+  }
+
+  Network& network_;
+  Env& env_;
+  std::string address_;
+  uint64_t pace_;
+  std::shared_ptr<Connection> connection_;
+  std::optional<Error> failure_;
+  Time next_attempt_ = Time::min();
+  Duration backoff_ = kFirstBackoff;
+  Condition attempted_;
+  TaskGroup dialling_{env_};
+};
+
+}  // namespace
+
+struct Network::State {
+  explicit State(Env& env) : tasks(env) {}
+
+  TaskGroup tasks;
+  std::map<std::string, std::map<int, Peer>> peers;
+};
+
+Network::Network(Env& env, const Handshake& handshake)
+    : env_(env), handshake_(handshake), state_(std::make_unique<State>(env)) {}
+
+// A handler may be in the middle of a call to a peer.
+Network::~Network() { state_->tasks.cancel(); }
+
+Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router,
+                                                   uint64_t pace) {
+  Result<std::unique_ptr<Stream>> stream =
+      co_await attempt(with_timeout(env_, kConnectTimeout, dial(*this, address)));
+  if (!stream) {
+    throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
+  }
+  if (pace != 0) (*stream)->pace(pace);
+  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks);
+  state_->tasks.spawn(Channel::run(channel));
+  // The caller's references are counted apart from the reader's, and the last of them closes it.
+  co_return std::shared_ptr<Connection>(channel.get(),
+                                        [channel](Connection*) { channel->close(); });
+}
+
+Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
+  return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
+}
+
+struct Server::State {
+  Task<> accept_all() {
+    for (;;) {
+      Semaphore::Permit place = co_await handshakes.acquire();
+      std::unique_ptr<Stream> stream = co_await listener->accept();
+      tasks.spawn(serve(std::move(stream), std::move(place)));
+    }
+  }
+
+  Task<> serve(std::unique_ptr<Stream> stream, Semaphore::Permit place) {
+    Result<std::unique_ptr<Stream>> trusted = co_await attempt(with_timeout(
+        network.env(), kHandshakeTimeout, network.handshake().as_server(std::move(stream))));
+    place = {};
+    if (trusted) {
+      co_await Channel::run(
+          std::make_shared<Channel>(network.env(), std::move(*trusted), &router, tasks));
+    } else if (trusted.error().code() != Code::kUnavailable) {
+      warn(trusted.error());
+    }
+  }
+
+  void warn(const Error& error) {
+    if (network.env().now() < quiet_until) return;
+    quiet_until = network.env().now() + kWarningInterval;
+    spdlog::warn("refused a connection to {}: {}", listener->address(), error.what());
+  }
+
+  Network& network;
+  std::unique_ptr<Listener> listener;
+  const Router& router;
+  Time quiet_until = Time::min();
+  Semaphore handshakes{kMaxHandshakes};
+  TaskGroup tasks{network.env()};
+};
+
+Server::Server(Network& network, std::unique_ptr<Listener> listener, const Router& router)
+    : state_(new State{network, std::move(listener), router}) {
+  state_->tasks.spawn(state_->accept_all());
+}
+
+Server::~Server() = default;
+
+}  // namespace millpond::rpc

@@ -1,0 +1,60 @@
+// Making and accepting cluster connections, on one thread.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/io/env.h"
+#include "runtime/rpc/connection.h"
+
+namespace millpond::rpc {
+
+// Proves both ends of a new stream to each other, and returns the stream to use from then on.
+// Throws kDenied. Shared by all threads.
+class Handshake {
+ public:
+  virtual ~Handshake() = default;
+  virtual Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const = 0;
+  virtual Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const = 0;
+};
+
+// Outlives every connection, caller and server made from it.
+class Network {
+ public:
+  Network(Env& env, const Handshake& handshake);
+  ~Network();
+
+  Env& env() const { return env_; }
+  const Handshake& handshake() const { return handshake_; }
+
+  // A connection of the caller's own, open until close() or until its last reference is dropped.
+  // `router` handles what the other end sends. Gives up after a second or two. `pace` is the most
+  // bytes that this end sends in a second, or 0 for no limit.
+  Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr,
+                                            uint64_t pace = 0);
+
+  // A shared caller that connects on demand, and again after a break or a long silence. Each `lane`
+  // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
+  // `pace` of its first use.
+  Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
+
+ private:
+  struct State;
+
+  Env& env_;
+  const Handshake& handshake_;
+  std::unique_ptr<State> state_;
+};
+
+// Accepts connections until destroyed, which closes them and cancels their handlers.
+class Server {
+ public:
+  Server(Network& network, std::unique_ptr<Listener> listener, const Router& router);
+  ~Server();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::rpc

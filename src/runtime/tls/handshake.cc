@@ -1,0 +1,74 @@
+#include "runtime/tls/handshake.h"
+
+#include <array>
+
+#include "runtime/os/os.h"
+
+namespace millpond::tls {
+
+namespace {
+
+// The first bytes that each end sends inside the session.
+struct Terms {
+  enum class Plain : uint8_t { kRefused, kIfDirect, kAccepted };
+  static constexpr uint8_t kVersion = 1;
+
+  uint8_t version = kVersion;
+  Plain plain = Plain::kRefused;
+  // "CLIENT SERVER", as the sender sees their addresses. If the two ends disagree, something relays
+  // between them, and could take a plain connection over once they had proved the key.
+  std::array<char, 126> route{};
+};
+static_assert(sizeof(Terms) == 128);
+
+Terms propose(Encryption encryption, const Stream& wire, bool is_client) {
+  Terms terms;
+  const std::optional<os::Ends> ends = os::ends_of(wire);
+  if (ends) {
+    const std::string route =
+        is_client ? ends->near + " " + ends->far : ends->far + " " + ends->near;
+    route.copy(terms.route.data(), terms.route.size());
+  }
+  if (encryption == Encryption::kNever) {
+    terms.plain = Terms::Plain::kAccepted;
+  } else if (encryption == Encryption::kBetweenMachines && ends && wire.is_local()) {
+    terms.plain = Terms::Plain::kIfDirect;
+  }
+  return terms;
+}
+
+bool allows_plain(const Terms& terms, bool is_direct) {
+  return terms.plain == Terms::Plain::kAccepted ||
+         (terms.plain == Terms::Plain::kIfDirect && is_direct);
+}
+
+}  // namespace
+
+Handshake::Handshake(const Key& key, Encryption encryption)
+    : context_(key, "millpond-cluster"), encryption_(encryption) {}
+
+Task<std::unique_ptr<Stream>> Handshake::as_client(std::unique_ptr<Stream> stream) const {
+  co_return co_await agree(co_await context_.connect(std::move(stream)), true);
+}
+
+Task<std::unique_ptr<Stream>> Handshake::as_server(std::unique_ptr<Stream> stream) const {
+  co_return co_await agree(co_await context_.accept(std::move(stream)), false);
+}
+
+Task<std::unique_ptr<Stream>> Handshake::agree(std::unique_ptr<Session> session,
+                                               bool is_client) const {
+  const Terms ours = propose(encryption_, session->wire(), is_client);
+  session->write(Bytes::copy(bytes_of(ours)));
+  const auto theirs = load<Terms>(co_await session->read(sizeof(Terms)));
+  if (theirs.version != Terms::kVersion) {
+    throw Error(Code::kDenied, "the peer's handshake has version {}, and this program's {}",
+                theirs.version, Terms::kVersion);
+  }
+  const bool is_direct = ours.route == theirs.route;
+  if (allows_plain(ours, is_direct) && allows_plain(theirs, is_direct)) {
+    co_return Session::unwrap(std::move(session));
+  }
+  co_return std::move(session);
+}
+
+}  // namespace millpond::tls

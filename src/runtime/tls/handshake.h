@@ -1,0 +1,28 @@
+// How cluster connections begin: both ends prove the cluster's key in a TLS session, and then agree
+// inside it whether to go on encrypting.
+#pragma once
+
+#include "runtime/rpc/network.h"
+#include "runtime/tls/context.h"
+#include "runtime/tls/key.h"
+
+namespace millpond::tls {
+
+// A connection stays encrypted if either end wants it to.
+enum class Encryption : uint8_t { kBetweenMachines, kNever, kAlways };
+
+class Handshake final : public rpc::Handshake {
+ public:
+  explicit Handshake(const Key& key, Encryption encryption = Encryption::kBetweenMachines);
+
+  Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override;
+  Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override;
+
+ private:
+  Task<std::unique_ptr<Stream>> agree(std::unique_ptr<Session> session, bool is_client) const;
+
+  Context context_;
+  Encryption encryption_;
+};
+
+}  // namespace millpond::tls

@@ -1,0 +1,1 @@
+millpond_library(storage_admission protocol_log protocol_pool absl::flat_hash_map)

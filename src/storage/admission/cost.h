@@ -1,0 +1,34 @@
+// What a write costs, in credits and in room in the pool.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/base/units.h"
+
+namespace millpond::admission {
+
+// What a node grants to every disk that appends to it, for each unit of the disk's weight.
+struct Grant {
+  uint64_t share = 0;  // credits a second; zero while the log is under no pressure
+  uint64_t burst = 0;  // how many may be saved up
+
+  bool operator==(const Grant&) const = default;
+};
+
+// A credit is a byte of data. A zeroing has none, and counts as the smallest write.
+constexpr uint64_t credits_for(uint64_t data_bytes) { return std::max(data_bytes, kSectorBytes); }
+
+// Besides its blocks, a destage writes the start of a segment and a page or two of a map.
+inline constexpr uint64_t kPoolBytesPerDestage = 4 * kBlockBytes;
+
+// The most that a record can take in the pool, for one copy: whole blocks, with their checksums
+// and their map entries. A zeroing stores only the blocks that it covers in part.
+constexpr uint64_t pool_bytes_for(uint64_t offset, uint64_t length, bool zero) {
+  constexpr uint64_t kBookkeeping = 64;
+  const uint64_t head = offset % kBlockBytes;
+  const uint64_t edges = uint64_t{head != 0} + uint64_t{(head + length) % kBlockBytes != 0};
+  const uint64_t blocks = zero ? edges : ceil_div(head + length, kBlockBytes);
+  return blocks * (kBlockBytes + kBookkeeping) + (zero ? kBookkeeping : 0);
+}
+
+}  // namespace millpond::admission

@@ -1,0 +1,86 @@
+#include "storage/admission/credits.h"
+
+#include <cmath>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::admission {
+namespace {
+
+// A fast disk wakes for many writes at once.
+constexpr Duration kShortestWait = 1ms;
+// When a shortage begins, a light disk cannot yet be told from one that would spend all at once.
+constexpr double kOpeningPart = 0.25;
+
+}  // namespace
+
+double Credits::earned(Time now) const {
+  const std::chrono::duration<double> elapsed = now - earned_at_;
+  return earned_ + static_cast<double>(lowest_.share) * elapsed.count();
+}
+
+void Credits::set_grant(NodeId node, Grant grant) {
+  if (grant.share == 0) {
+    grants_.erase(node);
+  } else {
+    grants_[node] = grant;
+  }
+  Grant lowest;
+  for (const auto& [from, granted] : grants_) {
+    if (lowest.share == 0 || granted.share < lowest.share) lowest = granted;
+  }
+  if (lowest == lowest_) return;
+  const Time now = env_.now();
+  earned_ = lowest_.share == 0 ? 0 : earned(now);
+  earned_at_ = now;
+  if (lowest_.share == 0) ++shortage_;
+  lowest_ = lowest;
+  changed_.notify_all();
+}
+
+void Account::set_weight(uint32_t weight) {
+  weight = std::max(weight, 1U);
+  if (weight == weight_) return;
+  credits_.weight_ = credits_.weight_ - weight_ + weight;
+  weight_ = weight;
+  credits_.changed_.notify_all();
+}
+
+void Account::close() {
+  closed_ = true;
+  if (queue_.held() > 0) credits_.changed_.notify_all();
+}
+
+void Account::collect(double waiting_for) {
+  const double burst = static_cast<double>(credits_.lowest_.burst) * weight_;
+  const double earned = credits_.earned(credits_.env_.now());
+  if (std::exchange(shortage_, credits_.shortage_) != credits_.shortage_) {
+    balance_ = burst * kOpeningPart;
+  } else {
+    balance_ = std::min(balance_ + (earned - collected_) * weight_, burst + waiting_for);
+  }
+  collected_ = earned;
+}
+
+Task<> Account::spend(uint64_t credits) {
+  const Semaphore::Permit turn = co_await queue_.acquire();
+  Env& env = credits_.env_;
+  const auto price = static_cast<double>(credits);
+  collect(0);
+  if (balance_ < price) {
+    // A write goes when a random part of it is paid for, and owes the rest. Otherwise disks that
+    // were stopped together would go on writing together, in waves.
+    const double deposit = price * std::ldexp(static_cast<double>(env.random()), -64);
+    while (balance_ < deposit && credits_.lowest_.share != 0 && !closed_) {
+      probe("admission.waited_for_credit");
+      const double speed = static_cast<double>(credits_.lowest_.share) * weight_;
+      const std::chrono::duration<double> wait((deposit - balance_) / speed);
+      co_await credits_.changed_.wait_until(
+          env.now() + std::max(std::chrono::ceil<Duration>(wait), kShortestWait));
+      collect(price);
+    }
+  }
+  balance_ -= price;
+}
+
+}  // namespace millpond::admission

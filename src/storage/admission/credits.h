@@ -1,0 +1,69 @@
+// A host's credits for writing, and each disk's account of them. Owned by the host's thread.
+//
+// Every account earns the lowest share that any of the host's logs grants, times its weight. So
+// disks that want more get the same, whatever their depth, their request size or their host, and
+// one that wants less always has some saved and never waits.
+#pragma once
+
+#include <map>
+
+#include "runtime/base/ids.h"
+#include "runtime/io/env.h"
+#include "runtime/io/sync.h"
+#include "storage/admission/cost.h"
+
+namespace millpond::admission {
+
+class Credits {
+ public:
+  explicit Credits(Env& env) : env_(env) {}
+
+  // Replaces the node's last grant. One with no share withdraws it.
+  void set_grant(NodeId node, Grant grant);
+  // Of all the accounts.
+  uint64_t weight() const { return weight_; }
+
+ private:
+  friend class Account;
+
+  // What a unit of weight has earned since the present shortage began.
+  double earned(Time now) const;
+
+  Env& env_;
+  std::map<NodeId, Grant> grants_;
+  Grant lowest_;
+  uint64_t shortage_ = 0;  // counts them
+  double earned_ = 0;
+  Time earned_at_;
+  uint64_t weight_ = 0;
+  Condition changed_;
+};
+
+class Account {
+ public:
+  explicit Account(Credits& credits) : credits_(credits) { credits.weight_ += weight_; }
+  Account(const Account&) = delete;
+  ~Account() { credits_.weight_ -= weight_; }
+
+  void set_weight(uint32_t weight);
+  // Lets every write through from now on.
+  void close();
+
+  // Whether spend() would neither wait nor count anything.
+  bool is_free() const { return credits_.lowest_.share == 0 && queue_.held() == 0; }
+  // Callers are served in order.
+  Task<> spend(uint64_t credits);
+
+ private:
+  void collect(double waiting_for);
+
+  Credits& credits_;
+  uint32_t weight_ = 1;
+  bool closed_ = false;
+  uint64_t shortage_ = 0;
+  double collected_ = 0;  // Credits::earned, when last added to the balance
+  double balance_ = 0;
+  Semaphore queue_;
+};
+
+}  // namespace millpond::admission

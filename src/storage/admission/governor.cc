@@ -1,0 +1,151 @@
+#include "storage/admission/governor.h"
+
+#include <cmath>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::admission {
+namespace {
+
+// A log that keeps up stays under the first fill, since owners are asked to destage well before.
+constexpr double kOnset = 0.66;
+constexpr double kSetPoint = 0.8;
+constexpr double kBrakeFrom = 0.92;
+constexpr double kLiftedBelow = 0.55;
+constexpr double kFillSmoothingSeconds = 4;
+constexpr double kLargestJump = 0.07;
+constexpr double kGain = 0.15;
+
+// Releases come in lumps, so their speed is taken over a good part of the log.
+constexpr double kPartMeasured = 0.25;
+constexpr Duration kShortestMeasure = 3s;
+constexpr Duration kLongestMeasure = 1min;
+constexpr Duration kShortestRise = 500ms;
+constexpr double kNothingAskedBelow = 0.25;
+// However little is being released, the log may reach the onset, and its end, in these times.
+constexpr double kShortestRushSeconds = 0.5;
+constexpr double kLongestFillSeconds = 30;
+
+constexpr Duration kUpdateEvery = 50ms;
+constexpr Duration kTally = 1s;
+// The share answers a large and lasting error in a few times the delay with which a grant reaches
+// the hosts, and a small one slowly, since the log can absorb it.
+constexpr double kFastSettlingSeconds = 0.8;
+constexpr double kSlowSettlingSeconds = 3;
+constexpr double kSmallError = 0.25;
+constexpr double kErrorSmoothingSeconds = 0.4;
+
+// If every disk spent all that it had saved, they would take this part of the log.
+constexpr double kPartSaved = 0.2;
+constexpr double kMostSaved = 4 * kMiB;
+constexpr double kLeastSavedSeconds = 0.1;
+constexpr double kLeastShare = 64;
+
+// One at the set point, and nearly flat around it; unbounded at the onset, and zero when full.
+double correction(double steady_fill, double fill) {
+  const double above_onset = std::max(steady_fill - kOnset, 1e-3) / (kSetPoint - kOnset);
+  const double below_full = std::max(1 - steady_fill, 0.02) / (1 - kSetPoint);
+  const double brake = std::clamp((1 - fill) / (1 - kBrakeFrom), 0.0, 1.0);
+  return std::pow(below_full / above_onset, kGain) * brake;
+}
+
+}  // namespace
+
+Governor::Governor(Time now) : samples_{{.time = now}}, tally_began_(now) {}
+
+void Governor::note_stored(DiskId disk, uint64_t credits) {
+  stored_ += static_cast<double>(credits);
+  most_in_tally_ = std::max(most_in_tally_, tally_[disk] += credits);
+}
+
+bool Governor::is_due(Time now) const { return now >= samples_.back().time + kUpdateEvery; }
+
+double Governor::release_speed(const LogState& log) {
+  const Sample last = samples_.back();
+  const double enough = kPartMeasured * static_cast<double>(log.room_bytes);
+  const auto suffices = [&](const Sample& first) {
+    const Duration span = last.time - first.time;
+    return span >= (log.fill < kNothingAskedBelow ? kTally : kLongestMeasure) ||
+           (span >= kShortestMeasure && last.released - first.released >= enough);
+  };
+  // A time before a rush, in which nothing was waiting to be destaged, says nothing of the speed.
+  const auto is_idle = [&](const Sample& next) {
+    const double before = samples_.front().released;
+    return next.released == before && (grant_.share == 0 || last.released == before);
+  };
+  const auto speed_since = [&](const Sample& first) {
+    return std::max(last.released - first.released, 0.0) / in_seconds(last.time - first.time);
+  };
+  // Nor does a slower past. Until a shortage, releases follow what is asked, and could be faster.
+  const auto has_risen = [&](const Sample& next) {
+    return grant_.share == 0 && last.time - next.time >= kShortestRise &&
+           speed_since(next) > speed_since(samples_.front());
+  };
+  while (samples_.size() > 2 &&
+         (suffices(samples_[1]) || is_idle(samples_[1]) || has_risen(samples_[1]))) {
+    samples_.pop_front();
+  }
+  return speed_since(samples_.front());
+}
+
+// Chunks come free in jumps, when the last disk that pins them destages, while the live records
+// rise and fall smoothly. So the fill is taken as the live part plus an average of the dead part.
+double Governor::steady_fill(const LogState& log, double elapsed) {
+  const double live = static_cast<double>(log.live_credits) / static_cast<double>(log.room_bytes);
+  const double dead = log.fill - live;
+  dead_part_ += (dead - dead_part_) * std::min(elapsed / kFillSmoothingSeconds, 1.0);
+  dead_part_ = std::clamp(dead_part_, dead - kLargestJump, dead + kLargestJump);
+  return live + dead_part_;
+}
+
+// No less than the share in force, if any disk is being held to that.
+double Governor::busiest_disk_speed(Time now) {
+  if (now >= tally_began_ + kTally) {
+    most_in_last_tally_ = static_cast<double>(std::exchange(most_in_tally_, 0)) /
+                          in_seconds(now - std::exchange(tally_began_, now));
+    tally_.clear();
+  }
+  return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / in_seconds(kTally));
+}
+
+void Governor::update(Time now, const LogState& log) {
+  const double elapsed = in_seconds(now - samples_.back().time);
+  const double intake = (stored_ - samples_.back().stored) / elapsed;
+  samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
+  const double busiest = busiest_disk_speed(now);
+  const double room = static_cast<double>(log.room_bytes);
+  const double target =
+      std::max({release_speed(log) * correction(steady_fill(log, elapsed), log.fill),
+                (kOnset - log.fill) * room / kShortestRushSeconds,
+                (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
+
+  // The bounds keep the loop from winding up where the share has no effect: while disks spend their
+  // savings, and while none is near it, as when another node's grant is the lower.
+  const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
+  const double least = 1 / weight;
+  const double most = std::max(2 * busiest / target, 2 * least);
+  const bool is_needless = intake < target / 4 || (fraction_ >= most && intake < target);
+  if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && is_needless) {
+    fraction_ = 0;
+    grant_ = {};
+    return;
+  }
+  if (fraction_ == 0) {
+    probe("admission.throttling_began");
+    fraction_ = std::min(busiest / target, 1.0);
+    error_ = 0;
+  }
+  error_ += (std::max(1 - intake / target, -4.0) - error_) *
+            std::min(elapsed / kErrorSmoothingSeconds, 1.0);
+  const double large = error_ - std::clamp(error_, -kSmallError, kSmallError);
+  const double change = error_ / kSlowSettlingSeconds + large / kFastSettlingSeconds;
+  fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
+  fraction_ = std::clamp(fraction_, least, most);
+
+  const double share = std::max(fraction_ * target, kLeastShare);
+  const double saved = std::min(kPartSaved * room / weight, kMostSaved);
+  grant_ = {.share = static_cast<uint64_t>(share),
+            .burst = static_cast<uint64_t>(std::max(saved, share * kLeastSavedSeconds))};
+}
+
+}  // namespace millpond::admission

@@ -1,0 +1,60 @@
+// Decides how fast disks may write to one log. Belongs to the log's thread.
+//
+// Two loops. The outer one sets a target for the log's intake: the speed at which records have
+// been released, corrected gently to hold the log at a set fill. The inner one moves the share of
+// each disk until the intake meets that target, so whatever light disks leave goes to the others.
+// It has no timer: it works when it is asked for a grant.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "runtime/base/ids.h"
+#include "storage/admission/cost.h"
+
+namespace millpond::admission {
+
+struct LogState {
+  double fill = 0;  // of `room_bytes`, what cannot be written over; 1 is full
+  uint64_t room_bytes = 0;
+  uint64_t live_credits = 0;  // of the records that it holds
+  uint64_t weight = 0;        // of all the disks that may append
+};
+
+class Governor {
+ public:
+  explicit Governor(Time now);
+
+  void note_stored(DiskId disk, uint64_t credits);
+  // Whether update() has anything to do.
+  bool is_due(Time now) const;
+  void update(Time now, const LogState& log);
+  Grant grant() const { return grant_; }
+
+ private:
+  struct Sample {
+    Time time;
+    double stored = 0;  // both since the start
+    double released = 0;
+  };
+
+  double release_speed(const LogState& log);
+  double steady_fill(const LogState& log, double elapsed);
+  double busiest_disk_speed(Time now);
+
+  double stored_ = 0;
+  std::deque<Sample> samples_;  // oldest first
+
+  absl::flat_hash_map<DiskId, uint64_t> tally_;  // credits stored since tally_began_
+  Time tally_began_;
+  uint64_t most_in_tally_ = 0;
+  double most_in_last_tally_ = 0;  // a second
+
+  double dead_part_ = 0;  // of the log: pinned, and not live
+  double error_ = 0;      // of the intake, as a part of the target
+  double fraction_ = 0;   // the share, as a part of the target; zero while no grant is in force
+  Grant grant_;
+};
+
+}  // namespace millpond::admission

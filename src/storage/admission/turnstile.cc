@@ -1,0 +1,42 @@
+#include "storage/admission/turnstile.h"
+
+namespace millpond::admission {
+namespace {
+
+// The records of a long write are paid for together, up to this much. Paid for one by one, like
+// writes that began together would go on finishing together, in waves.
+constexpr uint64_t kPaidAtOnce = 4 * log::kMaxRecordBytes;
+
+}  // namespace
+
+void Turnstile::set_limits(const pb::Limits& limits) {
+  limiter_.set_limits(limits.operations_per_second(), limits.bytes_per_second());
+  account_.set_weight(limits.weight());
+}
+
+void Turnstile::close() {
+  limiter_.set_limits(0, 0);
+  pacer_.lift();
+  account_.close();
+}
+
+bool Turnstile::try_admit_write(const log::RecordHeader& header) {
+  if (!limiter_.is_free() || !pacer_.is_free() || !account_.is_free()) return false;
+  return header.kind == log::Kind::kZero ||
+         pool_.try_take(pool_bytes_for(header.offset, header.length, false));
+}
+
+Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
+  co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
+  co_await pacer_.pass();
+  if (position.before % kPaidAtOnce == 0) {
+    co_await account_.spend(
+        credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
+  }
+  // Last, so that the room is used as soon as it is taken.
+  if (header.kind == log::Kind::kWrite) {
+    co_await pool_.take(pool_bytes_for(header.offset, header.length, false));
+  }
+}
+
+}  // namespace millpond::admission

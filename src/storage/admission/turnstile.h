@@ -1,0 +1,47 @@
+// All that one disk's requests must pass before they start: the operator's limits, the pace of
+// its destage, the logs' credits and the room in the pool. Owned by the host's thread.
+//
+// Only guests come through here. Takeovers, destage, snapshots and cleaning never wait for it.
+#pragma once
+
+#include "protocol/log/record.h"
+#include "storage/admission/credits.h"
+#include "storage/admission/limiter.h"
+#include "storage/admission/pacer.h"
+#include "storage/admission/pool_guard.h"
+
+namespace millpond::admission {
+
+// Where a record lies in its request, by the bytes of the request's other records.
+struct Position {
+  uint64_t before = 0;
+  uint64_t after = 0;
+};
+
+class Turnstile {
+ public:
+  Turnstile(Env& env, Credits& credits, PoolGuard& pool)
+      : limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
+
+  void set_limits(const pb::Limits& limits);
+  void note_destaged(Seq destaged, double tail_fill) { pacer_.note_destaged(destaged, tail_fill); }
+  // The disk has stopped: whoever waits for a limit or a credit is let through to find that out.
+  void close();
+
+  bool reads_are_free() const { return limiter_.is_free(); }
+  Task<> admit_read(uint64_t bytes) { return limiter_.pass(Limiter::kRead, 1, bytes); }
+
+  // One of these for each record, before it is numbered. The first is the usual way, and fails
+  // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
+  // zeroing. A request counts as one operation, with its first record.
+  bool try_admit_write(const log::RecordHeader& header);
+  Task<> admit_write(log::RecordHeader header, Position position);
+
+ private:
+  Limiter limiter_;
+  Pacer pacer_;
+  Account account_;
+  PoolGuard& pool_;
+};
+
+}  // namespace millpond::admission

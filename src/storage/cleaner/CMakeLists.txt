@@ -1,0 +1,1 @@
+millpond_library(storage_cleaner storage_admission storage_map storage_pool)

@@ -1,0 +1,85 @@
+#include "storage/cleaner/account.h"
+
+namespace millpond::cleaner {
+
+uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time now) {
+  absl::btree_map<pool::StoredSegment, Origin> stock;
+  uint64_t fresh = 0;
+  for (const pool::StoredSegment& segment : segments) {
+    const auto known = stock_.find(segment);
+    if (known == stock_.end()) fresh += segment.blocks;
+    stock.emplace_hint(stock.end(), segment,
+                       known == stock_.end() ? Origin{.time = now} : known->second);
+  }
+  stock_ = std::move(stock);
+  return fresh;
+}
+
+uint32_t Account::live_in(const pool::StoredSegment& segment) const {
+  if (!scan_ || !is_settled(scan_->record, segment.id)) return segment.blocks;
+  const auto use = scan_->tally.segments.find(segment.id);
+  return use == scan_->tally.segments.end() ? 0 : std::min(use->second.blocks, segment.blocks);
+}
+
+std::optional<uint64_t> Account::drift(const Census::Layer& layer) const {
+  if (scan_ && scan_->revision == layer.revision) return std::nullopt;
+  uint64_t believed = 0;
+  for (const auto& [segment, origin] : stock_) {
+    if (is_settled(layer.record, segment.id)) believed += live_in(segment);
+  }
+  return believed - std::min(believed, layer.record.data_blocks() + page_blocks());
+}
+
+void Account::record_scan(const Census::Layer& layer, Tally tally) {
+  scan_ = {layer.record, layer.revision, std::move(tally)};
+}
+
+std::vector<pool::StoredSegment> Account::take_dead() {
+  std::vector<pool::StoredSegment> dead;
+  for (const auto& [segment, origin] : stock_) {
+    if (scan_ && is_settled(scan_->record, segment.id) &&
+        !scan_->tally.segments.contains(segment.id)) {
+      dead.push_back(segment);
+    }
+  }
+  for (const pool::StoredSegment& segment : dead) stock_.erase(segment);
+  return dead;
+}
+
+std::vector<LayerId> Account::spent_layers(const Census::Layer& layer) const {
+  std::vector<LayerId> spent;
+  for (const LayerId id : layer.record.absorbed()) {
+    if (!scan_ || !is_settled(scan_->record, {.layer = id})) continue;
+    const auto named = scan_->tally.segments.lower_bound({.layer = id});
+    if (named == scan_->tally.segments.end() || named->first.layer != id) spent.push_back(id);
+  }
+  return spent;
+}
+
+bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
+  return std::ranges::any_of(stock_, [&](const auto& entry) {
+    // No order can settle a segment of a later term, which only a restored record could face.
+    return entry.second.time < time && entry.first.id.term == layer.record.term() &&
+           !is_settled(layer.record, entry.first.id);
+  });
+}
+
+Holding Account::holding(const Census::Layer& layer, Time now) const {
+  Holding holding{.layer = layer.record.id()};
+  for (const auto& [segment, origin] : stock_) {
+    if (is_settled(layer.record, segment.id) && now >= origin.spared_until) {
+      holding.segments.push_back({segment, live_in(segment), now - origin.time, origin.survivors});
+    }
+  }
+  return holding;
+}
+
+void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
+                              Time now) {
+  for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
+  for (const pb::Segment& segment : cleaned.emptied()) stock_.erase(from_message(segment));
+  for (const pb::Segment& segment : cleaned.survivors())
+    stock_[from_message(segment)] = {.time = now, .survivors = true};
+}
+
+}  // namespace millpond::cleaner

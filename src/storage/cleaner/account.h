@@ -1,0 +1,57 @@
+// What a manager's cleaner remembers about a layer's segments from one round to the next. It spares
+// scans and guides the choice of victims, and may be lost at any time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "storage/cleaner/liveness.h"
+#include "storage/cleaner/policy.h"
+
+namespace millpond::cleaner {
+
+// One layer's segments, with those of the layers that it has absorbed.
+class Account {
+ public:
+  // Starts a round. Returns the blocks in segments that were not there before.
+  uint64_t restock(std::span<const pool::StoredSegment> segments, Time now);
+
+  // How many blocks have died since the last scan, by the layer's count. Nothing if the layer is as
+  // it was scanned.
+  std::optional<uint64_t> drift(const Census::Layer& layer) const;
+  void record_scan(const Census::Layer& layer, Tally tally);
+
+  // Forgets the segments that the last scan proves dead, and returns them.
+  std::vector<pool::StoredSegment> take_dead();
+  // The absorbed layers that the last scan proves to have no live segment.
+  std::vector<LayerId> spent_layers(const Census::Layer& layer) const;
+  // Whether a segment has been waiting for its commit since before `time`.
+  bool has_unsettled(const Census::Layer& layer, Time time) const;
+
+  // The settled segments that can be moved. One that has not been scanned counts as all live.
+  Holding holding(const Census::Layer& layer, Time now) const;
+  size_t size() const { return stock_.size(); }
+  uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
+
+  void record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned, Time now);
+
+  Time rest_until{};  // after a failure
+
+ private:
+  struct Origin {
+    Time time;  // when it was first seen
+    bool survivors = false;
+    Time spared_until{};  // after a live block of it could not be read
+  };
+  struct Scan {
+    pb::Layer record;
+    Revision revision = 0;
+    Tally tally;
+  };
+
+  uint32_t live_in(const pool::StoredSegment& segment) const;
+
+  absl::btree_map<pool::StoredSegment, Origin> stock_;
+  std::optional<Scan> scan_;
+};
+
+}  // namespace millpond::cleaner

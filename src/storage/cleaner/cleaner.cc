@@ -1,0 +1,137 @@
+// The cleaner's rounds, and their pace.
+#include "storage/cleaner/cleaner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "storage/cleaner/audit.h"
+#include "storage/cleaner/collector.h"
+#include "storage/cleaner/reshaper.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// A round begins with a survey of all layers and segments, whose cost grows with the cluster. So
+// pauses are multiples of the time that the last survey took, unless guests are short of room.
+struct Pace {
+  Duration least;
+  int surveys;
+
+  Duration after(Duration survey) const { return std::max(least, survey * surveys); }
+};
+constexpr Pace kWhenBehind{20ms, 0};
+constexpr Pace kWhileWorking{100ms, 4};
+constexpr Pace kWhileWatching{2s, 40};
+constexpr Pace kSlice{1s, 8};
+// Some work comes due only with time, so rounds go on for this long after the last change.
+constexpr Pace kUntilQuiet{30s, 200};
+// A node that was away may hold what was deleted meanwhile, and no record says so.
+constexpr Pace kBetweenSweeps{45s, 2000};
+
+constexpr int kAttemptsToCount = 5;
+
+}  // namespace
+
+struct Cleaner::State {
+  State(rpc::Network& network, cluster::Directory& cluster, meta::Client meta,
+        const Options& options)
+      : env(network.env()),
+        directory(cluster),
+        pool(network, cluster, meta, 0),
+        pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
+        tools{pool, pages, meta},
+        executor(tools, network),
+        reshaper(tools, executor, options.is_mine),
+        collector(tools, executor, cluster, options.is_mine) {}
+
+  // Returns whether there was work, and so may be more.
+  Task<bool> round() {
+    meta::Reader reader(tools.meta);
+    co_await reader.get(meta::cluster_key());
+    if (reader.revision() != revision) last_change = env.now();
+    if (env.now() > last_change + kUntilQuiet.after(survey) &&
+        env.now() < last_round + kBetweenSweeps.after(survey)) {
+      co_return false;
+    }
+
+    last_round = env.now();
+    const Inventory inventory = co_await take_inventory(tools, directory);
+    const Census census = co_await take_census(tools.meta);
+    // One survey that waited for a dead node, or for the store, says nothing about the next.
+    survey = std::min(env.now() - last_round, 2 * survey + 10ms);
+    revision = census.revision;
+    if (census.deletion_stopped) co_return false;
+
+    // Reshaping changes records, after which this census would plan work that cannot be done.
+    const bool collected = co_await collector.collect(inventory, census, kSlice.after(survey));
+    const bool reshaped = co_await reshaper.reshape(census, env.now() + kSlice.after(survey));
+    if (collected || reshaped) last_change = env.now();
+    co_return collected || reshaped;
+  }
+
+  // Ends early if the pool fills quickly.
+  Task<> pause(bool working) {
+    const Time start = env.now();
+    const uint64_t room = guest_room(directory.view()).value_or(0);
+    co_await env.sleep(
+        (working && collector.is_behind() ? kWhenBehind : kWhileWorking).after(survey));
+    const Time end = start + kWhileWatching.after(survey);
+    while (!working && guest_room(directory.view()).value_or(room) >= room - room / 8) {
+      if (!co_await directory.changed().wait_until(end)) break;
+    }
+  }
+
+  Env& env;
+  cluster::Directory& directory;
+  pool::Client pool;
+  map::PageCache pages;
+  Tools tools;
+  Executor executor;
+  Reshaper reshaper;
+  Collector collector;
+
+  Revision revision = 0;
+  Time last_change{};
+  Time last_round{};
+  Duration survey{};
+};
+
+Cleaner::Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+                 const Options& options)
+    : state_(std::make_unique<State>(network, directory, meta, options)) {}
+
+Cleaner::~Cleaner() = default;
+
+Task<> Cleaner::run() {
+  while (true) {
+    const Result<bool> worked = co_await attempt(state_->round());
+    if (!worked) spdlog::debug("a round of cleaning failed: {}", worked.error().what());
+    co_await state_->pause(worked.value_or(false));
+  }
+}
+
+uint64_t Cleaner::cleaned_bytes() const { return state_->executor.cleaned_bytes(); }
+
+Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
+  std::vector<uint64_t> bytes;
+  // Cleaning may delete the pages of a census's maps: then go on with a new one.
+  for (int failures = 0; bytes.size() < layers.size();) {
+    const Census census = co_await take_census(state_->tools.meta);
+    while (bytes.size() < layers.size()) {
+      const Result<uint64_t> blocks =
+          co_await attempt(count_exclusive(state_->pages, census, layers[bytes.size()]));
+      if (!blocks && blocks.error().code() == Code::kStale && ++failures < kAttemptsToCount) break;
+      bytes.push_back(unwrap(blocks) * kBlockBytes);
+      failures = 0;
+    }
+  }
+  co_return bytes;
+}
+
+Task<MapReport> Cleaner::check_maps(Suspects suspects) {
+  // With a cache of its own, every page comes from the pool.
+  map::PageCache pages(state_->env, state_->pool, 16 * kMiB, pool::Purpose::kUpkeep);
+  co_return co_await audit_maps({state_->pool, pages, state_->tools.meta}, state_->directory,
+                                suspects);
+}
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,57 @@
+// A manager's part in cleaning. It belongs to one thread, and keeps only what it can work out
+// again. Any number of managers may run one, over the same layers, and die at any step.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/meta/client.h"
+#include "protocol/pool/blocks.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::cleaner {
+
+struct Options {
+  // A hint: whether this manager should look after that layer now.
+  std::function<bool(LayerId)> is_mine;
+  uint64_t page_cache_bytes = 256 * kMiB;
+};
+
+// Segments that may be garbage, and are at fault only if a map names them. Each is asked once its
+// segment is known to be committed, and says what is wrong, if anything.
+using Suspects = std::map<pool::SegmentId, std::function<Task<std::string>()>>;
+
+struct MapReport {
+  uint64_t layers = 0;
+  std::vector<std::string> problems;
+};
+
+class Cleaner {
+ public:
+  Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+          const Options& options);
+  ~Cleaner();
+
+  // Reclaims garbage until cancelled.
+  Task<> run();
+
+  // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
+  uint64_t cleaned_bytes() const;
+
+  // For each of `layers`, the layer of one disk or snapshot: the bytes, of one copy, that it reads
+  // and nothing else does. Removing it alone frees them.
+  Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
+
+  // Reads the map of every layer in use, and looks for every segment that one names.
+  Task<MapReport> check_maps(Suspects suspects = {});
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace millpond::cleaner

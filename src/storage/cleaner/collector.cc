@@ -1,0 +1,292 @@
+#include "storage/cleaner/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+#include "storage/admission/pool_guard.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// The pool is idle once guests have written no more than a trickle for this long.
+constexpr Duration kIdleAfter = 8s;
+constexpr double kTrickleBlocksPerSecond = 16;
+constexpr double kTrickleShareOfLive = 1e-5;
+// From the moment when garbage appears until it has been found, moved and deleted, and the hosts
+// have heard of the room. With less, guests wait for room while the cleaner sees no need for more.
+constexpr double kReactionSeconds = 2.5;
+
+// A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
+// block that they find dead. The share is smaller when the result is needed.
+constexpr uint64_t kScanDivisorAtLeisure = 8;
+constexpr uint64_t kScanDivisorWhenShort = 64;
+constexpr size_t kScansInFlight = 16;
+
+constexpr Duration kRestAfterFailure = 2s;
+constexpr Duration kRestAfterDamage = 1min;
+// A segment that has waited this long for its commit will not get one.
+constexpr Duration kAbandonedAfter = 15s;
+// Beyond this many absorbed layers, the smallest are emptied, to keep the layer's record small.
+constexpr size_t kMaxAbsorbed = 64;
+
+// An owner does not destage while it carries out an order.
+constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
+// Small segments that were moved one to an order would never merge, and so be moved for ever.
+constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
+constexpr size_t kMaxOrderVictims = 256;
+constexpr size_t kSmallOrdersPerLarge = 16;
+
+// The segments of the absorbed layers that are too many, those with the least to move first.
+std::vector<Candidate> crowding_segments(const Holding& holding) {
+  std::map<LayerId, uint64_t> live;
+  for (const Candidate& candidate : holding.segments) {
+    if (candidate.segment.id.layer != holding.layer)
+      live[candidate.segment.id.layer] += candidate.live;
+  }
+  if (live.size() <= kMaxAbsorbed) return {};
+  std::vector<std::pair<LayerId, uint64_t>> largest(live.begin(), live.end());
+  std::ranges::sort(largest, std::greater(), &std::pair<LayerId, uint64_t>::second);
+  for (size_t i = 0; i < kMaxAbsorbed / 2; ++i) live.erase(largest[i].first);
+
+  std::vector<Candidate> crowding = holding.segments;
+  std::erase_if(crowding, [&](const Candidate& c) { return !live.contains(c.segment.id.layer); });
+  return crowding;
+}
+
+// Adds one order's worth from the front of `victims`, and at least one. Returns how many.
+size_t add_victims(std::span<const Candidate> victims, uint64_t most_live, pb::Cleaning& order) {
+  size_t count = 0;
+  for (uint64_t live = 0, read = 0; count < std::min(victims.size(), kMaxOrderVictims); ++count) {
+    const Candidate& victim = victims[count];
+    live += victim.live;
+    read += victim.segment.blocks;
+    if (count > 0 && (live > most_live || read > 2 * kMaxOrderBlocks)) break;
+    *(victim.survivors ? order.add_cold_victims() : order.add_victims()) =
+        to_message(victim.segment);
+  }
+  return count;
+}
+
+}  // namespace
+
+std::optional<uint64_t> guest_room(const pb::ClusterView& view) {
+  return admission::pool_slack(view).transform([](int64_t slack) {
+    return static_cast<uint64_t>(std::max<int64_t>(slack, 0)) / kBlockBytes;
+  });
+}
+
+struct Collector::Round {
+  const Census& census;
+  Duration slice;
+  Time deadline{};
+  Space space;
+  uint64_t own_garbage = 0;
+  uint64_t order_blocks = 0;
+  std::optional<Semaphore> moving;  // in blocks
+  bool more = false;                // another round should follow soon
+};
+
+Task<bool> Collector::collect(const Inventory& inventory, const Census& census, Duration slice) {
+  Round round{.census = census, .slice = slice};
+  const std::optional<uint64_t> room = guest_room(directory_.view());
+  round.space.room = room.value_or(0);
+  std::vector<pool::StoredSegment> dead = co_await restock(inventory, round);
+  if (!dead.empty()) probe("cleaner.swept");
+  co_await executor_.erase(std::move(dead));
+
+  co_await scan_layers(round);
+  if (room) co_await clean_layers(round);
+  co_return round.more;
+}
+
+// Hands each segment to the account of its layer, following merges, and sizes up the pool. Returns
+// the segments whose layer is gone.
+Task<std::vector<pool::StoredSegment>> Collector::restock(const Inventory& inventory,
+                                                          Round& round) {
+  absl::flat_hash_map<LayerId, LayerId> heirs;
+  for (const auto& [id, layer] : round.census.layers) {
+    heirs[id] = id;
+    for (const LayerId absorbed : layer.record.absorbed()) heirs[absorbed] = id;
+  }
+  std::vector<pool::StoredSegment> orphans;
+  absl::flat_hash_map<LayerId, std::vector<pool::StoredSegment>> stock;
+  for (const pool::StoredSegment& segment : inventory.segments) {
+    if (const auto heir = heirs.find(segment.id.layer); heir != heirs.end()) {
+      stock[heir->second].push_back(segment);
+    } else if (is_mine_(segment.id.layer)) {
+      orphans.push_back(segment);
+    }
+    if (tools_.pages.tired(1)) co_await tools_.pages.rest();
+  }
+
+  std::map<LayerId, Account> accounts;
+  uint64_t fresh = 0;
+  for (const auto& [id, layer] : round.census.layers) {
+    if (!layer.in_use) continue;
+    uint64_t stored = 0;
+    for (const pool::StoredSegment& segment : stock[id]) stored += footprint(segment.blocks);
+    uint64_t live = layer.record.data_blocks();
+    if (is_mine_(id)) {
+      Account& account = accounts[id] = std::move(accounts_[id]);
+      fresh += account.restock(stock[id], tools_.meta.env.now());
+      live += account.page_blocks();
+      round.own_garbage += stored - std::min(stored, live);
+    }
+    round.space.live += live;
+    round.space.garbage += stored - std::min(stored, live);
+    if (tools_.pages.tired(8 + 2 * stock[id].size())) co_await tools_.pages.rest();
+  }
+  accounts_ = std::move(accounts);
+  watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
+  co_return orphans;
+}
+
+void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
+  const Time now = tools_.meta.env.now();
+  const double elapsed = last_round_ ? in_seconds(now - *last_round_ + 1ms) : 0;
+  const double rate = last_round_ ? static_cast<double>(fresh_blocks) / elapsed : 0;
+  const double trickle =
+      kTrickleBlocksPerSecond + kTrickleShareOfLive * static_cast<double>(round.space.live);
+  if (!last_round_ || rate > trickle) busy_until_ = now + kIdleAfter;
+  last_round_ = now;
+  inflow_ += (rate - inflow_) * std::min(1.0, elapsed / 4);
+  round.space.inflow = static_cast<uint64_t>(inflow_ * kReactionSeconds);
+  round.space.idle = now >= busy_until_;
+}
+
+Task<> Collector::scan_layers(Round& round) {
+  Env& env = tools_.meta.env;
+  const uint64_t divisor =
+      set_goal(round.space).blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
+  std::vector<std::pair<uint64_t, const Census::Layer*>> due;
+  for (const auto& [id, account] : accounts_) {
+    const Census::Layer& layer = *round.census.find(id);
+    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
+    const std::optional<uint64_t> drift = account.drift(layer);
+    if (!drift || env.now() < account.rest_until) continue;
+    if (round.space.idle || *drift > layer.record.data_blocks() / divisor ||
+        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed)) {
+      due.emplace_back(*drift, &layer);
+    }
+  }
+  std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
+  round.deadline = env.now() + round.slice;
+  std::vector<Task<>> scans;
+  scans.reserve(due.size());
+  for (const auto& [drift, layer] : due) scans.push_back(scan(round, *layer));
+  co_await run_all(env, std::move(scans), kScansInFlight);
+
+  std::vector<pool::StoredSegment> dead;
+  for (auto& [id, account] : accounts_) {
+    std::ranges::copy(account.take_dead(), back_inserter(dead));
+    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
+  }
+  uint64_t freed = 0;
+  for (const pool::StoredSegment& segment : dead) freed += footprint(segment.blocks);
+  freed = std::min(freed, round.own_garbage);
+  round.own_garbage -= freed;
+  round.space.garbage -= freed;
+  round.space.room += freed;
+  co_await executor_.erase(std::move(dead));
+}
+
+Task<> Collector::scan(Round& round, const Census::Layer& layer) {
+  Env& env = tools_.meta.env;
+  if (env.now() > round.deadline) {
+    round.more = true;
+    co_return;
+  }
+  Result<Tally> tally =
+      co_await attempt(with_timeout(env, kWorkTimeout, take_tally(tools_.pages, layer.record)));
+  if (tally) {
+    accounts_[layer.record.id()].record_scan(layer, std::move(*tally));
+  } else {
+    rest(layer.record.id(), tally.error());
+  }
+}
+
+Task<> Collector::clean_layers(Round& round) {
+  Env& env = tools_.meta.env;
+  Goal goal = set_goal(round.space);
+  urgency_ = goal.urgency;
+  // Each manager frees its part.
+  const double share =
+      static_cast<double>(round.own_garbage + 1) / static_cast<double>(round.space.garbage + 1);
+  goal.blocks = static_cast<uint64_t>(
+      share * static_cast<double>(std::min(goal.blocks, 2 * round.space.garbage)));
+
+  std::vector<Holding> holdings;
+  std::vector<Holding> chores;
+  for (const auto& [id, account] : accounts_) {
+    const Census::Layer& layer = *round.census.find(id);
+    if (!layer.can_clean || env.now() < account.rest_until) continue;
+    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
+    Holding holding = account.holding(layer, env.now());
+    std::vector<Candidate> crowding = crowding_segments(holding);
+    if (!crowding.empty() || account.has_unsettled(layer, env.now() - kAbandonedAfter) ||
+        account.spent_layers(layer).size() > (goal.idle ? 0 : kMaxAbsorbed / 4)) {
+      chores.push_back({id, std::move(crowding)});
+    } else {
+      holdings.push_back(std::move(holding));
+    }
+  }
+  std::vector<Holding> work = co_await compute(env, [all = std::move(holdings), goal]() mutable {
+    return choose_victims(std::move(all), goal);
+  });
+  work.insert(work.begin(), chores.begin(), chores.end());
+
+  // Effort is counted in orders of the largest size, and small ones run several to each. Together
+  // they fit in the cleaner's reserve, which is at least a 32nd of the pool.
+  const auto nodes = std::ranges::count_if(directory_.view().nodes(), &pb::NodeView::up);
+  const auto effort = static_cast<uint64_t>(
+      1 + static_cast<double>(nodes) * std::max(goal.idle ? 1.0 : 0.25, 3 * goal.urgency));
+  const uint64_t pool_blocks = round.space.live + round.space.garbage + round.space.room;
+  round.order_blocks = std::clamp(pool_blocks / 64 / effort, kMinOrderBlocks, kMaxOrderBlocks);
+  round.moving.emplace(std::min(effort * round.order_blocks, pool_blocks / 64));
+  round.deadline = env.now() + round.slice;
+  std::vector<Task<>> tasks;
+  tasks.reserve(work.size());
+  for (Holding& victims : work) tasks.push_back(clean(round, std::move(victims)));
+  co_await run_all(env, std::move(tasks), effort * kSmallOrdersPerLarge);
+}
+
+Task<> Collector::clean(Round& round, Holding victims) {
+  Env& env = tools_.meta.env;
+  const Census::Layer& layer = *round.census.find(victims.layer);
+  std::span<const Candidate> waiting = victims.segments;
+  while (env.now() <= round.deadline) {
+    pb::Cleaning order;
+    for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
+    const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
+    waiting = waiting.subspan(taken.size());
+    uint64_t live = 0;
+    for (const Candidate& victim : taken) live += victim.live;
+    const Semaphore::Permit permit = co_await round.moving->acquire(live);
+
+    const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
+    if (!cleaned) co_return rest(victims.layer, cleaned.error());
+    round.more = true;
+    accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
+    own_page_blocks_ += cleaned->written_blocks();
+    for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();
+    if (std::cmp_less(cleaned->emptied_size(), taken.size())) {
+      spdlog::warn("layer {:016x} has a block with no good copy: run `millpond check`",
+                   victims.layer);
+    }
+    if (waiting.empty()) break;
+  }
+}
+
+void Collector::rest(LayerId layer, const Error& error) {
+  const bool damaged = error.code() == Code::kDamaged;
+  spdlog::log(damaged ? spdlog::level::warn : spdlog::level::debug,
+              "cannot clean layer {:016x} now: {}", layer, error.what());
+  // After kStale, the next round's census is all that is needed.
+  if (error.code() == Code::kStale) return;
+  accounts_[layer].rest_until =
+      tools_.meta.env.now() + (damaged ? kRestAfterDamage : kRestAfterFailure);
+}
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,96 @@
+#include "storage/cleaner/executor.h"
+
+#include "protocol/meta/catalog.h"
+#include "runtime/base/pieces.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+#include "storage/pool/writer.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// Apart from attaches and snapshots, which must not wait for the connection.
+constexpr int kOrderLane = 3;
+constexpr size_t kDropsPerCommit = 100;
+
+Error overtaken() { return {Code::kStale, "a record changed while it was being cleaned"}; }
+
+}  // namespace
+
+Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning order) {
+  order.set_disk(layer.record.disk());
+  order.set_layer(layer.record.id());
+  pb::Cleaned cleaned;
+  if (layer.owner.empty()) {
+    cleaned = co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order));
+    cleaned_bytes_ += cleaned.written_blocks() * kBlockBytes;
+  } else {
+    cleaned = co_await network_.peer(layer.owner, kOrderLane).call(kClean, order, kWorkTimeout);
+    probe("cleaner.by_owner");
+  }
+  std::vector<pool::StoredSegment> emptied;
+  for (const pb::Segment& segment : cleaned.emptied()) emptied.push_back(from_message(segment));
+  co_await erase(std::move(emptied));
+  co_return cleaned;
+}
+
+Task<meta::Versioned<pb::Layer>> Executor::take_term(LayerId id) {
+  meta::Reader reader(tools_.meta);
+  std::optional<meta::Versioned<pb::Layer>> layer = co_await reader.get(meta::layers() / id);
+  if (!layer) throw Error(Code::kStale, "layer {:016x} is gone", id);
+
+  meta::Transaction transaction(tools_.meta);
+  if (const DiskId filler = layer->record.disk(); filler != 0) {
+    const auto disk = co_await reader.get(meta::disks() / filler);
+    if (!disk || !disk->record.owner().empty() || disk->record.layer() != id) {
+      throw Error(Code::kStale, "layer {:016x} is not a detached disk's", id);
+    }
+    transaction.expect(meta::disks() / filler, disk->revision);
+  }
+  meta::next_term(layer->record);
+  transaction.expect(meta::layers() / id, layer->revision);
+  transaction.put(meta::layers() / id, layer->record);
+  const std::optional<Revision> revision = co_await transaction.commit();
+  if (!revision) throw overtaken();
+  co_return {std::move(layer->record), *revision};
+}
+
+// An attach, or another manager, takes the next term, and so makes this commit fail.
+Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order) {
+  const auto [record, revision] = co_await take_term(order.layer());
+  pool::SegmentId next{record.id(), record.term(), record.floor()};
+  pool::Writer writer(tools_.pool, next, pool::Purpose::kUpkeep);
+  meta::Transaction transaction(tools_.meta);
+  auto [layer, cleaned] = co_await rewrite(tools_, record, std::move(order), writer, transaction);
+  writer.prepare_commit(transaction, layer);
+  transaction.expect(meta::layers() / layer.id(), revision);
+  transaction.put(meta::layers() / layer.id(), layer);
+  if (!co_await transaction.commit()) {
+    writer.discard();
+    throw overtaken();
+  }
+  probe("cleaner.by_manager");
+  co_return cleaned;
+}
+
+Task<> Executor::drop(std::vector<const Census::Layer*> layers) {
+  for (const auto piece : in_pieces(layers, kDropsPerCommit)) {
+    meta::Transaction transaction(tools_.meta);
+    for (const Census::Layer* layer : piece) {
+      const meta::Key<pb::Layer> key = meta::layers() / layer->record.id();
+      transaction.expect(key, layer->revision);
+      transaction.erase(key);
+    }
+    if (co_await transaction.commit()) probe("cleaner.dropped_layers");
+  }
+}
+
+Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
+  if (segments.empty()) co_return;
+  meta::Reader reader(tools_.meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (cluster && !cluster->record.deletion_stopped())
+    co_await tools_.pool.erase(std::move(segments));
+}
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,121 @@
+#include "storage/cleaner/liveness.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// Descendants may cut a few long extents into one for each block.
+constexpr uint64_t kBlocksPerWalk = 32768;
+
+// The parts of `extents` that `map` has no entry for. Only the ranges near them are looked up.
+Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents) {
+  map::Extents exposed;
+  std::span<const map::Extent> rest = extents;
+  for (uint64_t block = 0; !rest.empty();) {
+    block = std::max(block, rest.front().blocks.first);
+    const map::BlockRange range =
+        intersect(co_await map.next_range(block), {0, rest.back().blocks.end()});
+    const map::Extents own = co_await map.lookup(range);
+    for (const map::Extent& extent : map::subtract(map::clip(rest, range), own)) {
+      map::append(exposed, extent);
+    }
+    block = range.end();
+    while (!rest.empty() && rest.front().blocks.end() <= block) rest = rest.subspan(1);
+  }
+  co_return exposed;
+}
+
+// Walks down from `layer`, and takes out of `unread` what each reader sees of it.
+Task<map::Extents> keep_unread(map::PageCache& pages, const Census& census, LayerId layer,
+                               map::Extents unread, LayerId without) {
+  // Depth first, with the blocks that the layers in between hide. Most blocks are read by one of
+  // the first few clones, and the rest of the walk is then about ever fewer.
+  struct Visit {
+    LayerId layer;
+    std::shared_ptr<const map::Extents> hidden;
+  };
+  std::vector<Visit> stack{{layer, std::make_shared<const map::Extents>()}};
+  while (!stack.empty() && !unread.empty()) {
+    const Visit visit = std::move(stack.back());
+    stack.pop_back();
+    const Census::Layer& at = *census.find(visit.layer);
+    map::Extents exposed = map::subtract(unread, *visit.hidden);
+    if (visit.layer != layer) {
+      exposed = co_await exposed_by(map::LayerMap(pages, at.record), std::move(exposed));
+    }
+    if (at.readers > (visit.layer == without ? 1 : 0)) {
+      unread = map::subtract(unread, exposed);
+    } else if (!exposed.empty()) {
+      const auto hidden = std::make_shared<const map::Extents>(map::subtract(unread, exposed));
+      for (const LayerId child : at.children) stack.push_back({child, hidden});
+    }
+    if (pages.tired(64 + unread.size())) co_await pages.rest();
+  }
+  co_return unread;
+}
+
+}  // namespace
+
+Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
+  const map::LayerMap map(pages, layer);
+  absl::flat_hash_map<std::tuple<LayerId, uint32_t, uint32_t>, Tally::Use> uses;
+  const auto add = [&](const pool::Address& address, uint64_t blocks) {
+    const auto& [owner, term, counter] = address.segment;
+    Tally::Use& use = uses[{owner, term, counter}];
+    use = {address.group, use.blocks + static_cast<uint32_t>(blocks)};
+  };
+
+  Tally tally;
+  for (const pool::Address& page : co_await map.pages()) {
+    add(page, 1);
+    ++tally.page_blocks;
+  }
+  for (uint64_t block = 0; block < map::kAllBlocks.end();) {
+    const map::BlockRange range = co_await map.next_range(block);
+    const map::Extents extents = co_await map.lookup(range);
+    for (const map::Extent& extent : extents) {
+      if (extent.address) add(*extent.address, extent.blocks.count);
+    }
+    if (pages.tired(64 + extents.size() / 4)) co_await pages.rest();
+    block = range.end();
+  }
+  for (const auto& [id, use] : uses)
+    tally.segments[std::make_from_tuple<pool::SegmentId>(id)] = use;
+  co_return tally;
+}
+
+Task<map::Extents> find_unread(map::PageCache& pages, const Census& census, LayerId layer,
+                               map::BlockRange range, LayerId without) {
+  const map::Extents all = co_await map::LayerMap(pages, census.find(layer)->record).lookup(range);
+  map::Extents unread;
+  for (auto next = all.begin(); next != all.end();) {
+    map::Extents data;
+    for (uint64_t blocks = 0; next != all.end() && blocks < kBlocksPerWalk; ++next) {
+      if (!next->address) continue;
+      data.push_back(*next);
+      blocks += next->blocks.count;
+    }
+    std::ranges::copy(co_await keep_unread(pages, census, layer, std::move(data), without),
+                      back_inserter(unread));
+  }
+  co_return unread;
+}
+
+Task<uint64_t> count_exclusive(map::PageCache& pages, const Census& census, LayerId layer) {
+  uint64_t blocks = 0;
+  // An ancestor with a reader of its own reads whatever this one does from there down.
+  for (const Census::Layer* at = census.find(layer);
+       at != nullptr && at->readers == (at->record.id() == layer ? 1 : 0);
+       at = census.find(at->record.parent())) {
+    const map::LayerMap map(pages, at->record);
+    const LayerId id = at->record.id();
+    for (uint64_t block = 0; block < map::kAllBlocks.end();) {
+      const map::BlockRange range = co_await map.next_range(block);
+      blocks += map::count_data(co_await find_unread(pages, census, id, range, layer));
+      if (id != layer) blocks -= map::count_data(co_await find_unread(pages, census, id, range));
+      block = range.end();
+    }
+  }
+  co_return blocks;
+}
+
+}  // namespace millpond::cleaner

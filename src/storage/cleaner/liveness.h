@@ -1,0 +1,32 @@
+// What committed maps say is live.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "storage/cleaner/census.h"
+
+namespace millpond::cleaner {
+
+// Every segment that one version of a map names.
+struct Tally {
+  struct Use {
+    GroupId group = 0;
+    uint32_t blocks = 0;  // of data and of pages
+  };
+
+  absl::btree_map<pool::SegmentId, Use> segments;
+  uint64_t page_blocks = 0;
+};
+
+// Reads the whole map.
+Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer);
+
+// The data of `layer` within `range` that no disk or snapshot reads, if the layer `without` had one
+// reader fewer. A descendant never gives up an entry, so what is unread stays so.
+Task<map::Extents> find_unread(map::PageCache& pages, const Census& census, LayerId layer,
+                               map::BlockRange range, LayerId without = 0);
+
+// How many blocks one reader of `layer` reads, and no other disk or snapshot does.
+Task<uint64_t> count_exclusive(map::PageCache& pages, const Census& census, LayerId layer);
+
+}  // namespace millpond::cleaner

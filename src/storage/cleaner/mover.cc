@@ -1,0 +1,102 @@
+#include "storage/cleaner/mover.h"
+
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// One read of a victim. Longer ones would hold up the guests' reads behind them.
+constexpr uint32_t kReadBlocks = 128;
+constexpr size_t kLookupsInFlight = 16;
+constexpr size_t kLeastApartBlocks = 16;
+
+}  // namespace
+
+Task<> Mover::empty(const Victims& victims) {
+  if (survivors_.size() >= kLeastApartBlocks) co_await write_survivors();
+  for (const pb::Segment& victim : victims) co_await empty(from_message(victim));
+}
+
+Task<map::LayerMap> Mover::finish() {
+  co_await write_survivors();
+  std::ranges::sort(moves_, {}, [](const map::Extent& move) { return move.blocks.first; });
+  map::Extents changes;
+  for (const map::Extent& move : moves_) map::append(changes, move);
+  const map::LayerMap moved = co_await map_.apply(std::move(changes), sink_);
+  if (with_pages_.empty()) co_return moved;
+  co_return co_await moved.move_pages(with_pages_, sink_);
+}
+
+Task<> Mover::empty(pool::StoredSegment victim) {
+  for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
+    const pool::Address first{victim.id, victim.group, slot};
+    const uint32_t count = std::min(kReadBlocks, victim.blocks - slot);
+    if (co_await try_keep_live(first, count)) continue;
+    probe("cleaner.damaged_victim");
+    with_pages_.insert(victim.id);
+    for (const pool::Address address : co_await find_in_map(first, count)) {
+      if (!co_await try_keep_live(address, 1)) co_return;
+    }
+  }
+  *cleaned_.add_emptied() = to_message(victim);
+}
+
+// The slow way, for when tags cannot be read: the damage may lie in dead blocks only.
+Task<std::vector<pool::Address>> Mover::find_in_map(pool::Address first, uint32_t count) {
+  std::vector<pool::Address> live;
+  for (uint64_t block = 0; block < map::kAllBlocks.end();) {
+    const map::BlockRange range = co_await map_.next_range(block);
+    for (const auto& [blocks, address] : co_await map_.lookup(range)) {
+      if (!address || address->segment != first.segment) continue;
+      for (pool::Address at = *address; at < *address + blocks.count; at = at + 1) {
+        if (at.slot >= first.slot && at.slot < first.slot + count) live.push_back(at);
+      }
+    }
+    block = range.end();
+  }
+  co_return live;
+}
+
+// False if a block is damaged on every copy.
+Task<bool> Mover::try_keep_live(pool::Address first, uint32_t count) {
+  Result<std::vector<pool::Block>> blocks = co_await attempt(tools_.pool.read_blocks(first, count));
+  if (!blocks && blocks.error().code() == Code::kDamaged) co_return false;
+  co_await keep_live(first, unwrap(std::move(blocks)));
+  co_return true;
+}
+
+Task<> Mover::keep_live(pool::Address first, std::vector<pool::Block> blocks) {
+  std::vector<uint8_t> live(blocks.size());
+  std::vector<Task<>> lookups;
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    if (blocks[i].tag >= pool::kPageTag) {
+      with_pages_.insert(first.segment);
+    } else {
+      lookups.push_back(find_out(blocks[i].tag, first + i, live[i]));
+    }
+  }
+  co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    if (live[i] == 0) continue;
+    survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data)});
+    if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_survivors();
+  }
+}
+
+Task<> Mover::find_out(uint64_t block, pool::Address address, uint8_t& live) {
+  const map::Extents found = co_await map_.lookup({block, 1});
+  live = !found.empty() && found.front().address == address ? 1 : 0;
+}
+
+Task<> Mover::write_survivors() {
+  if (survivors_.empty()) co_return;
+  std::vector<pool::Block> blocks = std::exchange(survivors_, {});
+  std::ranges::sort(blocks, {}, &pool::Block::tag);
+  const pool::Address first = co_await sink_.write(blocks);
+  for (size_t i = 0; i < blocks.size(); ++i) map::append(moves_, {{blocks[i].tag, 1}, first + i});
+  *cleaned_.add_survivors() =
+      to_message({first.segment, first.group, static_cast<uint32_t>(blocks.size())});
+}
+
+}  // namespace millpond::cleaner

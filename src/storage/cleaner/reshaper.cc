@@ -1,0 +1,131 @@
+#include "storage/cleaner/reshaper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+#include "storage/cleaner/liveness.h"
+
+namespace millpond::cleaner {
+namespace {
+
+constexpr size_t kMergesInFlight = 4;
+constexpr int kUnreadRangesPerOrder = 65536;
+// Searches under descendants that keep changing take at most about a tenth of the time.
+constexpr int kRestFactor = 10;
+constexpr Duration kLeastRest = 3s;
+
+bool is_mergeable(const Census::Layer* layer) {
+  return layer != nullptr && layer->is_unnamed() && layer->children.size() == 1;
+}
+
+// Changes whenever something that might hide more of `layer` does.
+uint64_t digest_family(const Census& census, const Census::Layer& layer) {
+  uint64_t digest = layer.record.parent() + 1;
+  for (std::vector<LayerId> stack = layer.children; !stack.empty();) {
+    const Census::Layer& at = *census.find(stack.back());
+    stack.pop_back();
+    digest += at.record.id() * (2 * static_cast<uint64_t>(at.revision) + at.readers);
+    if (at.readers == 0) stack.insert(stack.end(), at.children.begin(), at.children.end());
+  }
+  return digest;
+}
+
+// Whatever went wrong, the next round sees the same work again.
+Task<> leave_failure(Env& env, Task<> work) {
+  if (const Result<> result = co_await attempt(with_timeout(env, kWorkTimeout, std::move(work)));
+      !result) {
+    spdlog::debug("reshaping layers: {}", result.error().what());
+  }
+}
+
+}  // namespace
+
+Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
+  Env& env = tools_.meta.env;
+  Pass pass{census, deadline};
+  std::vector<const Census::Layer*> unused;
+  std::vector<Task<>> merges;
+  std::vector<const Census::Layer*> forks;
+  for (const auto& [id, layer] : census.layers) {
+    if (!is_mine_(id)) continue;
+    if (!layer.in_use) {
+      unused.push_back(&layer);
+    } else if (is_mergeable(&layer)) {
+      if (!is_mergeable(census.find(layer.record.parent()))) {
+        merges.push_back(leave_failure(env, merge_line(pass, id)));
+      }
+    } else if (layer.is_unnamed() && layer.record.data_blocks() > 0) {
+      forks.push_back(&layer);
+    }
+  }
+  std::erase_if(searches_, [&](const auto& entry) { return census.find(entry.first) == nullptr; });
+
+  pass.changed = !unused.empty();
+  co_await leave_failure(env, executor_.drop(std::move(unused)));
+
+  // Work that keeps failing, or never ends, must not always be first.
+  std::ranges::shuffle(merges, env);
+  std::ranges::shuffle(forks, env);
+  std::vector<Task<>> searches;
+  searches.reserve(forks.size());
+  for (const Census::Layer* layer : forks)
+    searches.push_back(leave_failure(env, search(pass, *layer)));
+  std::vector<Task<>> both;
+  both.push_back(run_all(env, std::move(merges), kMergesInFlight));
+  both.push_back(run_all(env, std::move(searches), 1));
+  co_await run_all(env, std::move(both));
+  co_return pass.changed;
+}
+
+// From the oldest on, so that each merge costs only what the younger layer holds.
+Task<> Reshaper::merge_line(Pass& pass, LayerId oldest) {
+  for (const Census::Layer* parent = pass.census.find(oldest); is_mergeable(parent);) {
+    const Census::Layer& child = *pass.census.find(parent->children.front());
+    if (!child.can_clean || tools_.meta.env.now() > pass.deadline) break;
+    pb::Cleaning order;
+    order.set_absorb(parent->record.id());
+    co_await executor_.carry_out(child, std::move(order));
+    pass.changed = true;
+    parent = &child;
+  }
+}
+
+Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
+  Env& env = tools_.meta.env;
+  const LayerId id = layer.record.id();
+  const Time start = env.now();
+  Search progress = searches_[id];
+  if (start < progress.not_before || start > pass.deadline) co_return;
+  if (progress.next_block == 0) {
+    const uint64_t family = digest_family(pass.census, layer);
+    if (family == progress.family) co_return;
+    progress = {.family = family};
+  }
+
+  pb::Cleaning order;
+  const map::LayerMap map(tools_.pages, layer.record);
+  do {
+    const map::BlockRange range = co_await map.next_range(progress.next_block);
+    for (const map::Extent& extent : co_await find_unread(tools_.pages, pass.census, id, range)) {
+      pb::BlockRange& unread = *order.add_unread();
+      unread.set_first(extent.blocks.first);
+      unread.set_count(extent.blocks.count);
+    }
+    progress.next_block = range.end() % map::kAllBlocks.end();
+  } while (progress.next_block != 0 && order.unread_size() < kUnreadRangesPerOrder &&
+           env.now() <= pass.deadline);
+
+  if (!order.unread().empty()) {
+    co_await executor_.carry_out(layer, std::move(order));
+    pass.changed = true;
+    probe("cleaner.dropped_unread");
+  }
+  progress.spent += env.now() - start;
+  if (progress.next_block == 0) {
+    progress.not_before = env.now() + std::max(kLeastRest, progress.spent * kRestFactor);
+  }
+  searches_[id] = progress;
+}
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,42 @@
+// The cleaning that follows from the shape of the tree of layers: it moves no data, and turns what
+// nobody can read any more into garbage for the rest of the cleaner to find.
+#pragma once
+
+#include "storage/cleaner/executor.h"
+
+namespace millpond::cleaner {
+
+class Reshaper {
+ public:
+  Reshaper(Tools tools, Executor& executor, std::function<bool(LayerId)> is_mine)
+      : tools_(tools), executor_(executor), is_mine_(std::move(is_mine)) {}
+
+  // Drops the layers that are not in use, merges unnamed ones into their only child, and takes from
+  // those with several children what all of them hide. Starts nothing after `deadline`. Returns
+  // whether it changed anything.
+  Task<bool> reshape(const Census& census, Time deadline);
+
+ private:
+  // How far the search for a layer's unread blocks has got.
+  struct Search {
+    uint64_t next_block = 0;
+    uint64_t family = 0;  // a digest of its descendants when this pass began
+    Duration spent{};     // on this pass
+    Time not_before{};
+  };
+  struct Pass {
+    const Census& census;
+    Time deadline;
+    bool changed = false;
+  };
+
+  Task<> merge_line(Pass& pass, LayerId oldest);
+  Task<> search(Pass& pass, const Census::Layer& layer);
+
+  Tools tools_;
+  Executor& executor_;
+  std::function<bool(LayerId)> is_mine_;
+  std::map<LayerId, Search> searches_;
+};
+
+}  // namespace millpond::cleaner

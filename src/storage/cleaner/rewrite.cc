@@ -1,0 +1,149 @@
+#include "storage/cleaner/rewrite.h"
+
+#include "runtime/base/probe.h"
+#include "storage/cleaner/mover.h"
+
+namespace millpond::cleaner {
+namespace {
+
+// Merging a child's entries into its parent in batches of this many bounds the memory.
+constexpr size_t kMergeExtents = 65536;
+
+class CountingSink : public pool::SegmentSink {
+ public:
+  CountingSink(pool::SegmentSink& sink, pb::Cleaned& cleaned) : sink_(sink), cleaned_(cleaned) {}
+
+  Task<pool::Address> write(std::vector<pool::Block> blocks) override {
+    cleaned_.set_written_blocks(cleaned_.written_blocks() + blocks.size());
+    return sink_.write(std::move(blocks));
+  }
+
+ private:
+  pool::SegmentSink& sink_;
+  pb::Cleaned& cleaned_;
+};
+
+// The child's entries go into the parent's map, since the older layer is usually the larger.
+Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
+              meta::Transaction& transaction) {
+  const meta::Key<pb::Layer> key = meta::layers() / layer.parent();
+  meta::Reader reader(tools.meta);
+  const auto parent = co_await reader.get(key);
+  if (!parent || parent->record.disk() != 0) {
+    throw Error(Code::kStale, "layer {:016x} cannot be merged", layer.parent());
+  }
+
+  const map::LayerMap own(tools.pages, layer);
+  map::LayerMap merged(tools.pages, parent->record);
+  for (uint64_t block = 0; block < map::kAllBlocks.end();) {
+    map::Extents batch;
+    while (block < map::kAllBlocks.end() && batch.size() < kMergeExtents) {
+      const map::BlockRange range = co_await own.next_range(block);
+      for (const map::Extent& extent : co_await own.lookup(range)) map::append(batch, extent);
+      block = range.end();
+    }
+    merged = co_await merged.apply(std::move(batch), sink);
+  }
+
+  merged.store_in(layer);
+  layer.set_parent(parent->record.parent());
+  *layer.mutable_ancestors() = parent->record.ancestors();
+  if (!parent->record.map().empty()) {
+    layer.add_absorbed(parent->record.id());
+    layer.mutable_absorbed()->MergeFrom(parent->record.absorbed());
+  }
+  transaction.expect(key, parent->revision);
+  transaction.erase(key);
+  probe("cleaner.absorbed");
+}
+
+// They become zeros, not gaps: views rely on a layer keeping an entry for every block that had one.
+map::Extents zeros_for_unread(const pb::Cleaning& order) {
+  map::Extents zeros;
+  uint64_t end = 0;
+  for (const pb::BlockRange& unread : order.unread()) {
+    const map::BlockRange blocks{unread.first(), unread.count()};
+    if (blocks.first < end || blocks.count == 0 || intersect(blocks, map::kAllBlocks) != blocks) {
+      throw Error(Code::kInvalid, "an order's ranges are empty or out of order");
+    }
+    zeros.push_back({blocks, std::nullopt});
+    end = blocks.end();
+  }
+  return zeros;
+}
+
+void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
+  if (order.layer() != layer.id() || (order.absorb() != 0 && order.absorb() != layer.parent())) {
+    throw Error(Code::kStale, "layer {:016x} has changed since the order", order.layer());
+  }
+  if (!order.unread().empty() && layer.disk() != 0) {
+    throw Error(Code::kInvalid, "a disk reads all of the layer that it fills");
+  }
+  std::set<pool::SegmentId> seen;
+  Victims victims = order.victims();
+  victims.MergeFrom(order.cold_victims());
+  for (const pb::Segment& victim : victims) {
+    const pool::SegmentId id = from_message(victim).id;
+    if (!seen.insert(id).second || victim.blocks() == 0) {
+      throw Error(Code::kInvalid, "an order names a victim twice, or an empty one");
+    }
+    if (!is_settled(layer, id)) {
+      throw Error(Code::kStale, "a victim is not a settled segment of layer {:016x}", layer.id());
+    }
+  }
+}
+
+}  // namespace
+
+Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
+                        meta::Transaction& transaction) {
+  check_order(layer, order);
+  pb::Cleaned cleaned;
+  CountingSink counting(sink, cleaned);
+  if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
+
+  const map::LayerMap map(tools.pages, layer);
+  Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
+  co_await mover.empty(order.victims());
+  co_await mover.empty(order.cold_victims());
+  (co_await mover.finish()).store_in(layer);
+
+  const std::set<LayerId> forgotten(order.forget().begin(), order.forget().end());
+  auto& absorbed = *layer.mutable_absorbed();
+  absorbed.erase(std::remove_if(absorbed.begin(), absorbed.end(),
+                                [&](LayerId id) { return forgotten.contains(id); }),
+                 absorbed.end());
+  co_return {std::move(layer), std::move(cleaned)};
+}
+
+uint64_t memory_for(const pb::Cleaning& order) {
+  // An extent is in a list or two, and then in a row of a page.
+  constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
+  uint64_t blocks = 0;
+  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
+    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
+  }
+  return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * kBlockBytes +
+         (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
+}
+
+bool is_settled(const pb::Layer& layer, pool::SegmentId segment) {
+  if (segment.layer != layer.id()) return std::ranges::count(layer.absorbed(), segment.layer) > 0;
+  return std::pair(segment.term, segment.counter) < std::pair(layer.term(), layer.floor());
+}
+
+pb::Segment to_message(const pool::StoredSegment& segment) {
+  pb::Segment message;
+  message.set_layer(segment.id.layer);
+  message.set_term(segment.id.term);
+  message.set_counter(segment.id.counter);
+  message.set_group(segment.group);
+  message.set_blocks(segment.blocks);
+  return message;
+}
+
+pool::StoredSegment from_message(const pb::Segment& segment) {
+  return {{segment.layer(), segment.term(), segment.counter()}, segment.group(), segment.blocks()};
+}
+
+}  // namespace millpond::cleaner

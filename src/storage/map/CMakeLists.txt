@@ -1,0 +1,1 @@
+millpond_library(storage_map protocol_pool)

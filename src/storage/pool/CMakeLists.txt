@@ -1,0 +1,1 @@
+millpond_library(storage_pool protocol_pool absl::node_hash_map)

@@ -1,0 +1,223 @@
+#include "storage/pool/copy_reader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::pool {
+
+namespace {
+
+constexpr uint32_t kStretchBlocks = 256;
+constexpr uint32_t kSmallBlocks = 16;
+constexpr Duration kMinPatience = 3ms;
+constexpr Duration kMaxPatience = 30ms;
+constexpr Duration kPatiencePerBlock = 20us;
+constexpr Duration kUpkeepPatience = 1s;
+constexpr uint32_t kLateReadsToAvoid = 3;
+constexpr uint32_t kMaxHints = 16;
+
+}  // namespace
+
+struct CopyReader::Round {
+  Lane lane() const {
+    if (purpose == Purpose::kUpkeep) return Lane::kBackground;
+    return blocks.size() <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
+  }
+
+  Address address;
+  SealedBlocks& blocks;
+  Purpose purpose;
+  Answers answers;
+  Nodes waited_for;
+  size_t answered = 0;
+  bool complete = false;
+  Condition progress;
+};
+
+Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose purpose) {
+  SealedBlocks blocks(count);
+  if (groups_.find(address.group) == nullptr) co_await groups_.refresh(address.group);
+  for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 250ms)) {
+    const pb::GroupView* view = groups_.find(address.group);
+    if (view == nullptr) throw Error(Code::kDamaged, "there is no group {}", address.group);
+    const Revision revision = view->revision();
+    Nodes nodes(view->group().nodes().begin(), view->group().nodes().end());
+    if (peers_.directory().view().revision() >= revision) {
+      // A member that is no longer registered has been wiped or removed, and will never answer.
+      const auto gone = std::ranges::remove_if(
+          nodes, [this](NodeId node) { return peers_.directory().node(node) == nullptr; });
+      nodes.erase(gone.begin(), gone.end());
+    }
+    const Answers answers = co_await ask(nodes, address, blocks, purpose);
+    if (is_complete(blocks)) {
+      request_mending(answers, address);
+      co_return blocks;
+    }
+    if (!answers.proved_absent && !answers.all_answered) {
+      probe("pool.no_copy_in_reach");
+      co_await peers_.env().sleep(pause);
+      continue;
+    }
+    co_await groups_.refresh(address.group);
+    if (groups_.find(address.group)->revision() != revision) {
+      probe("pool.group_moved");
+      continue;
+    }
+    // A bad copy may be all that a deletion has left, on a node that could not carry it out.
+    if (!answers.missing.empty()) {
+      throw Error(Code::kStale, "{} is no longer in the pool", describe(address.segment));
+    }
+    throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));
+  }
+}
+
+Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, SealedBlocks& blocks,
+                                          Purpose purpose) {
+  Env& env = peers_.env();
+  rank(nodes, address);
+  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
+  Round round{.address = address, .blocks = blocks, .purpose = purpose};
+  const int64_t long_blocks = round.lane() == Lane::kLongRead ? std::ssize(blocks) : 0;
+  long_blocks_asked_ += long_blocks;
+  const absl::Cleanup answered = [&] { long_blocks_asked_ -= long_blocks; };
+  TaskGroup calls(env);
+  for (size_t i = 0; i < nodes.size() && !round.complete; ++i) {
+    round.waited_for.push_back(nodes[i]);
+    calls.spawn(ask_one(round, nodes[i]));
+    if (i + 1 == nodes.size()) break;
+    if (!co_await round.progress.wait_until(env.now() + patience(round, nodes[i + 1])) &&
+        !round.complete) {
+      probe("pool.hedged_read");
+      hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kMaxHedgeCredit);
+    }
+  }
+  while (!round.complete && !round.waited_for.empty()) {
+    const Time deadline = round.answers.proved_absent ? env.now() + kMaxPatience : kNever;
+    if (!co_await round.progress.wait_until(deadline)) break;
+  }
+  if (!round.waited_for.empty() && round.waited_for.front() == nodes.front()) {
+    note_late(nodes.front());
+  }
+  round.answers.all_answered = round.answered == nodes.size();
+  co_return std::move(round.answers);
+}
+
+std::optional<NodeId> CopyReader::first_choice(Address address) {
+  const pb::GroupView* view = groups_.find(address.group);
+  if (view == nullptr || view->group().nodes().empty()) return std::nullopt;
+  Nodes nodes(view->group().nodes().begin(), view->group().nodes().end());
+  rank(nodes, address);
+  return nodes.front();
+}
+
+void CopyReader::rank(Nodes& nodes, Address address) {
+  if (nodes.empty()) return;
+  address.slot /= kStretchBlocks;
+  std::rotate(nodes.begin(), nodes.begin() + hash_of(address) % nodes.size(), nodes.end());
+  const Time now = peers_.env().now();
+  const auto doubt = [&](NodeId node) {
+    return int{!peers_.is_up(node)} + 2 * int{peers_.health(node).reads.is_avoided(now)};
+  };
+  for (auto rest = nodes.begin(); rest + 1 < nodes.end(); ++rest) {
+    const auto best = std::ranges::min_element(rest, nodes.end(), {}, doubt);
+    std::rotate(rest, best, best + 1);
+  }
+}
+
+// How long to wait before also asking `next`: several times what it would be expected to take.
+Duration CopyReader::patience(const Round& round, NodeId next) {
+  if (round.purpose == Purpose::kUpkeep) return kUpkeepPatience;
+  const Duration transfer = kPatiencePerBlock * static_cast<int64_t>(round.blocks.size());
+  if (hedge_credit_ < kHedgeCost) return kMaxPatience + transfer;
+  // A stream's reads wait for each other, and a second copy would only lengthen that queue.
+  const int64_t others =
+      round.lane() == Lane::kLongRead ? long_blocks_asked_ - std::ssize(round.blocks) : 0;
+  const Duration expected = 4 * peers_.health(next).read_latency + kPatiencePerBlock * others;
+  return std::clamp(expected, kMinPatience, kMaxPatience) + transfer;
+}
+
+Task<> CopyReader::ask_one(Round& round, NodeId node) {
+  const Time start = peers_.env().now();
+  Health& health = peers_.health(node);
+  try {
+    Rope request{encode_transfer({.node = node,
+                                  .address = round.address,
+                                  .count = static_cast<uint32_t>(round.blocks.size()),
+                                  .purpose = round.purpose})};
+    rpc::Caller& caller = peers_.caller(node, round.lane());
+    const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
+    take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
+    ++round.answered;
+    health.late_reads = 0;
+    health.reads.succeeded();
+    if (round.lane() == Lane::kSmall) {
+      health.read_latency += (peers_.env().now() - start - health.read_latency) / 16;
+    }
+  } catch (const Error&) {
+    health.reads.failed(peers_.env().now());
+  }
+  round.waited_for.erase(std::ranges::find(round.waited_for, node));
+  round.progress.notify_all();
+}
+
+void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
+  if (answer.size() < kBlockBytes) {
+    probe("pool.copy_missing");
+    round.answers.missing.push_back(node);
+    const pb::GroupView* view = groups_.find(round.address.group);
+    if (view != nullptr && is_verified(view->group(), node, BootId(answer.text()))) {
+      round.answers.proved_absent = true;
+    }
+    return;
+  }
+  SealedBlocks received = decode_blocks(answer, static_cast<uint32_t>(round.blocks.size()));
+  bool complete = true;
+  for (size_t i = 0; i < received.size(); ++i) {
+    if (!round.blocks[i].data.empty()) continue;
+    if (is_intact(round.address + i, received[i])) {
+      round.blocks[i] = std::move(received[i]);
+    } else {
+      complete = false;
+    }
+  }
+  round.complete = complete;
+  if (!complete) {
+    probe("pool.copy_damaged");
+    round.answers.damaged.push_back(node);
+  }
+}
+
+void CopyReader::note_late(NodeId node) {
+  Health& health = peers_.health(node);
+  if (++health.late_reads < kLateReadsToAvoid) return;
+  probe("pool.slow_node_avoided");
+  health.reads.failed(peers_.env().now());
+}
+
+void CopyReader::request_mending(const Answers& answers, Address address) {
+  for (const Nodes* nodes : {&answers.damaged, &answers.missing}) {
+    for (const NodeId node : *nodes) {
+      if (hints_in_flight_ == kMaxHints) return;
+      ++hints_in_flight_;
+      hints_.spawn(send_hint(node, address));
+    }
+  }
+}
+
+Task<> CopyReader::send_hint(NodeId node, Address address) {
+  // A copy is also missing for a moment while its segment is being deleted.
+  co_await peers_.env().sleep(1s);
+  pb::MendRequest request;
+  request.set_node(node);
+  request.set_group(address.group);
+  *request.mutable_segment() = name_of(address.segment);
+  try {
+    co_await peers_.caller(node, Lane::kSmall).call(kMend, std::move(request), 2s);
+  } catch (const Error&) {
+    probe("pool.hint_lost");
+  }
+  --hints_in_flight_;
+}
+
+}  // namespace millpond::pool

@@ -1,0 +1,59 @@
+// Reads blocks from whichever copy gives good ones first, on one thread.
+//
+// Each stretch of a segment has a first choice that all readers agree on, so one node caches it.
+// The next copy is asked at once after a bad answer, and after a few milliseconds without one.
+#pragma once
+
+#include "runtime/io/task_group.h"
+#include "storage/pool/group_records.h"
+#include "storage/pool/peers.h"
+
+namespace millpond::pool {
+
+class CopyReader {
+ public:
+  // What one round of asking found out about the blocks that it could not get.
+  struct Answers {
+    Nodes missing;  // they do not have the segment
+    Nodes damaged;
+    bool all_answered = false;
+    bool proved_absent = false;  // it is missing from a node that has every committed segment
+  };
+
+  CopyReader(Peers& peers, GroupRecords& groups)
+      : peers_(peers), groups_(groups), hints_(peers.env()) {}
+
+  // Checked blocks, with the waits and errors of BlockSource::read.
+  Task<SealedBlocks> read(Address address, uint32_t count, Purpose purpose);
+
+  // Asks each of `nodes` at most once, until no block in `blocks` is empty.
+  Task<Answers> ask(Nodes nodes, Address address, SealedBlocks& blocks, Purpose purpose);
+
+  // The node that read would ask first, if the group is known.
+  std::optional<NodeId> first_choice(Address address);
+
+ private:
+  struct Round;
+
+  void rank(Nodes& nodes, Address address);
+  Duration patience(const Round& round, NodeId next);
+  Task<> ask_one(Round& round, NodeId node);
+  void take_answer(Round& round, NodeId node, const Bytes& answer);
+  void note_late(NodeId node);
+  void request_mending(const Answers& answers, Address address);
+  Task<> send_hint(NodeId node, Address address);
+
+  Peers& peers_;
+  GroupRecords& groups_;
+  int32_t hedge_credit_ = kMaxHedgeCredit;
+  int64_t long_blocks_asked_ = 0;
+  uint32_t hints_in_flight_ = 0;
+  TaskGroup hints_;
+
+  // A read earns one credit, so early hedges add at most a tenth to the load of busy nodes. Reads
+  // that are late together have all counted on the same credit, so it can go into debt.
+  static constexpr int32_t kHedgeCost = 10;
+  static constexpr int32_t kMaxHedgeCredit = 64 * kHedgeCost;
+};
+
+}  // namespace millpond::pool

@@ -1,0 +1,47 @@
+#include "storage/pool/peers.h"
+
+namespace millpond::pool {
+
+void Standing::failed(Time now) {
+  if (is_avoided(now)) return;
+  penalty_ = std::clamp<Duration>(2 * penalty_, 250ms, 4s);
+  avoided_until_ = now + penalty_;
+}
+
+bool Peers::is_up(NodeId node) const {
+  const pb::NodeView* view = directory_.node(node);
+  return view != nullptr && view->up();
+}
+
+rpc::Caller& Peers::caller(NodeId node, Lane lane) {
+  const pb::NodeView* view = directory_.node(node);
+  if (view == nullptr) throw Error(Code::kUnavailable, "node {:016x} is not registered", node);
+  return network_.peer(view->node().pool_address(), static_cast<int>(lane),
+                       lane == Lane::kBackground ? background_pace_ : 0);
+}
+
+Task<pb::PoolPingReply> Peers::ping(NodeId node, Duration timeout) {
+  pb::PoolPingRequest request;
+  request.set_node(node);
+  co_return co_await caller(node, Lane::kSmall).call(kPing, std::move(request), timeout);
+}
+
+Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit) {
+  pb::InventoryRequest request;
+  request.set_node(node);
+  request.set_group(group);
+  *request.mutable_from() = name_of(from);
+  request.set_limit(limit);
+  const pb::InventoryReply reply =
+      co_await caller(node, Lane::kBackground).call(kInventory, std::move(request), 10s);
+  co_return Inventory{reply.boot(), decode_segments(reply.segments())};
+}
+
+bool is_verified(const pb::Group& group, NodeId node, const BootId& boot) {
+  for (int i = 0; i < std::min(group.nodes_size(), group.boots_size()); ++i) {
+    if (group.nodes(i) == node) return group.boots(i) == boot;
+  }
+  return false;
+}
+
+}  // namespace millpond::pool

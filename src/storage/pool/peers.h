@@ -1,0 +1,72 @@
+// The nodes' pools as one thread reaches them, and what it has learnt about their health.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/pool/protocol.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::pool {
+
+using Nodes = absl::InlinedVector<NodeId, 3>;
+
+// Separate connections, so that a guest's read never queues behind megabytes.
+enum class Lane : uint8_t { kSmall, kLongRead, kBackground };
+
+// Avoids a node after it fails, for longer each time that it fails again.
+class Standing {
+ public:
+  bool is_avoided(Time now) const { return now < avoided_until_; }
+  void succeeded() { penalty_ = 0ns; }
+  void failed(Time now);
+
+ private:
+  Time avoided_until_ = Time::min();
+  Duration penalty_ = 0ns;
+};
+
+struct Health {
+  Standing reads;
+  Standing writes;
+  Duration read_latency = 0ns;  // a moving average, of small reads
+  uint32_t late_reads = 0;      // in a row
+  Time full_until = Time::min();
+  uint64_t writing_blocks = 0;  // sent by this thread, and not yet answered
+};
+
+struct Inventory {
+  BootId boot;
+  std::vector<StoredSegment> segments;
+};
+
+class Peers {
+ public:
+  Peers(rpc::Network& network, cluster::Directory& directory)
+      : network_(network), directory_(directory) {}
+
+  Env& env() const { return network_.env(); }
+  cluster::Directory& directory() const { return directory_; }
+
+  void pace_background(uint64_t bytes_per_second) { background_pace_ = bytes_per_second; }
+
+  bool is_up(NodeId node) const;
+  // Stays valid.
+  Health& health(NodeId node) { return health_[node]; }
+  // Throws kUnavailable if the directory has no such node.
+  rpc::Caller& caller(NodeId node, Lane lane);
+
+  Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);
+  Task<Inventory> inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit);
+
+ private:
+  rpc::Network& network_;
+  cluster::Directory& directory_;
+  uint64_t background_pace_ = 0;
+  absl::node_hash_map<NodeId, Health> health_;
+};
+
+// Whether `node`, in this boot, is known to hold every committed segment of the group.
+bool is_verified(const pb::Group& group, NodeId node, const BootId& boot);
+
+}  // namespace millpond::pool

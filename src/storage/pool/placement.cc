@@ -1,0 +1,113 @@
+#include "storage/pool/placement.h"
+
+#include <cmath>
+
+#include "protocol/pool/space.h"
+
+namespace millpond::pool {
+
+namespace {
+
+// A large cluster is sampled, so that choosing costs the same at any size.
+constexpr size_t kMaxCandidates = 128;
+constexpr double kQueueAversion = 4;
+
+// A group is as fit as its worst node.
+enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kGood };
+
+Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
+  if (group.closed()) return Fitness::kOutOfReach;
+  const Time now = peers.env().now();
+  Fitness worst = Fitness::kGood;
+  for (const NodeId id : group.nodes()) {
+    const pb::NodeView* node = peers.directory().node(id);
+    if (node == nullptr || !node->up() || node->pool_capacity_bytes() == 0) {
+      return Fitness::kOutOfReach;
+    }
+    const Health& health = peers.health(id);
+    if (room_on(*node, purpose) < bytes || now < health.full_until) {
+      worst = std::min(worst, Fitness::kFull);
+    } else if (health.writes.is_avoided(now)) {
+      worst = std::min(worst, Fitness::kDoubtful);
+    } else if (node->node().draining()) {
+      worst = std::min(worst, Fitness::kDraining);
+    }
+  }
+  return worst;
+}
+
+// A node with `share` of all the room should be in that share of all copies. It can be in a segment
+// only once, so weights must be odds: one with half the room must be in every pair.
+double odds_of(double share, int copies) {
+  constexpr double kLeastDoubt = 1e-4;
+  return share / std::max(1 - share * copies, kLeastDoubt);
+}
+
+// Each node's room is shared among its groups, since a new node is in fewer of them. A node that
+// has more of our segments to write than the others is drawn less often, so that a few large
+// batches keep all of them busy. A queue is measured against its node's room: equal queues would
+// mean equal shares, and some nodes would be full while others had room.
+const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>& candidates,
+                          Purpose purpose) {
+  absl::flat_hash_map<NodeId, double> memberships;
+  for (const pb::GroupView* view : candidates) {
+    for (const NodeId node : view->group().nodes()) ++memberships[node];
+  }
+  uint64_t all_room = 0;
+  for (const auto& [node, count] : memberships)
+    all_room += room_on(*peers.directory().node(node), purpose);
+  const double usual_room = static_cast<double>(all_room) / static_cast<double>(memberships.size());
+  std::vector<double> sums;
+  sums.reserve(candidates.size());
+  double total = 0;
+  for (const pb::GroupView* view : candidates) {
+    double weight = 1;
+    for (const NodeId node : view->group().nodes()) {
+      const auto room = static_cast<double>(room_on(*peers.directory().node(node), purpose));
+      const double queue =
+          static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
+      weight *= odds_of(room / static_cast<double>(all_room), view->group().nodes_size()) /
+                memberships[node] / std::pow(1 + queue * usual_room / room, kQueueAversion);
+    }
+    sums.push_back(total += weight);
+  }
+  const double point = total * static_cast<double>(peers.env().random() >> 11) * 0x1p-53;
+  return *candidates[std::ranges::lower_bound(sums, point) - sums.begin()];
+}
+
+Placement placement_in(const pb::GroupView& view, Fitness fitness) {
+  const pb::Group& group = view.group();
+  return {.group = group.id(),
+          .version = static_cast<uint32_t>(group.version()),
+          .revision = view.revision(),
+          .nodes = Nodes(group.nodes().begin(), group.nodes().end()),
+          .doubtful = fitness == Fitness::kDoubtful};
+}
+
+}  // namespace
+
+std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
+                                      uint64_t bytes, Purpose purpose) {
+  if (const pb::GroupView* view = groups.find(preferred);
+      view != nullptr && fitness_of(peers, view->group(), bytes, purpose) == Fitness::kGood) {
+    return placement_in(*view, Fitness::kGood);
+  }
+  Fitness best = Fitness::kOutOfReach;
+  std::vector<const pb::GroupView*> candidates;
+  const auto& listed = peers.directory().view().groups();
+  const uint64_t start = peers.env().random() >> 1;
+  for (int i = 0; i < listed.size(); ++i) {
+    if (best == Fitness::kGood && candidates.size() == kMaxCandidates) break;
+    const pb::GroupView* view =
+        groups.find(listed[static_cast<int>((start + i) % listed.size())].group().id());
+    const Fitness fitness = fitness_of(peers, view->group(), bytes, purpose);
+    if (fitness > best) candidates.clear();
+    best = std::max(best, fitness);
+    if (fitness == best) candidates.push_back(view);
+  }
+  if (best == Fitness::kOutOfReach) return std::nullopt;
+  if (best == Fitness::kFull) throw Error(Code::kNoSpace, "the pool is full");
+  return placement_in(draw(peers, candidates, purpose), best);
+}
+
+}  // namespace millpond::pool

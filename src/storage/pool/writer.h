@@ -1,0 +1,46 @@
+// Writes the segments of one commit to one layer, on its Client's thread. A layer has one Writer at
+// a time.
+#pragma once
+
+#include <map>
+
+#include "storage/pool/client.h"
+
+namespace millpond::pool {
+
+struct Placement;
+
+class Writer : public SegmentSink {
+ public:
+  // `next` names the first segment. The Writer counts it up, and never uses a name twice; it
+  // belongs to whoever holds the layer's term, and outlives the Writer.
+  Writer(Client& client, SegmentId& next, Purpose purpose);
+  // Discards, if the pool filled up before a commit was prepared.
+  ~Writer() override;
+
+  Task<Address> write(std::vector<Block> blocks) override;
+
+  // Makes `transaction` expect each group's record as it was when a segment was written there, and
+  // sets the floor in `layer`. If that commit fails, the segments must be written again.
+  void prepare_commit(meta::Transaction& transaction, pb::Layer& layer) const;
+
+  // Deletes the segments, in the background. Only for when their commit is known to have failed.
+  // No sweep may touch them until a later commit succeeds, which may need their space.
+  void discard();
+
+ private:
+  Task<Placement> place(uint32_t blocks);
+
+  Client& client_;
+  SegmentId& next_;
+  Purpose purpose_;
+  GroupId current_ = 0;
+  uint64_t blocks_in_current_ = 0;
+  uint32_t rotations_ = 0;
+  std::map<GroupId, Revision> groups_;
+  std::vector<StoredSegment> sent_;
+  bool ran_out_ = false;
+  mutable bool prepared_ = false;
+};
+
+}  // namespace millpond::pool

@@ -1,0 +1,80 @@
+#include "tools/backup/client.h"
+
+#include <libnbd.h>
+
+namespace millpond::backup {
+namespace {
+
+// NBD counts in 32 bits. A zeroing may be this long only if it asks to be fast.
+constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
+
+template <class T>
+T checked(T result) {
+  if (result < 0) throw Error(Code::kIo, "{}", nbd_get_error());
+  return result;
+}
+
+// NOLINTNEXTLINE(readability-non-const-parameter): the signature is libnbd's
+int collect(void* runs, const char* /*context*/, uint64_t /*offset*/, uint32_t* entries,
+            size_t count, int* /*error*/) {
+  for (size_t i = 0; i + 1 < count; i += 2) {
+    static_cast<std::vector<Client::Run>*>(runs)->push_back(
+        {entries[i], (entries[i + 1] & 1) != 0});
+  }
+  return 0;
+}
+
+// With requests in flight libnbd must not run again, since their buffers may be gone.
+void leave(nbd_handle* handle) {
+  if (nbd_aio_in_flight(handle) == 0) nbd_aio_disconnect(handle, 0);
+  nbd_close(handle);
+}
+
+}  // namespace
+
+Client::Client(const std::string& uri, const std::string& context) : handle_(nbd_create(), leave) {
+  CHECK(handle_ != nullptr);
+  checked(nbd_add_meta_context(handle_.get(), context.c_str()));
+  checked(nbd_connect_uri(handle_.get(), uri.c_str()));
+}
+
+std::vector<Client::Run> Client::status(uint64_t offset, uint64_t length) {
+  std::vector<Run> runs;
+  checked(nbd_block_status(handle_.get(), std::min(length, kMostRangeBytes), offset,
+                           {.callback = collect, .user_data = &runs}, 0));
+  return runs;
+}
+
+void Client::read(std::span<Change> changes) {
+  std::vector<int64_t> cookies;
+  for (Change& change : changes) {
+    if (change.data.empty()) continue;
+    cookies.push_back(checked(nbd_aio_pread(handle_.get(), change.data.mutable_data(),
+                                            change.length, change.offset, {}, 0)));
+  }
+  await(cookies);
+}
+
+void Client::write(std::span<const Change> changes) {
+  std::vector<int64_t> cookies;
+  for (const auto& [offset, length, data] : changes) {
+    for (uint64_t done = 0; done < length; done += kMostRangeBytes) {
+      const uint64_t part = std::min(length - done, kMostRangeBytes);
+      cookies.push_back(checked(
+          data.empty()
+              ? nbd_aio_zero(handle_.get(), part, offset + done, {}, LIBNBD_CMD_FLAG_FAST_ZERO)
+              : nbd_aio_pwrite(handle_.get(), data.data(), part, offset, {}, 0)));
+    }
+  }
+  await(cookies);
+}
+
+void Client::await(const std::vector<int64_t>& cookies) {
+  for (const int64_t cookie : cookies) {
+    while (checked(nbd_aio_command_completed(handle_.get(), cookie)) == 0) {
+      checked(nbd_poll(handle_.get(), -1));
+    }
+  }
+}
+
+}  // namespace millpond::backup

@@ -1,0 +1,20 @@
+// Between an NBD export and a backup. These block.
+#pragma once
+
+#include <functional>
+
+#include "tools/backup/format.h"
+
+namespace millpond::backup {
+
+// Is given the share of the disk that is done, and may throw.
+using OnProgress = std::function<void(double)>;
+
+// Both return how many bytes of data the backup holds. `uri` is the snapshot that `label`
+// describes.
+uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
+              const OnProgress& on_progress);
+// `uri` is a copy of the base, or zeros. A failure leaves it partly changed.
+uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress);
+
+}  // namespace millpond::backup

@@ -1,0 +1,210 @@
+// `disk export-diff` and `disk import-diff`.
+#include <fstream>
+#include <iostream>
+
+#include "runtime/base/wording.h"
+#include "tools/backup/copy.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/progress.h"
+#include "tools/cli/staging.h"
+#include "tools/cli/temporary.h"
+#include "tools/cli/vm_arguments.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kPipe = "-";
+
+struct BackupArguments {
+  std::string name;
+  std::string file;
+  std::string base;
+  bool overwrite = false;
+};
+
+backup::OnProgress shown_on(Progress& progress, std::string activity) {
+  return [&progress, activity = std::move(activity)](double done) {
+    throw_if_interrupted();
+    progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
+  };
+}
+
+backup::Label label_of(Context& context, const BackupArguments& arguments) {
+  const meta::Path path = meta::parse_path(arguments.name);
+  if (path.snapshot.empty()) {
+    throw Error(Code::kInvalid, "a backup is of a snapshot: take one, and write {}@SNAPSHOT",
+                path.disk);
+  }
+  const pb::SnapshotInfo snapshot = snapshot_info(context, path);
+  backup::Label label{
+      .size = snapshot.size(), .identity = snapshot.identity(), .snapshot = path.snapshot};
+  if (arguments.base.empty()) return label;
+  const meta::Path from = meta::parse_sibling(path, arguments.base);
+  const pb::SnapshotInfo base = snapshot_info(context, from);
+  label.base = from.disk + "@" + from.snapshot;
+  label.base_identity = base.identity();
+  if (base.size() > snapshot.size()) {
+    throw Error(Code::kInvalid, "{} is larger than {}: make a full backup, without --from",
+                label.base, arguments.name);
+  }
+  return label;
+}
+
+void export_diff(Context& context, const BackupArguments& arguments) {
+  const backup::Label label = label_of(context, arguments);
+  const std::string uri = nbd_uri({.name = arguments.name, .socket = local_socket(context)});
+  const auto save = [&](std::ostream& out) {
+    Progress progress;
+    const uint64_t bytes =
+        backup::save(uri, label, out, shown_on(progress, "Exporting " + arguments.name));
+    // NBD knows snapshots only by name.
+    if (label_of(context, arguments) != label) {
+      throw Error(Code::kStale, "a snapshot was replaced during the export; run it again");
+    }
+    return bytes;
+  };
+  const Progress whole;
+  uint64_t bytes = 0;
+  if (arguments.file == kPipe) {
+    bytes = save(std::cout);
+  } else {
+    const fs::path file = fs::weakly_canonical(fs::absolute(arguments.file));
+    if (fs::is_block_file(file)) throw Error(Code::kInvalid, "a backup goes to a file, or to -");
+    require_writable(file, arguments.overwrite);
+    defer_interrupts();
+    write_whole(file, arguments.overwrite, [&](const fs::path& unfinished) {
+      std::ofstream out(unfinished, std::ios::binary);
+      bytes = save(out);
+    });
+  }
+  fmt::print(stderr, "Exported {}{}: {} of data in {:.1f} s.\n", arguments.name,
+             label.base.empty() ? "" : " since " + label.base, human_size(bytes),
+             whole.elapsed_seconds());
+}
+
+// The DISK@SNAPSHOT with that identity, among the disk's own and those of the disk that it is a
+// clone of. Empty if there is none.
+std::string find_by_identity(Context& context, const std::string& name, uint64_t identity,
+                             bool in_origin) {
+  try {
+    const std::string origin = in_origin ? disk_info(context, name).parent() : name;
+    if (origin.empty()) return "";
+    const std::string disk = meta::parse_path(origin).disk;
+    const pb::SnapshotList list = snapshots_of(context, disk);
+    const auto found = std::ranges::find(list.snapshots(), identity, &pb::SnapshotInfo::identity);
+    return found == list.snapshots().end() ? "" : disk + "@" + found->name();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNotFound) throw;
+    return "";
+  }
+}
+
+// Refuses what the last step would, before any data is moved.
+pb::AdoptRequest plan_import(Context& context, const std::string& name,
+                             const backup::Label& label) {
+  pb::AdoptRequest request;
+  request.set_snapshot(name + "@" + label.snapshot);
+  request.set_identity(label.identity);
+  request.set_base_identity(label.base_identity);
+  if (label.base_identity == 0) {
+    require_free_name(context, name);
+    return request;
+  }
+  for (const bool in_origin : {false, true}) {
+    request.set_base(find_by_identity(context, name, label.base_identity, in_origin));
+    if (request.base().empty()) continue;
+    context.call(admin::kAdopt, request);
+    return request;
+  }
+  throw Error(
+      Code::kNotFound,
+      "the backup holds the changes since {} (identity {:016x}), and {} has no copy of that "
+      "snapshot. Import the backups before this one first",
+      label.base, label.base_identity, name);
+}
+
+void create_staged(Context& context, const Temporary& staged, const pb::AdoptRequest& plan,
+                   uint64_t size) {
+  if (plan.base().empty()) {
+    pb::CreateDiskRequest create;
+    create.set_name(staged.name);
+    create.set_size(size);
+    context.call(admin::kCreateDisk, staged.creating(create));
+    return;
+  }
+  pb::CloneRequest clone;
+  clone.set_snapshot(plan.base());
+  clone.set_name(staged.name);
+  context.call(admin::kClone, staged.creating(clone));
+  pb::ResizeRequest resize;
+  resize.set_name(staged.name);
+  resize.set_size(size);
+  context.call(admin::kResize, resize);
+}
+
+void import_diff(Context& context, const BackupArguments& arguments) {
+  const Progress whole;
+  meta::check_name(arguments.name);
+  std::ifstream file;
+  if (arguments.file != kPipe) {
+    file.open(arguments.file, std::ios::binary);
+    if (!file) {
+      throw Error(Code::kNotFound, "cannot open {}: {}", arguments.file,
+                  std::generic_category().message(errno));
+    }
+  }
+  backup::Reader reader(file.is_open() ? file : std::cin);
+  const backup::Label& label = reader.label();
+  if (const std::string had = find_by_identity(context, arguments.name, label.identity, false);
+      !had.empty()) {
+    // The answer must not vouch for a damaged file.
+    while (reader.next()) {
+    }
+    return fmt::print(stderr, "{} is that snapshot already: nothing was imported.\n", had);
+  }
+  pb::AdoptRequest plan = plan_import(context, arguments.name, label);
+  const Temporary staged("importing");
+  plan.set_staged(staged.name);
+  plan.set_made_by(staged.intent);
+  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+
+  uint64_t bytes = 0;
+  const auto fill = [&] {
+    Progress progress;
+    bytes = backup::apply(reader, uri, shown_on(progress, "Importing " + plan.snapshot()));
+  };
+  const auto create = [&] { create_staged(context, staged, plan, label.size); };
+  with_temporary(context, staged, create, [&] {
+    fill();
+    context.call(admin::kAdopt, plan, "Destaging");
+  });
+  fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(), human_size(bytes),
+             whole.elapsed_seconds());
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& family, Context& context) {
+  auto& arguments = context.make<BackupArguments>();
+  CLI::App& out = add_command(
+      family, "export-diff", "Back up a snapshot: whole, or what has changed since another",
+      {"disk export-diff alice@mon mon.diff", "disk export-diff alice@tue tue.diff --from mon"});
+  add_operand(out, "NAME@SNAP", arguments.name, "The snapshot");
+  add_operand(out, "FILE", arguments.file, "The backup, or - for standard output");
+  out.add_option("--from", arguments.base, "The base: a snapshot of the same disk, or DISK@SNAP")
+      ->type_name("SNAP");
+  out.add_flag("--force", arguments.overwrite, "Replace FILE");
+  out.callback([&] { export_diff(context, arguments); });
+
+  CLI::App& in =
+      add_command(family, "import-diff", "Bring a disk to the snapshot in a backup, all or nothing",
+                  {"disk import-diff alice mon.diff"});
+  add_operand(in, "NAME", arguments.name,
+              "A new disk for a full backup, else one that is at the backup's base");
+  add_operand(in, "FILE", arguments.file, "The backup, or - for standard input");
+  in.callback([&] { import_diff(context, arguments); });
+}
+
+}  // namespace millpond::cli

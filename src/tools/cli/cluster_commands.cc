@@ -1,0 +1,118 @@
+#include "runtime/base/wording.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/status_report.h"
+#include "tools/monitor/observer.h"
+
+namespace millpond::cli {
+namespace {
+
+void show_status(Context& context) {
+  // That nothing answers is itself the news.
+  context.patience = 1s;
+  pb::ClusterStatus status;
+  try {
+    status = context.call(admin::kStatus, admin::health_request());
+  } catch (const Error& error) {
+    if (error.code() != Code::kUnavailable || !context.json) throw;
+    // A monitor that reads the JSON learns of this outage as it does of any other.
+    monitor::report_outage(status, error);
+    print_json(status_json(status));
+    throw;
+  }
+  context.json ? print_json(status_json(status)) : print_status(status);
+}
+
+void check(Context& context) {
+  const pb::CheckReport report =
+      context.call(admin::kCheck, {}, "Reading every copy and every map");
+  if (!report.faults().empty()) context.exit_status = 1;
+  if (context.json) {
+    return print_json({{"layers", report.layers()},
+                       {"read_bytes", report.bytes()},
+                       {"mended", report.mended()},
+                       {"faults", std::vector(report.faults().begin(), report.faults().end())}});
+  }
+  for (const std::string& fault : report.faults()) fmt::print("{}\n", fault);
+  fmt::print("Read {} and the maps of {}: {} mended, {} left.\n", human_size(report.bytes()),
+             count_text(report.layers(), "layer"), report.mended(),
+             count_text(report.faults_size(), "fault"));
+}
+
+void add_listing(CLI::App& family, Context& context, const std::string& key,
+                 void (*print)(const pb::ClusterStatus&)) {
+  CLI::App& command =
+      add_command(family, "ls", "List the " + key, {family.get_name() + " ls --json"});
+  add_json(*command.alias("list"), context);
+  command.callback([&context, key, print] {
+    const pb::ClusterStatus status = context.call(admin::kStatus, {});
+    context.json ? print_json(status_json(status)[key]) : print(status);
+  });
+}
+
+void add_node_commands(CLI::App& app, Context& context) {
+  CLI::App& family = add_command(
+      app, "node", "List, drain or remove storage nodes; alone, run one in the foreground",
+      {"node ls", "node --name a"});
+  family.require_subcommand(0, 1);
+  add_listing(family, context, "nodes", print_nodes);
+  auto& request = context.make<pb::MemberRequest>();
+
+  CLI::App& drain =
+      add_command(family, "drain", "Move a node's data to the others, in the background",
+                  {"node drain node3", "node drain node3 --cancel"});
+  add_operand(drain, "NAME", *request.mutable_name(), "The node");
+  drain.add_flag_callback(
+      "--cancel", [&] { request.set_cancel(true); }, "Let the node take data again");
+  drain.callback([&] {
+    context.call(admin::kDrainNode, request);
+    if (!request.cancel()) {
+      fmt::print(stderr, "{} is draining. Remove it once `millpond node ls` shows it as drained.\n",
+                 request.name());
+    }
+  });
+
+  CLI::App& remove = add_command(
+      family, "remove", "Forget a node that is drained, or down for good", {"node remove node3"});
+  add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The node");
+  remove.add_flag_callback(
+      "--force", [&] { request.set_force(true); }, "Even if it holds the last copy of some data");
+  remove.callback([&] { context.call(admin::kRemoveNode, request); });
+}
+
+void add_host_commands(CLI::App& app, Context& context) {
+  CLI::App& family =
+      add_command(app, "host", "List or remove hosts; alone, run one in the foreground",
+                  {"host ls", "host --name a"});
+  family.require_subcommand(0, 1);
+  add_listing(family, context, "hosts", print_hosts);
+  auto& request = context.make<pb::MemberRequest>();
+  CLI::App& remove = add_command(family, "remove", "Forget a host that is down and owns no disks",
+                                 {"host remove host7"});
+  add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The host");
+  remove.callback([&] { context.call(admin::kRemoveHost, request); });
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, Context& context) {
+  CLI::App& status = add_command(
+      app, "status", "Show the cluster's health, and what to do about it", {"status --json"});
+  add_json(status, context);
+  status.callback([&] { show_status(context); });
+
+  CLI::App& check_command = add_command(
+      app, "check", "Read every copy and every map, and mend them; exits 1 if a fault remains",
+      {"check"});
+  add_json(check_command, context);
+  check_command.callback([&] { check(context); });
+
+  add_command(app, "resume-deletion",
+              "After a restore of the metadata, let the cleaner delete what it does not name",
+              {"resume-deletion"})
+      .callback([&] { context.call(admin::kResumeDeletion, {}); });
+
+  add_node_commands(app, context);
+  add_host_commands(app, context);
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,22 @@
+// The families of commands. Each adds its own to the command line, with the code that they run.
+#pragma once
+
+#include "tools/cli/arguments.h"
+#include "tools/cli/context.h"
+
+namespace millpond::cli {
+
+void add_disk_commands(CLI::App& app, Context& context);
+void add_backup_commands(CLI::App& family, Context& context);  // to `disk`
+void add_snapshot_commands(CLI::App& app, Context& context);
+// status, check, and `node` and `host` with their subcommands.
+void add_cluster_commands(CLI::App& app, Context& context);
+// Comes after add_cluster_commands: `node` and `host` with no subcommand run that role.
+void add_role_commands(CLI::App& app, Context& context);
+void add_top_command(CLI::App& app, Context& context);
+void add_setup_commands(CLI::App& app, Context& context);
+void add_manual_commands(CLI::App& app, Context& context);
+void add_dev_commands(CLI::App& app, Context& context);
+void add_bench_commands(CLI::App& app, Context& context);
+
+}  // namespace millpond::cli

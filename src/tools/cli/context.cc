@@ -1,0 +1,59 @@
+#include "tools/cli/context.h"
+
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
+#include "tools/cli/output.h"
+#include "tools/cli/progress.h"
+
+namespace millpond::cli {
+namespace {
+
+Task<> with_network(Env& env, const rpc::Handshake& handshake,
+                    const std::function<Task<>(rpc::Network&)>& main) {
+  rpc::Network network(env, handshake);
+  co_await main(network);
+}
+
+Task<> show_activity(Env& env, std::string activity) {
+  Progress progress;
+  for (;;) {
+    co_await env.sleep(250ms);
+    progress.show(activity);
+  }
+}
+
+Task<> with_client(rpc::Network& network, Context& context, std::string activity,
+                   const std::function<Task<>(admin::Client&)>& question) {
+  admin::Client client(network, context.config().manager_addresses, context.patience);
+  TaskGroup display(network.env());
+  display.spawn(show_activity(network.env(), std::move(activity)));
+  co_await question(client);
+}
+
+}  // namespace
+
+const config::Config& Context::config() {
+  if (!config_) config_ = config::load(config::locate(config_flag));
+  return *config_;
+}
+
+void Context::run(const std::function<Task<>(rpc::Network&)>& main) {
+  const tls::Handshake handshake = config::handshake(config());
+  os::run([&](Env& env) { return with_network(env, handshake, main); });
+}
+
+void Context::ask(const std::string& activity,
+                  const std::function<Task<>(admin::Client&)>& question) {
+  run([&](rpc::Network& network) { return with_client(network, *this, activity, question); });
+}
+
+void Context::report_failures(const pb::Outcomes& outcomes) {
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() == 0) continue;
+    const bool names_it = outcome.error().contains(outcome.name());
+    complain(names_it ? outcome.error() : fmt::format("{}: {}", outcome.name(), outcome.error()));
+    exit_status = 1;
+  }
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,57 @@
+// What every command is given: the global options, and a way to the cluster. One thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/admin/client.h"
+#include "tools/config/config.h"
+
+namespace millpond::cli {
+
+class Context {
+ public:
+  std::string config_flag;
+  bool json = false;
+  int exit_status = 0;
+  Duration patience = 10s;  // with a cluster that does not answer
+
+  // Loaded on first use.
+  const config::Config& config();
+
+  // Runs an event loop, with the cluster's key, until `main` ends.
+  void run(const std::function<Task<>(rpc::Network&)>& main);
+
+  // Asks a manager, and blocks. If that takes long, shows `activity` on standard error.
+  template <class Request, class Reply>
+  Reply call(rpc::Method<Request, Reply> method, const Request& request,
+             const std::string& activity = "Waiting for the cluster") {
+    Reply reply;
+    ask(activity, [&](admin::Client& client) { return keep(client.call(method, request), reply); });
+    return reply;
+  }
+
+  // Reports each failure among `outcomes`, which also fails the command.
+  void report_failures(const pb::Outcomes& outcomes);
+
+  // A place for a command's arguments, which lasts as long as this.
+  template <class T>
+  T& make() {
+    return *static_cast<T*>(arguments_.emplace_back(std::make_shared<T>()).get());
+  }
+
+ private:
+  template <class Reply>
+  static Task<> keep(Task<Reply> call, Reply& reply) {
+    reply = co_await call;
+  }
+  void ask(const std::string& activity, const std::function<Task<>(admin::Client&)>& question);
+
+  std::optional<config::Config> config_;
+  std::vector<std::shared_ptr<void>> arguments_;
+};
+
+}  // namespace millpond::cli

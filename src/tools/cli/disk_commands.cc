@@ -1,0 +1,264 @@
+#include "tools/cli/commands.h"
+#include "tools/cli/disk_report.h"
+#include "tools/cli/transfer.h"
+#include "tools/cli/vm_arguments.h"
+
+namespace millpond::cli {
+namespace {
+
+using Names = std::vector<std::string>;
+
+template <class Request>
+pb::Outcomes call_for_each(Context& context, rpc::Method<Request, pb::Outcomes> method,
+                           Request request, const Names& names, const std::string& activity) {
+  request.mutable_names()->Assign(names.begin(), names.end());
+  pb::Outcomes outcomes = context.call(method, request, activity);
+  context.report_failures(outcomes);
+  return outcomes;
+}
+
+template <class Request>
+void add_force(CLI::App& command, Request& request, const std::string& help) {
+  command.add_flag_callback("--force", [&request] { request.set_force(true); }, help);
+}
+
+template <class Request>
+void add_sized(CLI::App& command, Context& context, rpc::Method<Request, pb::AdminDone> method) {
+  auto& request = context.make<Request>();
+  auto& size = context.make<uint64_t>();
+  add_operand(command, "NAME", *request.mutable_name(), "The disk");
+  add_size(command, "-s,--size", size, "In bytes, or with K, M, G or T; rounded up to 512 bytes")
+      ->required();
+  command.callback([&, method] {
+    request.set_size(round_up(size, kSectorBytes));
+    context.call(method, request);
+  });
+}
+
+void add_transfers(CLI::App& family, Context& context) {
+  auto& transfer = context.make<Transfer>();
+  const auto add_format = [&](CLI::App& command, const std::string& help) {
+    command.add_option("--format", transfer.format, help)
+        ->check(CLI::IsMember(image_formats()))
+        ->type_name("FORMAT");
+  };
+
+  CLI::App& in = add_command(family, "import", "Make a disk from an image file or a block device",
+                             {"disk import golden debian.qcow2", "disk import old /dev/vg/vm1"});
+  add_operand(in, "NAME", transfer.name, "The new disk");
+  add_operand(in, "FILE", transfer.file, "The image");
+  add_format(in, "By default the one that FILE's ending names, or else its contents");
+  in.add_flag("--trust", transfer.trust,
+              "Follow the image to the files that it refers to, wherever they are");
+  in.callback([&] { import_disk(context, transfer); });
+
+  CLI::App& out = add_command(
+      family, "export", "Write a disk, as of one instant, or a snapshot to an image file",
+      {"disk export golden@v1 golden.qcow2", "disk export alice alice.img"});
+  add_operand(out, "NAME[@SNAP]", transfer.name, "The disk or snapshot");
+  add_operand(out, "FILE", transfer.file, "The image");
+  add_format(out, "By default the one that FILE's ending names, or else raw");
+  out.add_flag("--force", transfer.overwrite, "Replace FILE, or write over a block device");
+  out.callback([&] { export_disk(context, transfer); });
+}
+
+void add_listings(CLI::App& family, Context& context) {
+  auto& list = context.make<pb::ListDisksRequest>();
+  CLI::App& ls = add_command(family, "ls", "List disks", {"disk ls", "disk ls desk- --json"});
+  ls.alias("list")
+      ->add_option("PREFIX", *list.mutable_prefix(), "Only names that start so")
+      ->type_name("");
+  add_json(ls, context);
+  ls.callback([&] { print_disks(context.call(admin::kListDisks, list), context.json); });
+
+  auto& one = context.make<pb::DiskInfoRequest>();
+  one.set_freed(true);
+  CLI::App& info = add_command(family, "info", "Describe a disk", {"disk info alice"});
+  add_operand(info, "NAME", *one.mutable_name(), "The disk");
+  add_json(info, context);
+  info.callback([&] { print_disk(context.call(admin::kDiskInfo, one), context.json); });
+}
+
+struct AttachArguments {
+  Names names;
+  pb::AttachRequest request;
+  bool qemu = false;
+  bool libvirt = false;
+};
+
+void attach(Context& context, AttachArguments& arguments) {
+  // A unix socket is of use only on its own machine.
+  const config::Config& config = context.config();
+  if (arguments.request.host().empty() &&
+      std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
+    arguments.request.set_host(config.machine);
+  }
+  const pb::Outcomes outcomes =
+      call_for_each(context, admin::kAttach, arguments.request, arguments.names, "Attaching");
+  Json json = Json::array();
+  size_t index = 0;
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() != 0) continue;
+    const Attachment disk{.name = outcome.name(), .socket = outcome.socket()};
+    Json& entry = json.emplace_back(Json{{"name", disk.name},
+                                         {"host", outcome.host()},
+                                         {"socket", disk.socket},
+                                         {"uri", outcome.uri()}});
+    std::string text = outcome.uri();
+    if (arguments.qemu) entry["qemu"] = text = qemu_arguments(disk, index++);
+    if (arguments.libvirt) entry["libvirt"] = text = libvirt_xml(disk, index++);
+    if (!context.json) fmt::print("{}\n", text);
+  }
+  if (context.json) print_json(json);
+  if (arguments.libvirt && libvirt_ignores_reconnect()) {
+    complain(
+        "warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
+        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead, with a "
+        "free PCI address, such as ,addr=0x10, added to each -device: see vms.md");
+  }
+}
+
+void add_attach(CLI::App& family, Context& context) {
+  auto& arguments = context.make<AttachArguments>();
+  CLI::App& command =
+      add_command(family, "attach", "Serve disks on a host, and print how to reach each",
+                  {"disk attach alice", "disk attach alice --host host1 --force",
+                   "disk attach alice --libvirt"});
+  add_operands(command, "NAME", arguments.names, "The disks, or NAME@SNAP to read a snapshot");
+  command
+      .add_option(
+          "--host", *arguments.request.mutable_host(),
+          "By default the one named as this machine is; else the disk's owner, or the least loaded")
+      ->type_name("HOST");
+  add_force(command, arguments.request, "Take a disk that is in use, and cut off its client");
+  CLI::Option* qemu =
+      command.add_flag("--qemu", arguments.qemu, "Print QEMU's arguments, not the NBD URI");
+  command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
+      ->excludes(qemu);
+  add_json(command, context);
+  command.callback([&] { attach(context, arguments); });
+}
+
+void add_migrate(CLI::App& family, Context& context) {
+  auto& names = context.make<Names>();
+  auto& request = context.make<pb::MigrateRequest>();
+  CLI::App& command =
+      add_command(family, "migrate", "Let a running VM's disks follow it to another host",
+                  {"disk migrate alice --to host1", "disk migrate alice --cancel"});
+  add_operands(command, "NAME", names, "The disks");
+  CLI::Option* to =
+      command.add_option("--to", *request.mutable_host(),
+                         "May read them from now on, and takes each by writing to it");
+  auto& cancel = context.make<bool>();
+  command.add_flag("--cancel", cancel, "Withdraw that leave")->excludes(to->type_name("HOST"));
+  command.callback([&] {
+    if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
+    call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
+  });
+}
+
+void add_detach_and_remove(CLI::App& family, Context& context) {
+  auto& names = context.make<Names>();
+  auto& request = context.make<pb::DetachRequest>();
+  CLI::App& detach = add_command(
+      family, "detach", "Move disks' logged writes to the pool, and release them from their hosts",
+      {"disk detach alice bob"});
+  add_operands(detach, "NAME", names, "The disks");
+  add_force(detach, request, "Cut off their clients");
+  detach.callback([&] { call_for_each(context, admin::kDetach, request, names, "Destaging"); });
+
+  CLI::App& remove = add_command(family, "rm", "Remove disks that have no client and no snapshot",
+                                 {"disk rm alice bob"});
+  add_operands(*remove.alias("remove"), "NAME", names, "The disks");
+  remove.callback([&] { call_for_each(context, admin::kRemoveDisks, {}, names, "Removing"); });
+}
+
+void add_rename(CLI::App& family, Context& context) {
+  auto& request = context.make<pb::RenameRequest>();
+  CLI::App& command =
+      add_command(family, "rename", "Give a disk another name", {"disk rename desk-0001 alice"});
+  add_operand(*command.alias("mv"), "OLD", *request.mutable_name(), "The disk");
+  add_operand(command, "NEW", *request.mutable_new_name(), "Its new name");
+  command.callback([&] { context.call(admin::kRename, request); });
+}
+
+void add_restores(CLI::App& family, Context& context) {
+  auto& to = context.make<pb::SnapshotRequest>();
+  CLI::App& rollback =
+      add_command(family, "rollback", "Return a disk that has no client to one of its snapshots",
+                  {"disk rollback alice@monday"});
+  add_operand(rollback, "NAME@SNAP", *to.mutable_snapshot(), "The snapshot");
+  rollback.callback([&] { context.call(admin::kRollback, to, "Rolling back"); });
+
+  auto& names = context.make<Names>();
+  auto& request = context.make<pb::ResetRequest>();
+  CLI::App& reset = add_command(
+      family, "reset",
+      "Return clones to their image, or give them another, discarding their writes",
+      {"disk reset desk-0001 desk-0002", "disk reset desk-{0001..2000} --to golden@v2"});
+  add_operands(reset, "NAME", names, "The disks");
+  reset
+      .add_option("--to", *request.mutable_snapshot(),
+                  "By default the snapshot that each was cloned from")
+      ->type_name("NAME@SNAP");
+  add_force(reset, request, "Cut off their clients");
+  reset.callback([&] { call_for_each(context, admin::kReset, request, names, "Resetting"); });
+}
+
+void add_limit(CLI::App& family, Context& context) {
+  auto& request = context.make<pb::LimitsRequest>();
+  auto& weight = context.make<std::optional<int>>();
+  auto& iops = context.make<std::optional<int>>();
+  auto& bandwidth = context.make<std::optional<uint64_t>>();
+  CLI::App& command =
+      add_command(family, "limit", "Show or change a disk's weight and limits, even while it runs",
+                  {"disk limit alice --iops 500 --bandwidth 50M", "disk limit alice --iops 0"});
+  add_operand(*command.alias("limits"), "NAME", *request.mutable_name(), "The disk");
+  add_count(command, "--weight", weight, 1, 1000,
+            "Its share under overload, where other disks have 1");
+  add_count(command, "--iops", iops, 0, INT32_MAX, "The most requests a second; 0 for no limit");
+  add_size(command, "--bandwidth", bandwidth, "The most bytes a second; 0 for no limit")
+      ->type_name("RATE");
+  add_json(command, context);
+  command.callback([&] {
+    if (weight) request.set_weight(*weight);
+    if (iops) request.set_operations_per_second(*iops);
+    if (bandwidth) request.set_bytes_per_second(*bandwidth);
+    print_limits(context.call(admin::kSetLimits, request), context.json);
+  });
+}
+
+void add_accept_loss(CLI::App& family, Context& context) {
+  auto& request = context.make<pb::AcceptLossRequest>();
+  CLI::App& command =
+      add_command(family, "accept-loss",
+                  "Let a disk serve again without the writes that were lost with its nodes",
+                  {"disk accept-loss alice"});
+  add_operand(command, "NAME", *request.mutable_name(),
+              "A disk that `status` reports as down for a loss");
+  command.callback([&] { context.call(admin::kAcceptLoss, request); });
+}
+
+}  // namespace
+
+void add_disk_commands(CLI::App& app, Context& context) {
+  CLI::App& family = add_family(app, "disk", "Make, attach, change and remove disks");
+  add_sized(
+      add_command(family, "create", "Make a thin disk of zeros", {"disk create alice --size 40G"}),
+      context, admin::kCreateDisk);
+  add_transfers(family, context);
+  add_backup_commands(family, context);
+  add_listings(family, context);
+  add_attach(family, context);
+  add_migrate(family, context);
+  add_detach_and_remove(family, context);
+  add_sized(add_command(family, "resize", "Grow a disk; a client sees it when it next connects",
+                        {"disk resize alice --size 80G"}),
+            context, admin::kResize);
+  add_rename(family, context);
+  add_restores(family, context);
+  add_limit(family, context);
+  add_accept_loss(family, context);
+}
+
+}  // namespace millpond::cli

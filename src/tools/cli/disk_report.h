@@ -1,0 +1,14 @@
+// Disks and snapshots, for people or as JSON.
+#pragma once
+
+#include "protocol/admin/admin.pb.h"
+#include "tools/cli/output.h"
+
+namespace millpond::cli {
+
+void print_disks(const pb::DiskList& list, bool json);
+void print_disk(const pb::DiskInfo& disk, bool json);
+void print_limits(const pb::Limits& limits, bool json);
+void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json);
+
+}  // namespace millpond::cli

@@ -1,0 +1,109 @@
+// `millpond etcd`: this process becomes etcd, and leaves one behind to promote it.
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <thread>
+#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
+#include "runtime/os/os.h"
+#include "runtime/process/spawn.h"
+#include "tools/cli/output.h"
+#include "tools/cli/role_startup.h"
+#include "tools/cli/roles.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
+
+// Exists once the member has voted. It lies outside the member's data, so that a member whose data
+// is lost does not take itself for the founder of a new, empty cluster.
+fs::path founded_mark(const etcd::MemberOptions& member) {
+  return fs::path(member.credentials.certificate).replace_extension(".founded");
+}
+
+Task<> promote(Env& env, etcd::MemberOptions member) {
+  co_await etcd::await_member(env, member);
+  if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
+}
+
+// Leaves a process behind that, once the result is closed, sees the member through to its vote. It
+// ends with the member. Call this before any thread is started.
+os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
+  const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+  std::array<int, 2> ends{};
+  const pid_t child = self && pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
+  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
+  if (child > 0) {
+    waitpid(child, nullptr, 0);
+    close(ends[0]);
+    return os::Descriptor(ends[1]);
+  }
+  // etcd would never reap a child, so this is left to a grandchild.
+  if (fork() != 0) _exit(0);
+  close(ends[1]);
+  char nothing = 0;
+  std::ignore = read(ends[0], &nothing, 1);
+  try {
+    os::run([&](Env& env) { return either(env, readable(env, self.get()), promote(env, member)); });
+  } catch (const std::exception& error) {
+    complain(error.what());
+  }
+  _exit(0);
+}
+
+Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, process::Command& command) {
+  command = {"etcd"};
+  std::ranges::copy(co_await etcd::prepare_member(network, std::move(member)),
+                    std::back_inserter(command));
+}
+
+// An etcd that joins with no log asks its peers for the list of members, once, and exits if they do
+// not answer. So that step is left to a child, which is stopped as soon as there is a log.
+bool get_first_log(const process::Command& command, const etcd::MemberOptions& member) {
+  if (std::ranges::count(command, "--initial-cluster-state=existing") == 0) return true;
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(1);
+    process::become(command);
+  }
+  const fs::path log = fs::path(member.directory) / "member" / "wal";
+  while (waitpid(child, nullptr, WNOHANG) == 0) {
+    if (fs::exists(log)) kill(child, SIGKILL);
+    std::this_thread::sleep_for(5ms);
+  }
+  return fs::exists(log);
+}
+
+}  // namespace
+
+void run_etcd(Context& context, const std::string& name) {
+  etcd::MemberOptions member =
+      assume(context.config(), context.config().etcd_members, "etcd", name);
+  member.founding = !fs::exists(founded_mark(member));
+  make_parent(member.directory);
+  const os::Descriptor closed_by_exec = fork_promoter(member);
+  process::Command command;
+  for (;; std::this_thread::sleep_for(2s)) {
+    context.run([&](rpc::Network& network) { return prepare_etcd(network, member, command); });
+    if (get_first_log(command, member)) break;
+    spdlog::warn("{} could not join etcd, and tries again", member.name);
+  }
+  // By default the Go runtime spends much of a storm collecting a small heap, on every core.
+  setenv("GOGC", "400", 0);
+  setenv("GOMAXPROCS", "4", 0);
+  process::become(command);
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,109 @@
+#include "tools/cli/roles.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "manager/etcd/store.h"
+#include "runtime/io/task_group.h"
+#include "tools/monitor/sites.h"
+
+#include "host/role/host.h"
+#include "manager/role/manager.h"
+#include "node/role/node.h"
+#include "runtime/os/files.h"
+#include "runtime/os/os.h"
+#include "tools/cli/role_startup.h"
+
+namespace millpond::cli {
+namespace {
+
+Task<> stop_request(Env& env) {
+  spdlog::info("stopping on SIG{}", sigabbrev_np(co_await os::stop_signal(env)));
+}
+
+Task<std::unique_ptr<Stream>> accept_tls(std::shared_ptr<const tls::Context> context,
+                                         std::unique_ptr<Stream> stream) {
+  co_return co_await context->accept(std::move(stream));
+}
+
+// The file is the one that QEMU and libnbd read.
+nbd::StartTls load_remote_key(const config::Config& config, const std::string& file) {
+  const std::string line = os::read_private_file(file);
+  const size_t colon = line.find(':');
+  const auto key = colon == 0 || colon == std::string::npos ? "" : line.substr(colon + 1);
+  tls::Key parsed;
+  try {
+    parsed = tls::Key::from_hex(key);
+  } catch (const Error&) {
+    throw Error(Code::kInvalid, "{} must be one line: a name, a colon and 64 hexadecimal digits",
+                file);
+  }
+  if (parsed.bytes == tls::Key::load(config.key_file).bytes) {
+    throw Error(Code::kInvalid, "{} holds the cluster's own key: give remote clients another",
+                file);
+  }
+  return std::bind_front(accept_tls,
+                         std::make_shared<const tls::Context>(parsed, line.substr(0, colon)));
+}
+
+Task<> serve_host(rpc::Network& network, host::Options options) {
+  const Promise<> stop;
+  TaskGroup tasks(network.env());
+  tasks.spawn(relay(stop_request(network.env()), stop));
+  co_await host::serve(network, std::move(options), stop);
+}
+
+Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Options options) {
+  Env& env = network.env();
+  const std::unique_ptr<meta::Store> store = etcd::open_store(env, std::move(access));
+  co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
+}
+
+// Runs a role with its metrics, and its page if it has one.
+void run_monitored(Context& context, monitor::Options options,
+                   const std::function<Task<>(rpc::Network&)>& role) {
+  options.metrics_address = context.config().metrics_addresses.at({options.role, options.name});
+  context.run([&](rpc::Network& network) {
+    return either(network.env(), role(network), monitor::serve(network, options));
+  });
+}
+
+}  // namespace
+
+void run_node(Context& context, const std::string& name) {
+  const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
+  for (const std::string& path : {options.log_path, options.pool_path}) {
+    config::require_no_missing_device(path);
+    make_parent(path);
+  }
+  const monitor::Options monitored{
+      .role = "node", .name = options.name, .members = {options.log_address, options.pool_address}};
+  run_monitored(context, monitored, [&](rpc::Network& network) {
+    return either(network.env(), stop_request(network.env()), node::serve(network, options));
+  });
+}
+
+void run_host(Context& context, const std::string& name) {
+  host::Options options = assume(context.config(), context.config().hosts, "host", name);
+  if (!options.remote_address.empty()) {
+    options.start_tls = load_remote_key(context.config(), options.remote_key_file);
+  }
+  make_parent(options.socket);
+  run_monitored(context, {.role = "host", .name = options.name, .members = {options.address}},
+                [&](rpc::Network& network) { return serve_host(network, options); });
+}
+
+void run_manager(Context& context, const std::string& name) {
+  const config::Config& config = context.config();
+  const config::Manager& manager = assume(config, config.managers, "manager", name);
+  const monitor::Options monitored{.role = "manager",
+                                   .name = manager.name,
+                                   .page_address = manager.page_address,
+                                   .manager = manager.options.address};
+  run_monitored(context, monitored, [&](rpc::Network& network) {
+    return serve_manager(network, config.etcd, manager.options);
+  });
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,241 @@
+#include <fmt/format.h>
+#include <grp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <set>
+
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+
+#include "manager/etcd/roll_call.h"
+#include "runtime/base/address.h"
+#include "runtime/os/files.h"
+#include "tools/setup/backup.h"
+#include "tools/setup/setup.h"
+
+namespace millpond::cli {
+namespace {
+
+void add_machine(CLI::App& command, setup::Machine& machine) {
+  const auto add_path = [&](const std::string& flag, std::filesystem::path& path,
+                            const std::string& help) {
+    command
+        .add_option_function<std::string>(
+            flag, [&path](const std::string& text) { path = text; }, help)
+        ->type_name("PATH");
+  };
+  command.add_flag_callback(
+      "--no-node", [&] { machine.runs_node = false; }, "This machine stores no data");
+  command.add_flag_callback(
+      "--no-host", [&] { machine.runs_host = false; }, "This machine runs no VMs");
+  add_path("--data", machine.data, "For the log, the pool and etcd; default /var/lib/millpond");
+  add_path("--log", machine.log, "A file, directory or empty block device for the log");
+  add_path("--pool", machine.pool, "A file, directory or empty block device for the pool");
+  add_size(command, "--log-size", machine.log_bytes,
+           "Of a file; default 8G, or a tenth of the free space if less");
+  add_size(command, "--pool-size", machine.pool_bytes, "Of a file; default 70% of the free space");
+  command
+      .add_option("--domain", machine.domain,
+                  "Copies go to different failure domains; default the machine")
+      ->type_name("LABEL");
+  add_path("--socket", machine.socket, "The host's NBD socket; default /run/millpond/nbd.sock");
+  command
+      .add_option("--socket-group", machine.socket_group,
+                  "A group that may use the socket, such as QEMU's")
+      ->type_name("GROUP");
+}
+
+// Those of the node's devices, and the one that the host gives its socket to.
+std::set<std::string> groups_needed(const config::Config& config) {
+  std::set<std::string> groups;
+  for (const node::Options& node : config.nodes) {
+    for (const std::string& path : {node.log_path, node.pool_path}) {
+      struct stat status{};
+      if (stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode)) continue;
+      const group* owner = getgrgid(status.st_gid);
+      if (owner != nullptr && owner->gr_gid != 0) groups.insert(owner->gr_name);
+    }
+  }
+  for (const host::Options& host : config.hosts) {
+    if (!host.socket_group.empty()) groups.insert(host.socket_group);
+  }
+  return groups;
+}
+
+// Where the roles store files, other than the folder that the package makes for them.
+std::set<std::filesystem::path> folders_needed(const config::Config& config) {
+  std::set<std::filesystem::path> folders;
+  for (const node::Options& node : config.nodes) {
+    for (const std::filesystem::path path : {node.log_path, node.pool_path}) {
+      if (!std::filesystem::is_block_file(path)) folders.insert(path.parent_path());
+    }
+  }
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    if (member.name == config.machine)
+      folders.insert(std::filesystem::path(member.directory).parent_path());
+  }
+  folders.erase(setup::Machine().data);
+  return folders;
+}
+
+void explain_start(const config::Config& config) {
+  std::vector<std::string> units;
+  const auto add = [&]<class Options>(const char* role, const std::vector<Options>& listed) {
+    if (std::ranges::count(listed, config.machine, &Options::name) != 0) {
+      units.push_back(fmt::format("millpond-{}", role));
+    }
+  };
+  add("etcd", config.etcd_members);
+  add("manager", config.managers);
+  add("node", config.nodes);
+  add("host", config.hosts);
+  fmt::print("Wrote {} for {}.\n", config.file.string(), config.machine);
+  if (units.empty()) return;
+  fmt::print("\nStart this machine:\n");
+  for (const std::filesystem::path& folder : folders_needed(config)) {
+    fmt::print("  sudo install -d -o millpond {}\n", shell_word(folder));
+  }
+  if (const std::set<std::string> groups = groups_needed(config); !groups.empty()) {
+    fmt::print("  sudo usermod -aG {} millpond\n", fmt::join(groups, ","));
+  }
+  fmt::print("  sudo systemctl enable --now {}\n", fmt::join(units, " "));
+}
+
+void explain_invitations(const config::Config& config, const std::string& socket_group) {
+  const std::string options =
+      socket_group.empty() ? "" : " --socket-group " + shell_word(socket_group);
+  std::string here;
+  std::vector<std::string> others;
+  for (const config::Manager& manager : config.managers) {
+    if (manager.name == config.machine) {
+      here = host_of(manager.options.address);
+    } else {
+      others.push_back(manager.name);
+    }
+  }
+  others.emplace_back("NAME");
+  fmt::print("\nThen, on each other machine, with its name:\n");
+  for (const std::string& name : others) {
+    fmt::print("  ssh {} sudo millpond invite {} | sudo millpond join{}\n", here, name, options);
+  }
+}
+
+void add_init(CLI::App& app, Context& context) {
+  auto& founders = context.make<std::vector<std::string>>();
+  auto& copies = context.make<std::optional<int>>();
+  auto& machine = context.make<setup::Machine>();
+  CLI::App& command =
+      add_command(app, "init",
+                  "Write a new cluster's configuration, key and certificates, on its first machine",
+                  {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
+                   "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --log /dev/nvme0n1 --pool /dev/sdb"});
+  add_operands(command, "NAME=ADDRESS", founders,
+               "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
+  add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies,
+            "Copies of all data: 2, the default, or 3");
+  add_machine(command, machine);
+  command.callback([&] {
+    const config::Config config = setup::init(config::locate(context.config_flag), founders,
+                                              copies.value_or(config::kMinCopies), machine);
+    explain_start(config);
+    explain_invitations(config, machine.socket_group);
+  });
+}
+
+void add_invite(CLI::App& app, Context& context) {
+  auto& name = context.make<std::string>();
+  CLI::App& command =
+      add_command(app, "invite", "Print what a machine needs to join, including the cluster's key",
+                  {"invite b | ssh b sudo millpond join"});
+  add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
+  command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name)); });
+}
+
+std::string read_invitation(const std::string& file) {
+  if (file != "-") return os::read_file(file);
+  if (isatty(STDIN_FILENO) == 1) {
+    throw CLI::RequiredError("An invitation from `millpond invite`, in FILE or on standard input,");
+  }
+  return {std::istreambuf_iterator<char>(std::cin), {}};
+}
+
+void add_join(CLI::App& app, Context& context) {
+  auto& file = context.make<std::string>() = "-";
+  auto& address = context.make<std::string>();
+  auto& machine = context.make<setup::Machine>();
+  CLI::App& command = add_command(
+      app, "join", "Write this machine's configuration and keys, from an invitation",
+      {"join --pool /dev/sdb < invitation", "join invitation --no-node --socket-group kvm"});
+  command.add_option("FILE", file, "What `millpond invite` printed; by default standard input")
+      ->type_name("");
+  command
+      .add_option("--address", address,
+                  "This machine's; by default the one from which it reaches the managers")
+      ->type_name("HOST[:PORT]");
+  add_machine(command, machine);
+  command.callback([&] {
+    explain_start(
+        setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
+  });
+}
+
+Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
+  for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
+  for (const std::string& name : names) {
+    if (co_await etcd::start_without(network, config.etcd_members.front().members, name) == 0) {
+      throw Error(Code::kNotFound, "no member of etcd is waiting: start the others first");
+    }
+  }
+}
+
+void add_start_without(CLI::App& family, Context& context) {
+  auto& names = context.make<std::vector<std::string>>();
+  CLI::App& command = add_command(
+      family, "start-without",
+      "Have waiting members of etcd trust their disks. If one is an old copy, commits are lost",
+      {"metadata start-without c"});
+  add_operands(command, "NAME", names, "The members that cannot be started");
+  command.callback([&] {
+    context.run([&](rpc::Network& network) { return excuse(network, context.config(), names); });
+  });
+}
+
+void add_backups(CLI::App& app, Context& context) {
+  CLI::App& family = add_family(app, "metadata", "Back up, restore and restart what etcd holds");
+  auto& file = context.make<std::string>();
+  CLI::App& backup =
+      add_command(family, "backup", "Write the metadata, as of one instant, to a file",
+                  {"metadata backup /var/backups/millpond.db"});
+  add_operand(backup, "FILE", file, "A new file");
+  backup.callback([&] { setup::back_up(context.config().etcd, file); });
+
+  auto& name = context.make<std::string>();
+  CLI::App& restore =
+      add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
+                  {"metadata restore /var/backups/millpond.db"});
+  add_operand(restore, "FILE", file, "The backup; give every member the same one");
+  restore
+      .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
+      ->type_name("NAME");
+  restore.callback([&] {
+    const config::Config& config = context.config();
+    const std::string former =
+        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
+    if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
+    fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
+  });
+  add_start_without(family, context);
+}
+
+}  // namespace
+
+void add_setup_commands(CLI::App& app, Context& context) {
+  add_init(app, context);
+  add_invite(app, context);
+  add_join(app, context);
+  add_backups(app, context);
+}
+
+}  // namespace millpond::cli

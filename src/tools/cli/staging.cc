@@ -1,0 +1,191 @@
+#include "tools/cli/staging.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kExportFolder = ".millpond-export";
+
+volatile std::sig_atomic_t interrupted = 0;
+
+Task<> find_socket(Env& env, const pb::ClusterStatus& status, std::string& socket) {
+  std::vector hosts(status.hosts().begin(), status.hosts().end());
+  std::ranges::sort(hosts, {}, &pb::HostStatus::disks);
+  for (const pb::HostStatus& host : hosts) {
+    if (host.up() && co_await attempt(env.connect(host.socket()))) {
+      socket = host.socket();
+      co_return;
+    }
+  }
+  throw Error(Code::kUnavailable,
+              "no host's socket is open to you on this machine. Run this where a host "
+              "is up (`millpond host ls`), as a user who may use its socket");
+}
+
+pb::DiskInfoRequest briefly(const std::string& disk) {
+  pb::DiskInfoRequest request;
+  request.set_name(disk);
+  request.set_brief(true);
+  return request;
+}
+
+// Removes what killed exports have left in `parent`. An export locks a file in its folder, and only
+// then puts a byte in it.
+void sweep_export_folders(const fs::path& parent) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(parent, ignored)) {
+    if (!entry.path().filename().string().starts_with(kExportFolder)) continue;
+    const fs::path lock = entry.path() / entry.path().filename();
+    const os::Descriptor fd(open(lock.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (fd && lseek(fd.get(), 0, SEEK_END) == 1 && flock(fd.get(), LOCK_EX | LOCK_NB) == 0) {
+      fs::remove_all(entry.path(), ignored);
+    }
+  }
+}
+
+// Keeps sweeps away while the result is open. Where files cannot be locked, it stays empty.
+os::Descriptor claim_export_folder(const fs::path& folder) {
+  const fs::path lock = folder / folder.filename();
+  os::Descriptor fd(
+      os::must(open(lock.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "write", lock.native()));
+  if (flock(fd.get(), LOCK_EX) == 0) os::must(ftruncate(fd.get(), 1), "write", lock.native());
+  return fd;
+}
+
+}  // namespace
+
+void throw_if_interrupted() {
+  if (interrupted != 0) throw Error(Code::kUnavailable, "interrupted");
+}
+
+void defer_interrupts() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { interrupted = 1; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction before{};
+    sigaction(number, nullptr, &before);
+    if (before.sa_handler != SIG_IGN) sigaction(number, &action, nullptr);
+  }
+}
+
+std::string temporary_name(std::string_view purpose) {
+  return fmt::format("{}-{:08x}", purpose, std::random_device()());
+}
+
+std::string local_socket(Context& context) {
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  const pb::ClusterStatus status = context.call(admin::kStatus, request);
+  std::string socket;
+  context.run([&](rpc::Network& network) { return find_socket(network.env(), status, socket); });
+  return socket;
+}
+
+void call_once_idle(const std::function<pb::Outcomes()>& call) {
+  for (const auto deadline = std::chrono::steady_clock::now() + 10s;;) {
+    const pb::Outcomes outcomes = call();
+    if (outcomes.outcomes(0).code() != static_cast<uint32_t>(Code::kBusy) ||
+        std::chrono::steady_clock::now() > deadline) {
+      return admin::require_success(outcomes);
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+pb::DiskInfo disk_info(Context& context, const std::string& name) {
+  return context.call(admin::kDiskInfo, briefly(name));
+}
+
+void require_free_name(Context& context, const std::string& name) {
+  meta::check_name(name);
+  try {
+    disk_info(context, name);
+  } catch (const Error& error) {
+    if (error.code() == Code::kNotFound) return;
+    throw;
+  }
+  throw Error(Code::kExists, "a disk named {} exists: choose another name, or remove it first",
+              name);
+}
+
+void require_writable(const fs::path& file, bool overwrite) {
+  if (!fs::is_directory(file.parent_path())) {
+    throw Error(Code::kNotFound, "there is no directory {}", file.parent_path().string());
+  }
+  if (!fs::exists(file)) return;
+  if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
+    throw Error(Code::kInvalid, "{} is neither a file nor a block device", file.string());
+  }
+  if (!overwrite && (fs::is_block_file(file) || fs::file_size(file) != 0)) {
+    throw Error(Code::kExists, "{} exists: give --force to write over it", file.string());
+  }
+  if (fs::is_block_file(file)) {
+    // O_EXCL refuses a device that is mounted or claimed.
+    const os::Descriptor trial(
+        os::must(open(file.c_str(), O_WRONLY | O_EXCL | O_CLOEXEC), "write over", file.native()));
+  }
+}
+
+pb::SnapshotList snapshots_of(Context& context, const std::string& disk) {
+  return context.call(admin::kListSnapshots, briefly(disk));
+}
+
+pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
+  const pb::SnapshotList list = snapshots_of(context, path.disk);
+  const auto found = std::ranges::find(list.snapshots(), path.snapshot, &pb::SnapshotInfo::name);
+  if (found == list.snapshots().end()) {
+    throw Error(Code::kNotFound,
+                "{0} has no snapshot named {1}: `millpond snapshot ls {0}` lists them", path.disk,
+                path.snapshot);
+  }
+  return *found;
+}
+
+// A failed write-back is reported once to each descriptor that was open at the time. qemu-img syncs
+// as it ends and ignores the result, so a descriptor opened after that would hear nothing.
+void write_durably(const fs::path& file, const std::function<void()>& write) {
+  const os::Descriptor fd(
+      os::must(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), "write", file.native()));
+  write();
+  os::must(fsync(fd.get()), "sync", file.native());
+}
+
+void write_whole(const fs::path& file, bool overwrite,
+                 const std::function<void(const fs::path&)>& write) {
+  // A VMDK records its own name, so the unfinished file has the final one, in another folder.
+  const fs::path folder = file.parent_path() / temporary_name(kExportFolder);
+  sweep_export_folders(file.parent_path());
+  fs::create_directory(folder);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(folder, ignored);
+  };
+  const os::Descriptor claim = claim_export_folder(folder);
+  const fs::path unfinished = folder / file.filename();
+  write_durably(unfinished, [&] {
+    write(unfinished);
+    if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
+  });
+  if (renameat2(AT_FDCWD, unfinished.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) != 0) {
+    // A file may have appeared meanwhile.
+    require_writable(file, overwrite);
+    fs::rename(unfinished, file);
+  }
+  os::sync_parent(file);
+}
+
+}  // namespace millpond::cli

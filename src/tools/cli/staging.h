@@ -1,0 +1,35 @@
+// What imports and exports share. They work under a temporary name, through a host on this machine,
+// and clean up when they fail or are interrupted.
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/meta/catalog.h"
+#include "tools/cli/context.h"
+
+namespace millpond::cli {
+
+// Lets the work unwind at its next throw_if_interrupted. A second signal ends the process.
+void defer_interrupts();
+void throw_if_interrupted();
+
+std::string temporary_name(std::string_view purpose);
+std::string local_socket(Context& context);
+// A client that has just left may count as present for a moment.
+void call_once_idle(const std::function<pb::Outcomes()>& call);
+
+// These leave out what takes a scan of the site, and throw kNotFound.
+pb::DiskInfo disk_info(Context& context, const std::string& name);
+pb::SnapshotList snapshots_of(Context& context, const std::string& disk);
+pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
+
+void require_free_name(Context& context, const std::string& name);
+void require_writable(const std::filesystem::path& file, bool overwrite);
+// Makes durable what `write` puts in `file`, which it must not replace.
+void write_durably(const std::filesystem::path& file, const std::function<void()>& write);
+// Replaces `file`, durably, with what `write` puts at the path that it is given, if
+// require_writable still allows it by then.
+void write_whole(const std::filesystem::path& file, bool overwrite,
+                 const std::function<void(const std::filesystem::path&)>& write);
+
+}  // namespace millpond::cli

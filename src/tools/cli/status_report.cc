@@ -1,0 +1,137 @@
+#include "tools/cli/status_report.h"
+
+#include <fmt/core.h>
+
+#include "runtime/base/wording.h"
+#include "tools/monitor/activity_json.h"
+
+namespace millpond::cli {
+namespace {
+
+std::string space_text(const pb::Space& space) {
+  if (space.capacity_bytes() == 0) return "-";
+  return fmt::format("{} of {} ({}%)", human_size(space.used_bytes()),
+                     human_size(space.capacity_bytes()),
+                     space.used_bytes() * 100 / space.capacity_bytes());
+}
+
+Json space_json(const pb::Space& space) {
+  return {{"used_bytes", space.used_bytes()}, {"capacity_bytes", space.capacity_bytes()}};
+}
+
+template <class Members>
+std::string up_text(const Members& members) {
+  return fmt::format("{} of {} up",
+                     std::ranges::count_if(members, [](const auto& m) { return m.up(); }),
+                     members.size());
+}
+
+std::string node_state(const pb::NodeStatus& node) {
+  std::string state = node.up() ? "up" : "down";
+  if (!node.draining()) return state;
+  return node.groups() == 0 && node.log_disks() == 0
+             ? state + ", drained"
+             : fmt::format("{}, draining {}", state, count_text(node.groups(), "group"));
+}
+
+Json node_json(const pb::NodeStatus& node) {
+  return {{"name", node.name()},
+          {"up", node.up()},
+          {"domain", node.domain()},
+          {"draining", node.draining()},
+          {"groups", node.groups()},
+          {"log_disks", node.log_disks()},
+          {"log", space_json(node.log())},
+          {"pool", space_json(node.pool())},
+          {"log_device_written_bytes", node.log_device_written_bytes()},
+          {"pool_device_written_bytes", node.pool_device_written_bytes()},
+          {"log_address", node.log_address()},
+          {"pool_address", node.pool_address()}};
+}
+
+void add_summary(Table& table, const pb::ClusterStatus& status) {
+  uint64_t attached = 0;
+  for (const pb::HostStatus& host : status.hosts()) attached += host.disks();
+  const std::string degraded =
+      status.degraded_bytes() == 0
+          ? ""
+          : fmt::format("; {} short of a copy", human_size(status.degraded_bytes()));
+  table.add({"Nodes", up_text(status.nodes())});
+  table.add({"Hosts", fmt::format("{}, with {} attached", up_text(status.hosts()),
+                                  count_text(attached, "disk"))});
+  table.add({"Managers", up_text(status.managers())});
+  table.add({"Log", space_text(status.log())});
+  table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
+                                 status.copies(), degraded)});
+  table.add({"Totals",
+             fmt::format("{} written, {} destaged, {} cleaned", human_size(status.written_bytes()),
+                         human_size(status.destaged_bytes()), human_size(status.cleaned_bytes()))});
+}
+
+}  // namespace
+
+void print_status(const pb::ClusterStatus& status) {
+  Table table({"", ""});
+  table.add({"Health", status.health()});
+  if (status.copies() != 0) add_summary(table, status);
+  table.print();
+  if (!status.problems().empty()) fmt::print("\n");
+  print_problems(stdout, status);
+}
+
+void print_problems(std::FILE* to, const pb::ClusterStatus& status) {
+  for (const pb::Problem& problem : status.problems()) {
+    fmt::print(to, "{}: {}\n", monitor::severity_text(problem), problem.what());
+    if (!problem.why().empty()) fmt::print(to, "  why: {}\n", problem.why());
+    if (!problem.action().empty()) fmt::print(to, "  do:  {}\n", problem.action());
+  }
+}
+
+void print_nodes(const pb::ClusterStatus& status) {
+  Table table({"NAME", "STATE", "DOMAIN", ">LOG", ">POOL", "ADDRESS"});
+  for (const pb::NodeStatus& node : status.nodes()) {
+    table.add({node.name(), node_state(node), node.domain(), space_text(node.log()),
+               space_text(node.pool()), node.log_address()});
+  }
+  table.print();
+}
+
+void print_hosts(const pb::ClusterStatus& status) {
+  Table table({"NAME", "STATE", ">DISKS", ">MAPS", "ADDRESS", "SOCKET"});
+  for (const pb::HostStatus& host : status.hosts()) {
+    table.add({host.name(), host.up() ? "up" : "down", std::to_string(host.disks()),
+               human_size(host.map_bytes()), host.address(), host.socket()});
+  }
+  table.print();
+}
+
+Json status_json(const pb::ClusterStatus& status) {
+  Json json = {{"health", status.health()},
+               {"problems", monitor::problems_json(status)},
+               {"copies", status.copies()},
+               {"log", space_json(status.log())},
+               {"pool", space_json(status.pool())},
+               {"totals",
+                {{"written_bytes", status.written_bytes()},
+                 {"destaged_bytes", status.destaged_bytes()},
+                 {"cleaned_bytes", status.cleaned_bytes()}}},
+               {"nodes", Json::array()},
+               {"hosts", Json::array()},
+               {"managers", Json::array()}};
+  json["pool"]["degraded_bytes"] = status.degraded_bytes();
+  for (const pb::NodeStatus& node : status.nodes()) json["nodes"].push_back(node_json(node));
+  for (const pb::HostStatus& host : status.hosts()) {
+    json["hosts"].push_back({{"name", host.name()},
+                             {"up", host.up()},
+                             {"socket", host.socket()},
+                             {"disks", host.disks()},
+                             {"map_bytes", host.map_bytes()},
+                             {"address", host.address()}});
+  }
+  for (const pb::ManagerStatus& manager : status.managers()) {
+    json["managers"].push_back({{"address", manager.address()}, {"up", manager.up()}});
+  }
+  return json;
+}
+
+}  // namespace millpond::cli

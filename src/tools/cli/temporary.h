@@ -1,0 +1,29 @@
+// A disk or a snapshot that a command makes for its own use, and that does not outlive it.
+#pragma once
+
+#include "tools/cli/context.h"
+
+namespace millpond::cli {
+
+struct Temporary {
+  // `prefix` is "importing", or "DISK@exporting".
+  explicit Temporary(std::string_view prefix);
+
+  // Makes `request` the one that creates it.
+  template <class Request>
+  Request creating(Request request) const {
+    request.mutable_intent()->set_id(intent);
+    request.set_temporary(true);
+    return request;
+  }
+
+  const std::string name;
+  const uint64_t intent;  // tells it from anything else of that name: give it as `made_by`
+};
+
+// Calls `create` and `use`, with interrupts deferred, and keeps the temporary from being reaped
+// meanwhile. Then removes it, unless it is a disk and `use` has succeeded in giving it away.
+void with_temporary(Context& context, const Temporary& temporary,
+                    const std::function<void()>& create, const std::function<void()>& use);
+
+}  // namespace millpond::cli

@@ -1,0 +1,97 @@
+#include "tools/cli/transfer.h"
+
+#include "protocol/meta/catalog.h"
+#include "runtime/base/wording.h"
+#include "tools/cli/output.h"
+#include "tools/cli/progress.h"
+#include "tools/cli/staging.h"
+#include "tools/cli/temporary.h"
+#include "tools/cli/vm_arguments.h"
+
+namespace millpond::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+void copy(std::string_view activity, const Image& from, const Image& to, Target target) {
+  Progress progress;
+  convert_image(from, to, target, [&](double done) {
+    throw_if_interrupted();
+    progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
+  });
+}
+
+void write_image(std::string_view activity, const Image& from, const fs::path& file,
+                 const std::string& format, bool overwrite) {
+  if (fs::is_block_file(file)) {
+    return write_durably(file, [&] {
+      copy(activity, from, {.location = file, .format = format},
+           format == "raw" ? Target::kUsedDevice : Target::kNewFile);
+    });
+  }
+  write_whole(file, overwrite, [&](const fs::path& unfinished) {
+    copy(activity, from, {.location = unfinished, .format = format}, Target::kNewFile);
+  });
+}
+
+}  // namespace
+
+void import_disk(Context& context, const Transfer& transfer) {
+  const Progress whole;
+  const Image image = inspect_image(transfer.file, transfer.format, transfer.trust);
+  if (image.size == 0) throw Error(Code::kInvalid, "{} is empty", transfer.file);
+  require_free_name(context, transfer.name);
+  const Temporary staged("importing");
+  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+  const auto create = [&] {
+    pb::CreateDiskRequest request;
+    request.set_name(staged.name);
+    request.set_size(image.size);
+    context.call(admin::kCreateDisk, staged.creating(request));
+  };
+  with_temporary(context, staged, create, [&] {
+    copy("Importing " + transfer.name, image, {.location = uri, .format = "raw"},
+         Target::kZeroedDisk);
+    pb::DetachRequest detach;
+    detach.add_names(staged.name);
+    call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
+    pb::RenameRequest rename;
+    rename.set_name(staged.name);
+    rename.set_new_name(transfer.name);
+    rename.set_made_by(staged.intent);
+    context.call(admin::kRename, rename);
+  });
+  fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
+             human_size(image.size), image.format, whole.elapsed_seconds());
+}
+
+void export_disk(Context& context, const Transfer& transfer) {
+  const Progress whole;
+  const meta::Path path = meta::parse_path(transfer.name);
+  const fs::path file = fs::weakly_canonical(fs::absolute(transfer.file));
+  const std::string format = declared_format(transfer.file, transfer.format).value_or("raw");
+  require_writable(file, transfer.overwrite);
+  const std::string socket = local_socket(context);
+  const auto write_from = [&](const std::string& snapshot) {
+    const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
+                      .format = "raw",
+                      .size = snapshot_info(context, meta::parse_path(snapshot)).size()};
+    write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite);
+  };
+  if (path.snapshot.empty()) {
+    // A disk is read through a snapshot, so that its guest may go on writing, on any host.
+    const Temporary source(path.disk + "@exporting");
+    pb::SnapshotRequest request;
+    request.set_snapshot(source.name);
+    with_temporary(
+        context, source, [&] { context.call(admin::kCreateSnapshot, source.creating(request)); },
+        [&] { write_from(source.name); });
+  } else {
+    defer_interrupts();
+    write_from(transfer.name);
+  }
+  fmt::print(stderr, "Exported {}: 100% ({}) in {:.1f} s.\n", transfer.name, format,
+             whole.elapsed_seconds());
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,23 @@
+// Import and export, through a host on this machine. Either is whole or leaves nothing under the
+// name that was asked for, also when it is interrupted.
+#pragma once
+
+#include <string>
+
+#include "tools/cli/context.h"
+#include "tools/cli/image.h"
+
+namespace millpond::cli {
+
+struct Transfer {
+  std::string name;
+  std::string file;
+  std::string format;
+  bool trust = false;
+  bool overwrite = false;
+};
+
+void import_disk(Context& context, const Transfer& transfer);
+void export_disk(Context& context, const Transfer& transfer);
+
+}  // namespace millpond::cli

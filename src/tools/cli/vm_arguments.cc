@@ -1,0 +1,67 @@
+#include "tools/cli/vm_arguments.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+
+#include <sstream>
+
+#include "protocol/admin/uri.h"
+#include "runtime/base/error.h"
+#include "runtime/process/spawn.h"
+#include "tools/cli/output.h"
+
+namespace millpond::cli {
+namespace {
+
+// Longer than an upgrade of the host, or a wait for etcd to elect a leader.
+constexpr int kReconnectSeconds = 300;
+
+std::string xml_text(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}});
+}
+
+// a to z, then aa.
+std::string drive_letters(size_t index) {
+  return (index < 26 ? "" : drive_letters(index / 26 - 1)) + static_cast<char>('a' + index % 26);
+}
+
+}  // namespace
+
+std::string qemu_arguments(const Attachment& disk, size_t index) {
+  const std::string node = fmt::format("millpond{}", index);
+  const std::string blockdev = fmt::format(
+      "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},{}",
+      node, absl::StrReplaceAll(disk.socket, {{",", ",,"}}), disk.name, kReconnectSeconds,
+      disk.name.contains('@') ? "read-only=on" : "discard=unmap");
+  return fmt::format("-blockdev {0} -device virtio-blk-pci,drive={1},id={1}-device",
+                     shell_word(blockdev), node);
+}
+
+std::string libvirt_xml(const Attachment& disk, size_t index) {
+  return fmt::format(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+  <source protocol='nbd' name='{}'>
+    <host transport='unix' socket='{}'/>
+    <reconnect delay='{}'/>
+  </source>
+  <target dev='vd{}' bus='virtio'/>{}
+</disk>)",
+                     xml_text(disk.name), xml_text(disk.socket), kReconnectSeconds,
+                     drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
+}
+
+bool libvirt_ignores_reconnect() {
+  std::istringstream text;
+  try {
+    text.str(process::output_of({"virsh", "--version"}));
+  } catch (const Error&) {
+    return false;
+  }
+  std::pair<int, int> version;
+  char dot = 0;
+  return text >> version.first >> dot >> version.second && version < std::pair(9, 2);
+}
+
+std::string nbd_uri(const Attachment& disk) { return admin::nbd_uri(disk.name, disk.socket); }
+
+}  // namespace millpond::cli

@@ -1,0 +1,244 @@
+#include "tools/config/config.h"
+
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <map>
+
+#include "protocol/meta/catalog.h"
+#include "runtime/os/files.h"
+#include "tools/config/section.h"
+
+namespace millpond::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kPagePort = 7410;
+constexpr int kManagerMetricsPort = 7411;
+constexpr int kNodeMetricsPort = 7412;
+constexpr int kHostMetricsPort = 7413;
+// Any slower, and a ping behind a full window of segments would be late enough to end the
+// connection.
+constexpr uint64_t kLeastDestagePace = 12 * kMiB;
+
+// Turns the sections into a Config, and sees that no two of them listen on one address.
+class Loader {
+ public:
+  Config load(const Section& root, const fs::path& file) {
+    root.allow({"cluster", "etcd", "manager", "node", "host"});
+    if (root.empty())
+      root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
+    const Section cluster = root.table("cluster");
+    cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
+                   "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});
+    config_.file = file;
+    config_.machine = cluster.text("machine", machine_name());
+    config_.key_file = cluster.path("key_file", "cluster.key");
+    if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
+
+    read_etcd(root, cluster);
+    read_managers(root, cluster);
+    for (const Section& section : processes(root, "node")) add_node(section);
+    for (const Section& section : processes(root, "host")) add_host(section);
+    return std::move(config_);
+  }
+
+ private:
+  static std::vector<Section> processes(const Section& root, std::string_view role) {
+    std::vector<Section> sections = root.named_tables(role);
+    for (const Section& section : sections) {
+      try {
+        meta::check_name(section.name());
+      } catch (const Error& error) {
+        section.refuse("", error.what());
+      }
+    }
+    return sections;
+  }
+
+  std::string own_address(const Section& section, std::string_view key) {
+    std::string address = section.address(key);
+    const auto [user, is_new] =
+        users_.emplace(address, fmt::format("{} of {}", key, section.name()));
+    if (!is_new) section.refuse(key, fmt::format("{} is also the {}", address, user->second));
+    return address;
+  }
+
+  // The usual one is not reserved: of two processes on a machine, the second goes without it.
+  static std::string http_address(const Section& section, std::string_view key, int usual_port,
+                                  Wildcard wildcard) {
+    if (!section.has(key)) return fmt::format("127.0.0.1:{}", usual_port);
+    return section.text(key) == "off" ? "" : section.address(key, wildcard);
+  }
+
+  void read_metrics_address(const Section& section, const char* role, int usual_port) {
+    config_.metrics_addresses[{role, section.name()}] =
+        http_address(section, "metrics_address", usual_port, Wildcard::kAllowed);
+  }
+
+  void read_etcd(const Section& root, const Section& cluster) {
+    config_.etcd.credentials = {.authority = cluster.path("etcd_ca_file", "certs/ca.crt"),
+                                .certificate = cluster.path("etcd_cert_file", "certs/client.crt"),
+                                .key = cluster.path("etcd_key_file", "certs/client.key")};
+    std::vector<etcd::MemberAddress> members;
+    for (const Section& section : processes(root, "etcd")) {
+      section.allow({"address", "peer_address", "dir", "cert_file", "key_file"});
+      members.push_back({.name = section.name(),
+                         .client = own_address(section, "address"),
+                         .peer = own_address(section, "peer_address")});
+      const std::string stem = "certs/member-" + section.name();
+      config_.etcd_members.push_back({
+          .name = section.name(),
+          .directory = section.path("dir"),
+          .credentials = {.authority = config_.etcd.credentials.authority,
+                          .certificate = section.path("cert_file", stem + ".crt"),
+                          .key = section.path("key_file", stem + ".key")},
+          .token = cluster.text("etcd_token", "millpond"),
+      });
+      config_.etcd.endpoints.push_back(members.back().client);
+    }
+    for (etcd::MemberOptions& member : config_.etcd_members) member.members = members;
+
+    if (cluster.has("etcd_endpoints") == !members.empty()) {
+      cluster.refuse("etcd_endpoints",
+                     "give either this list, for an etcd that you run, or an [etcd.NAME] table for "
+                     "each member that `millpond etcd` runs");
+    }
+    if (members.empty()) config_.etcd.endpoints = cluster.addresses("etcd_endpoints");
+  }
+
+  void read_managers(const Section& root, const Section& cluster) {
+    manager::Options shared;
+    shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
+    shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
+    for (const Section& section : processes(root, "manager")) {
+      section.allow({"address", "metrics_address", "page_address"});
+      read_metrics_address(section, "manager", kManagerMetricsPort);
+      shared.address = own_address(section, "address");
+      config_.managers.push_back(
+          {.name = section.name(),
+           .options = shared,
+           .page_address = http_address(section, "page_address", kPagePort, Wildcard::kRefused)});
+      config_.manager_addresses.push_back(shared.address);
+    }
+    if (config_.managers.empty()) {
+      root.refuse("", "no manager is listed: add a [manager.NAME] table with its address");
+    }
+    for (Manager& each : config_.managers) each.options.managers = config_.manager_addresses;
+  }
+
+  // A directory stands for a file in it.
+  static std::string store_path(const Section& section, std::string_view key) {
+    const fs::path path = section.path(key);
+    std::error_code unreadable;
+    return !path.has_filename() || fs::is_directory(path, unreadable) ? path / key : path;
+  }
+
+  void add_node(const Section& section) {
+    section.allow({"log_address", "pool_address", "log", "pool", "log_size", "pool_size", "cache",
+                   "destage_limit", "domain", "metrics_address"});
+    read_metrics_address(section, "node", kNodeMetricsPort);
+    node::Options node{.name = section.name(), .managers = config_.manager_addresses};
+    node.domain = section.text("domain", config_.machine);
+    node.log_address = own_address(section, "log_address");
+    node.pool_address = own_address(section, "pool_address");
+    node.log_path = store_path(section, "log");
+    node.pool_path = store_path(section, "pool");
+    if (node.log_path == node.pool_path) {
+      section.refuse("pool",
+                     "the log is there too. They can share a directory (end it with '/' if "
+                     "it does not exist yet), but each needs its own file or partition");
+    }
+    node.log_bytes = section.size("log_size", node.log_bytes, kMiB);
+    node.pool_bytes = section.size("pool_size", node.pool_bytes, kMiB);
+    node.cache_bytes = section.size("cache", node.cache_bytes);
+    node.destage_limit = section.size("destage_limit", node.destage_limit);
+    config_.nodes.push_back(std::move(node));
+  }
+
+  void add_host(const Section& section) {
+    section.allow({"address", "socket", "socket_group", "memory", "destage_pace", "remote_address",
+                   "remote_key_file", "metrics_address"});
+    read_metrics_address(section, "host", kHostMetricsPort);
+    host::Options host{.name = section.name(), .managers = config_.manager_addresses};
+    host.address = own_address(section, "address");
+    host.socket = section.path("socket", kUsualSocket);
+    if (host.socket.size() > kMaxSocketPath) {
+      section.refuse("socket",
+                     fmt::format("{} is longer than the {} bytes that a unix socket allows",
+                                 host.socket, kMaxSocketPath));
+    }
+    host.socket_group = section.text("socket_group", "");
+    if (section.has("remote_address")) {
+      host.remote_address = own_address(section, "remote_address");
+      host.remote_key_file = section.path("remote_key_file");
+    }
+    host.memory_bytes = section.size("memory", host.memory_bytes, kMiB);
+    host.destage_pace = section.size("destage_pace", host.destage_pace);
+    if (host.destage_pace != 0 && host.destage_pace < kLeastDestagePace) {
+      section.refuse("destage_pace", "expected 0, or at least 12M");
+    }
+    config_.hosts.push_back(std::move(host));
+  }
+
+  Config config_;
+  std::map<std::string, std::string> users_;  // by address
+};
+
+static_assert(kMaxSocketPath == sizeof(sockaddr_un::sun_path) - 1);
+
+}  // namespace
+
+std::string machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  CHECK(gethostname(name.data(), name.size() - 1) == 0);
+  const std::string_view full = name.data();
+  return std::string(full.substr(0, full.find('.')));
+}
+
+fs::path locate(const std::string& flag) {
+  if (!flag.empty()) return flag;
+  const char* variable = std::getenv("MILLPOND_CONFIG");
+  return variable != nullptr && *variable != '\0' ? variable : "/etc/millpond/millpond.toml";
+}
+
+Config load(const fs::path& file) {
+  std::string text;
+  try {
+    text = os::read_file(file);
+  } catch (const Error& error) {
+    if (error.code() == Code::kDenied) throw Error(error.code(), "{}. Try sudo", error.what());
+    throw Error(error.code(),
+                "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
+                error.what());
+  }
+  return parse(text, file);
+}
+
+Config parse(std::string_view text, const fs::path& file) {
+  const fs::path absolute = fs::weakly_canonical(fs::absolute(file));
+  try {
+    const toml::table table = toml::parse(text);
+    return Loader().load(Section(table, absolute), absolute);
+  } catch (const toml::parse_error& error) {
+    throw Error(Code::kInvalid, "{}, line {}: {}", absolute.string(), error.source().begin.line,
+                error.description());
+  }
+}
+
+tls::Handshake handshake(const Config& config) {
+  return tls::Handshake(tls::Key::load(config.key_file), config.encryption);
+}
+
+void require_no_missing_device(const fs::path& path) {
+  const std::string& text = path.native();
+  if (text.starts_with("/dev/") && !text.starts_with("/dev/shm/") && !fs::exists(path)) {
+    throw Error(Code::kNotFound, "there is no device {}", text);
+  }
+}
+
+}  // namespace millpond::config

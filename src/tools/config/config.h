@@ -1,0 +1,78 @@
+// millpond.toml, read and checked. docs/configuration.md describes the file.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "host/role/host.h"
+#include "manager/etcd/member.h"
+#include "manager/role/manager.h"
+#include "node/role/node.h"
+#include "runtime/tls/handshake.h"
+
+namespace millpond::config {
+
+inline constexpr int kMinCopies = 2;
+inline constexpr int kMaxCopies = 3;
+inline constexpr size_t kMaxSocketPath = 107;
+inline constexpr const char* kUsualSocket = "/run/millpond/nbd.sock";
+
+struct Manager {
+  std::string name;
+  manager::Options options;
+  std::string page_address;  // empty for none
+};
+
+// Every path is absolute, and every list is in the order of the file.
+struct Config {
+  std::filesystem::path file;
+  std::string machine;  // the one that the file is for
+  std::string key_file;
+  tls::Encryption encryption = tls::Encryption::kBetweenMachines;
+  std::vector<std::string> manager_addresses;
+  etcd::Options etcd;
+
+  std::vector<etcd::MemberOptions> etcd_members;  // none if the operator runs etcd
+  std::vector<Manager> managers;
+  std::vector<node::Options> nodes;
+  std::vector<host::Options> hosts;
+  // By role and name. Empty for none.
+  std::map<std::pair<std::string, std::string>, std::string> metrics_addresses;
+};
+
+// `flag` if it is not empty, else $MILLPOND_CONFIG, else /etc/millpond/millpond.toml.
+std::filesystem::path locate(const std::string& flag);
+
+// Throws kNotFound, kDenied, or kInvalid with the line of the mistake.
+Config load(const std::filesystem::path& file);
+// As if `file` held `text`.
+Config parse(std::string_view text, const std::filesystem::path& file);
+
+// The one of `listed` that has `name`. An empty name stands for the only one, or else the one that
+// is named as the machine is. Throws kNotFound.
+template <class Options>
+const Options& find_own(const Config& config, const std::vector<Options>& listed,
+                        std::string_view role, const std::string& name) {
+  if (name.empty() && listed.size() == 1) return listed.front();
+  const std::string& wanted = name.empty() ? config.machine : name;
+  std::string names;
+  for (const Options& each : listed) {
+    if (each.name == wanted) return each;
+    names += (names.empty() ? ": give --name, one of " : ", ") + each.name;
+  }
+  throw Error(Code::kNotFound, "{} has no [{}.{}]{}", config.file.string(), role, wanted, names);
+}
+
+// Reads the cluster's key, to make an rpc::Network with.
+tls::Handshake handshake(const Config& config);
+
+// This machine's host name, without its DNS domain.
+std::string machine_name();
+
+// Throws kNotFound for a path under /dev where there is nothing, and a file would be made in
+// memory.
+void require_no_missing_device(const std::filesystem::path& path);
+
+}  // namespace millpond::config

@@ -1,0 +1,101 @@
+#include "tools/config/draft.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <toml++/toml.h>
+
+#include <set>
+#include <sstream>
+
+#include "runtime/os/files.h"
+
+namespace millpond::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <class T>
+std::string literal(const T& value) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(value), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+std::string line_for(const Setting& setting) {
+  const std::string value = std::visit([](const auto& any) { return literal(any); }, setting.value);
+  const std::string line = fmt::format("{} = {}", setting.key, value);
+  return setting.comment.empty() ? line : fmt::format("{:<30}  # {}", line, setting.comment);
+}
+
+const toml::table* find(const toml::table& root, const std::string& role, const std::string& name) {
+  return (name.empty() ? root[role] : root[role][name]).as_table();
+}
+
+// Those that hold `node` and everything in it, counted from 1.
+void collect_lines(const toml::node& node, std::set<size_t, std::greater<>>& lines) {
+  lines.insert(node.source().begin.line);
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, value] : *table) collect_lines(value, lines);
+  }
+}
+
+}  // namespace
+
+Draft::Draft(fs::path file, std::string_view text)
+    : file_(std::move(file)), lines_(absl::StrSplit(std::string(text), '\n')) {
+  if (lines_.back().empty()) lines_.pop_back();
+}
+
+bool Draft::has(const std::string& role, const std::string& name) const {
+  return find(toml::parse(text()), role, name) != nullptr;
+}
+
+void Draft::remove_all(const std::string& role) {
+  const toml::table root = toml::parse(text());
+  std::set<size_t, std::greater<>> doomed;
+  if (const toml::table* tables = find(root, role, "")) collect_lines(*tables, doomed);
+  for (const size_t line : doomed) {
+    const auto after = lines_.erase(lines_.begin() + static_cast<ptrdiff_t>(line) - 1);
+    if (after != lines_.begin() && after[-1].empty() && !doomed.contains(line - 1))
+      lines_.erase(after - 1);
+  }
+}
+
+std::string Draft::text() const { return absl::StrJoin(lines_, "\n") + "\n"; }
+
+void Draft::add(const std::string& role, const std::string& name,
+                const std::vector<Setting>& settings) {
+  const std::string key = name.contains('.') ? literal(name) : name;
+  lines_.emplace_back();
+  lines_.push_back(name.empty() ? fmt::format("[{}]", role) : fmt::format("[{}.{}]", role, key));
+  for (const Setting& setting : settings) lines_.push_back(line_for(setting));
+}
+
+void Draft::set(const std::string& role, const std::string& name, const Setting& setting) {
+  const toml::table root = toml::parse(text());
+  const toml::table* table = find(root, role, name);
+  if (table == nullptr || table->is_inline()) {
+    throw Error(Code::kInvalid, "{} has no table for {} {}, so set {} there by hand",
+                file_.string(), role, name, setting.key);
+  }
+  if (const toml::node* old = table->get(setting.key)) {
+    lines_[old->source().begin.line - 1] = line_for(setting);
+  } else {
+    lines_.insert(lines_.begin() + table->source().begin.line, line_for(setting));
+  }
+}
+
+void Draft::save() const {
+  parse();
+  if (fs::exists(file_) && os::read_file(file_) == text()) return;
+  const fs::path next = file_.string() + ".new";
+  fs::remove(next);
+  os::write_private_file(next, text());
+  // It holds no secret.
+  fs::permissions(next, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  os::sync_file(next);
+  fs::rename(next, file_);
+  os::sync_parent(file_);
+}
+
+}  // namespace millpond::config

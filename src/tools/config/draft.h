@@ -1,0 +1,41 @@
+// Writing millpond.toml. An edit leaves the rest of the file, with its comments, as it was.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "tools/config/config.h"
+
+namespace millpond::config {
+
+struct Setting {
+  std::string key;
+  std::variant<std::string, int64_t, bool> value;
+  std::string comment{};
+};
+
+class Draft {
+ public:
+  // A draft of `file` that starts as `text`.
+  Draft(std::filesystem::path file, std::string_view text);
+
+  // These are about [ROLE.NAME], or [ROLE] if `name` is empty. set() needs the table to exist.
+  bool has(const std::string& role, const std::string& name) const;
+  void add(const std::string& role, const std::string& name, const std::vector<Setting>& settings);
+  void set(const std::string& role, const std::string& name, const Setting& setting);
+  void remove_all(const std::string& role);
+
+  std::string text() const;
+  // Both throw kInvalid if the draft has a mistake.
+  Config parse() const { return config::parse(text(), file_); }
+  // Replaces the file in one step, unless it is the same.
+  void save() const;
+
+ private:
+  std::filesystem::path file_;
+  std::vector<std::string> lines_;
+};
+
+}  // namespace millpond::config

@@ -1,0 +1,1 @@
+millpond_library(tools_dev runtime_process tools_config)

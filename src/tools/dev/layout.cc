@@ -1,0 +1,174 @@
+#include "tools/dev/layout.h"
+
+#include "runtime/os/files.h"
+#include "tools/config/draft.h"
+#include "tools/config/quantities.h"
+#include "tools/config/secrets.h"
+#include "tools/dev/ports.h"
+#include "tools/dev/processes.h"
+
+namespace millpond::dev {
+namespace {
+
+namespace fs = std::filesystem;
+using config::exact_size;
+using config::random_word;
+
+constexpr const char* kFileName = "millpond.toml";
+constexpr const char* kPreamble =
+    "# A cluster on one machine. `millpond dev up` adds to this file.";
+
+// Brings a Draft from the `old` configuration, which is empty for a new cluster, to a Layout.
+class Planner {
+ public:
+  Planner(const fs::path& dir, const config::Config& old, const Layout& layout)
+      : dir_(dir),
+        old_(old),
+        layout_(layout),
+        ports_(dir),
+        draft_(dir / kFileName, is_new() ? kPreamble : os::read_file(old.file)) {}
+
+  void save() {
+    for (const Process& process : processes(old_)) {
+      for (const std::string& address : process.addresses) ports_.keep(address);
+    }
+    plan_cluster();
+    for (const std::string& name : new_names("etcd", old_.etcd_members.size(), layout_.etcd, 1)) {
+      draft_.add("etcd", name,
+                 {{"address", ports_.take()}, {"peer_address", ports_.take()}, {"dir", name}});
+    }
+    for (const std::string& name :
+         new_names("manager", old_.managers.size(), layout_.managers, 1)) {
+      draft_.add("manager", name,
+                 {{"address", ports_.take()},
+                  {"metrics_address", ports_.take()},
+                  {"page_address", ports_.take()}});
+    }
+    plan_nodes();
+    plan_hosts();
+    draft_.save();
+  }
+
+ private:
+  bool is_new() const { return old_.managers.empty(); }
+
+  std::vector<std::string> new_names(std::string_view role, size_t present,
+                                     std::optional<int> wanted, int usual) const {
+    std::vector<std::string> names;
+    const size_t total = wanted.value_or(is_new() ? usual : 0);
+    for (size_t i = present; i < total; ++i) names.push_back(fmt::format("{}{}", role, i));
+    return names;
+  }
+
+  void require_unchanged(std::string_view flag, std::optional<int> wanted, size_t present) const {
+    if (wanted && std::cmp_not_equal(*wanted, present)) {
+      throw Error(Code::kInvalid,
+                  "{} was made with {} {}, which cannot change: use a new directory", dir_.string(),
+                  flag, present);
+    }
+  }
+
+  void plan_cluster() {
+    if (is_new()) {
+      draft_.add("cluster", "", {{"copies", copies()}, {"etcd_token", random_word()}});
+    } else {
+      require_unchanged("--copies", layout_.copies, old_.managers.front().options.copies);
+      require_unchanged("--etcd", layout_.etcd, old_.etcd_members.size());
+      require_unchanged("--managers", layout_.managers, old_.managers.size());
+    }
+    if (layout_.repair_delay) {
+      draft_.set("cluster", "", {"repair_delay", fmt::format("{}ms", *layout_.repair_delay / 1ms)});
+    }
+  }
+
+  int copies() const { return layout_.copies.value_or(config::kMinCopies); }
+
+  void adjust(const char* role, const std::string& name, const char* key,
+              std::optional<uint64_t> wanted, uint64_t present) {
+    if (wanted && *wanted != present) draft_.set(role, name, {key, exact_size(*wanted)});
+  }
+
+  void plan_nodes() {
+    for (const node::Options& node : old_.nodes) {
+      adjust("node", node.name, "destage_limit", layout_.destage_limit, node.destage_limit);
+      adjust("node", node.name, "cache", layout_.node_cache_bytes, node.cache_bytes);
+    }
+    const node::Options model = old_.nodes.empty() ? node::Options() : old_.nodes.front();
+    for (const std::string& name :
+         new_names("node", old_.nodes.size(), layout_.nodes, copies() + 1)) {
+      draft_.add(
+          "node", name,
+          {{"log_address", ports_.take()},
+           {"pool_address", ports_.take()},
+           {"metrics_address", ports_.take()},
+           {"domain", name},
+           {"log", name + "/log"},
+           {"pool", name + "/pool"},
+           {"log_size", exact_size(layout_.log_bytes.value_or(model.log_bytes))},
+           {"pool_size", exact_size(layout_.pool_bytes.value_or(model.pool_bytes))},
+           {"cache", exact_size(layout_.node_cache_bytes.value_or(model.cache_bytes))},
+           {"destage_limit", exact_size(layout_.destage_limit.value_or(model.destage_limit))}});
+    }
+  }
+
+  // Outside the host's own directory, which people copy and wipe.
+  std::string socket_for(const std::string& name) const {
+    const fs::path near = fs::path("run") / (name + ".sock");
+    if ((dir_ / near).string().size() <= config::kMaxSocketPath) return near;
+    return user_directory() / fmt::format("{}-{}.sock", random_word(), name);
+  }
+
+  void plan_hosts() {
+    for (const host::Options& host : old_.hosts) {
+      adjust("host", host.name, "memory", layout_.host_memory_bytes, host.memory_bytes);
+    }
+    const host::Options model = old_.hosts.empty() ? host::Options() : old_.hosts.front();
+    for (const std::string& name : new_names("host", old_.hosts.size(), layout_.hosts, 2)) {
+      draft_.add("host", name,
+                 {{"address", ports_.take()},
+                  {"metrics_address", ports_.take()},
+                  {"socket", socket_for(name)},
+                  {"memory", exact_size(layout_.host_memory_bytes.value_or(model.memory_bytes))}});
+    }
+  }
+
+  const fs::path& dir_;
+  const config::Config& old_;
+  const Layout& layout_;
+  Ports ports_;
+  config::Draft draft_;
+};
+
+}  // namespace
+
+config::Config load(const fs::path& dir) {
+  if (!fs::exists(dir / kFileName)) {
+    throw Error(Code::kNotFound, "{0} holds no cluster: `millpond dev up {0}` makes one",
+                dir.string());
+  }
+  config::Config config = config::load(dir / kFileName);
+  if (!config.manager_addresses.front().starts_with(kLoopback)) {
+    throw Error(Code::kInvalid,
+                "{} was not made by `millpond dev up`: its manager is not on loopback",
+                config.file.string());
+  }
+  // Sockets may lie there, and a reboot empties /tmp.
+  user_directory();
+  return config;
+}
+
+config::Config lay_out(const fs::path& dir, const Layout& layout) {
+  const bool is_new = !fs::exists(dir / kFileName);
+  const int copies = layout.copies.value_or(config::kMinCopies);
+  if (is_new && layout.nodes && *layout.nodes < copies) {
+    throw Error(Code::kInvalid, "{0} copies need at least --nodes {0}", copies);
+  }
+  const config::Config old = is_new ? config::Config() : load(dir);
+  Planner(fs::canonical(dir), old, layout).save();
+  config::Config config = load(dir);
+  config::create_root_secrets(config);
+  config::issue_missing_certificates(config);
+  return config;
+}
+
+}  // namespace millpond::dev

@@ -1,0 +1,33 @@
+// What a cluster on one machine consists of, and writing that down.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "tools/config/config.h"
+
+namespace millpond::dev {
+
+// What is not set stays as it is in an existing cluster, and has its default in a new one.
+struct Layout {
+  std::optional<int> nodes;
+  std::optional<int> hosts;
+  std::optional<int> managers;
+  std::optional<int> etcd;
+  std::optional<int> copies;
+  std::optional<uint64_t> log_bytes;
+  std::optional<uint64_t> pool_bytes;
+  std::optional<uint64_t> destage_limit;
+  std::optional<uint64_t> node_cache_bytes;
+  std::optional<uint64_t> host_memory_bytes;
+  std::optional<Duration> repair_delay;
+};
+
+// Throws kNotFound if `dir` holds no cluster, and kInvalid if it holds one of several machines.
+config::Config load(const std::filesystem::path& dir);
+
+// Writes the configuration, keys and certificates of a new cluster in `dir`, or grows and adjusts
+// the one that is there. Throws kInvalid for a change that an existing cluster cannot take.
+config::Config lay_out(const std::filesystem::path& dir, const Layout& layout);
+
+}  // namespace millpond::dev

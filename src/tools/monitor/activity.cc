@@ -1,0 +1,153 @@
+#include "tools/monitor/activity.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "runtime/base/histogram.h"
+
+namespace millpond::monitor {
+namespace {
+
+// Two sets of figures from one run of one member. Both are empty if there are no such two.
+class Interval {
+ public:
+  Interval(const Sample& earlier, const Sample& later, const std::string& address) {
+    const auto first = earlier.find(address);
+    const auto last = later.find(address);
+    if (first == earlier.end() || last == later.end()) return;
+    const pb::Figures& a = first->second;
+    const pb::Figures& b = last->second;
+    if (a.host().session() != b.host().session() || a.log().boot() != b.log().boot() ||
+        a.pool().boot() != b.pool().boot() || a.clock_ns() >= b.clock_ns()) {
+      return;
+    }
+    before = &a;
+    after = &b;
+    seconds_ = in_seconds(Duration(b.clock_ns() - a.clock_ns()));
+  }
+
+  double rate(uint64_t from, uint64_t to) const {
+    return static_cast<double>(to - from) / seconds_;
+  }
+  template <class Part>
+  double rate(const Part& (pb::Figures::*part)() const, uint64_t (Part::*counter)() const) const {
+    return rate(((before->*part)().*counter)(), ((after->*part)().*counter)());
+  }
+
+  const pb::Figures* before = &pb::Figures::default_instance();
+  const pb::Figures* after = before;
+
+ private:
+  double seconds_ = 1;
+};
+
+// Requests of one kind, from any number of hosts.
+class Tally {
+ public:
+  // Returns this host's own flow.
+  Flow add(const Interval& interval, const pb::Requests& (pb::Figures::*kind)() const) {
+    const auto& earlier = (interval.before->*kind)().latency().counts();
+    const auto& later = (interval.after->*kind)().latency().counts();
+    std::vector<uint64_t> counts(later.begin(), later.end());
+    for (int i = 0; i < std::min(earlier.size(), later.size()); ++i) counts[i] -= earlier[i];
+    const Histogram latencies(std::move(counts));
+    const Flow flow = flow_of(latencies, interval.rate(0, latencies.count()),
+                              interval.rate(kind, &pb::Requests::bytes));
+    latencies_ += latencies;
+    requests_ += flow.requests;
+    bytes_ += flow.bytes;
+    return flow;
+  }
+
+  Flow total() const { return flow_of(latencies_, requests_, bytes_); }
+
+ private:
+  static Flow flow_of(const Histogram& latencies, double requests, double bytes) {
+    return {requests, bytes, in_ms(latencies.quantile(0.5)), in_ms(latencies.quantile(0.99)),
+            in_ms(latencies.quantile(0.999))};
+  }
+
+  Histogram latencies_;
+  double requests_ = 0;
+  double bytes_ = 0;
+};
+
+void add_disks(std::vector<DiskActivity>& disks, const Interval& interval) {
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, const pb::DiskFigures*> earlier;
+  for (const pb::DiskFigures& disk : interval.before->disks()) {
+    earlier[{disk.id(), disk.term()}] = &disk;
+  }
+  for (const pb::DiskFigures& now : interval.after->disks()) {
+    const auto found = earlier.find({now.id(), now.term()});
+    const auto& was = found == earlier.end() ? pb::DiskFigures::default_instance() : *found->second;
+    const uint64_t requests = now.reads() - was.reads() + now.writes() - was.writes();
+    if (requests == 0 && now.held() == was.held()) continue;
+    const Duration mean((now.total_ns() - was.total_ns()) / std::max<uint64_t>(requests, 1));
+    disks.push_back({.name = now.name(),
+                     .host = interval.after->host().name(),
+                     .reads = interval.rate(was.reads(), now.reads()),
+                     .writes = interval.rate(was.writes(), now.writes()),
+                     .bytes = interval.rate(was.bytes(), now.bytes()),
+                     .mean_ms = in_ms(mean),
+                     .held = interval.rate(was.held(), now.held())});
+  }
+}
+
+std::vector<DiskActivity> foremost(const std::vector<DiskActivity>& disks, auto measure) {
+  std::vector<DiskActivity> top(std::min(disks.size(), Activity::kDisksListed));
+  std::ranges::partial_sort_copy(disks, top, std::greater(), measure, measure);
+  return top;
+}
+
+Fill add_fill(Fill& total, const pb::Space& space, double device_bytes) {
+  total.used_bytes += space.used_bytes();
+  total.capacity_bytes += space.capacity_bytes();
+  total.device_bytes += device_bytes;
+  return {space.used_bytes(), space.capacity_bytes(), device_bytes};
+}
+
+}  // namespace
+
+Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after) {
+  using pb::Figures;
+  Activity activity;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    const Interval log(before, after, node.log_address());
+    const Interval pool(before, after, node.pool_address());
+    const char* state_if_up = node.draining() ? "draining" : "up";
+    activity.nodes.push_back(
+        {.name = node.name(),
+         .state = node.up() ? state_if_up : "down",
+         .log = add_fill(activity.log, node.log(),
+                         log.rate(&Figures::log, &pb::LogReport::device_written_bytes)),
+         .pool = add_fill(activity.pool, node.pool(),
+                          pool.rate(&Figures::pool, &pb::PoolReport::device_written_bytes)),
+         .repaired_bytes = pool.rate(&Figures::pool, &pb::PoolReport::repaired_bytes)});
+    activity.repaired_bytes += activity.nodes.back().repaired_bytes;
+  }
+
+  Tally reads;
+  Tally writes;
+  std::vector<DiskActivity> disks;
+  for (const pb::HostStatus& host : status.hosts()) {
+    const Interval interval(before, after, host.address());
+    activity.hosts.push_back({.name = host.name(),
+                              .up = host.up(),
+                              .disks = host.disks(),
+                              .reads = reads.add(interval, &Figures::read),
+                              .writes = writes.add(interval, &Figures::write)});
+    activity.attached_disks += host.disks();
+    activity.destaged_bytes += interval.rate(&Figures::host, &pb::HostReport::destaged_bytes);
+    add_disks(disks, interval);
+  }
+  activity.reads = reads.total();
+  activity.writes = writes.total();
+  activity.busiest = foremost(disks, [](const DiskActivity& d) { return d.reads + d.writes; });
+  std::erase_if(disks, [](const DiskActivity& disk) { return disk.held == 0; });
+  activity.throttled_disks = disks.size();
+  activity.throttled = foremost(disks, &DiskActivity::held);
+  return activity;
+}
+
+}  // namespace millpond::monitor

@@ -1,0 +1,77 @@
+// What the cluster is doing: the difference between two sets of its members' figures.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/admin/admin.pb.h"
+#include "protocol/cluster/figures.pb.h"
+
+namespace millpond::monitor {
+
+// The figures of each host, log and pool that answered, by address.
+using Sample = std::map<std::string, pb::Figures>;
+
+// Every rate is for one second.
+struct Flow {
+  double requests = 0;
+  double bytes = 0;
+  double p50_ms = 0;
+  double p99_ms = 0;
+  double p999_ms = 0;
+};
+
+struct Fill {
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  double device_bytes = 0;  // written
+};
+
+struct NodeActivity {
+  std::string name;
+  std::string state;  // up, draining or down
+  Fill log;
+  Fill pool;
+  double repaired_bytes = 0;
+};
+
+struct HostActivity {
+  std::string name;
+  bool up = false;
+  uint32_t disks = 0;
+  Flow reads;
+  Flow writes;
+};
+
+struct DiskActivity {
+  std::string name;
+  std::string host;
+  double reads = 0;
+  double writes = 0;
+  double bytes = 0;
+  double mean_ms = 0;
+  double held = 0;  // requests
+};
+
+struct Activity {
+  static constexpr size_t kDisksListed = 10;
+
+  Flow reads;
+  Flow writes;
+  double destaged_bytes = 0;
+  double repaired_bytes = 0;
+  Fill log;
+  Fill pool;
+  uint64_t attached_disks = 0;
+  uint64_t throttled_disks = 0;
+  std::vector<NodeActivity> nodes;
+  std::vector<HostActivity> hosts;
+  std::vector<DiskActivity> busiest;
+  std::vector<DiskActivity> throttled;  // those with the most requests held
+};
+
+// A member that is missing from either sample, or restarted between them, counts as idle.
+Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after);
+
+}  // namespace millpond::monitor

@@ -1,0 +1,97 @@
+#include "tools/monitor/activity_json.h"
+
+#include <absl/strings/ascii.h>
+
+#include <cmath>
+
+namespace millpond::monitor {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+
+Json json_of(const Flow& flow) {
+  return {{"per_second", rounded(flow.requests)},
+          {"bytes_per_second", std::llround(flow.bytes)},
+          {"p50_ms", rounded(flow.p50_ms)},
+          {"p99_ms", rounded(flow.p99_ms)},
+          {"p999_ms", rounded(flow.p999_ms)}};
+}
+
+Json json_of(const Fill& fill) {
+  return {{"used_bytes", fill.used_bytes},
+          {"capacity_bytes", fill.capacity_bytes},
+          {"written_bytes_per_second", std::llround(fill.device_bytes)}};
+}
+
+Json json_of(const NodeActivity& node) {
+  return {{"name", node.name},
+          {"state", node.state},
+          {"log", json_of(node.log)},
+          {"pool", json_of(node.pool)},
+          {"repaired_bytes_per_second", std::llround(node.repaired_bytes)}};
+}
+
+Json json_of(const HostActivity& host) {
+  return {{"name", host.name},
+          {"up", host.up},
+          {"disks", host.disks},
+          {"reads", json_of(host.reads)},
+          {"writes", json_of(host.writes)}};
+}
+
+Json json_of(const DiskActivity& disk) {
+  return {{"name", disk.name},
+          {"host", disk.host},
+          {"reads_per_second", rounded(disk.reads)},
+          {"writes_per_second", rounded(disk.writes)},
+          {"bytes_per_second", std::llround(disk.bytes)},
+          {"mean_ms", rounded(disk.mean_ms)},
+          {"held_per_second", rounded(disk.held)}};
+}
+
+Json json_of(const pb::Problem& problem) {
+  return {{"severity", severity_text(problem)},
+          {"what", problem.what()},
+          {"why", problem.why()},
+          {"action", problem.action()}};
+}
+
+Json list_of(const auto& items) {
+  Json list = Json::array();
+  for (const auto& item : items) list.push_back(json_of(item));
+  return list;
+}
+
+}  // namespace
+
+std::string severity_text(const pb::Problem& problem) {
+  return absl::AsciiStrToLower(pb::Problem::Severity_Name(problem.severity()));
+}
+
+Json problems_json(const pb::ClusterStatus& status) { return list_of(status.problems()); }
+
+Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
+  return {{"health", status.health()},
+          {"problems", problems_json(status)},
+          {"reads", json_of(activity.reads)},
+          {"writes", json_of(activity.writes)},
+          {"destaged_bytes_per_second", std::llround(activity.destaged_bytes)},
+          {"log", json_of(activity.log)},
+          {"pool", json_of(activity.pool)},
+          {"degraded_bytes", status.degraded_bytes()},
+          {"repaired_bytes_per_second", std::llround(activity.repaired_bytes)},
+          {"attached_disks", activity.attached_disks},
+          {"throttled_disks", activity.throttled_disks},
+          {"nodes", list_of(activity.nodes)},
+          {"hosts", list_of(activity.hosts)},
+          {"busiest", list_of(activity.busiest)},
+          {"throttled", list_of(activity.throttled)}};
+}
+
+std::string compact(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace millpond::monitor

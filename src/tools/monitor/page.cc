@@ -1,0 +1,64 @@
+#include "tools/monitor/page.h"
+
+#include "tools/monitor/activity_json.h"
+
+namespace millpond::monitor {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::string_view kHtml =
+#include "monitor/index.html.inc"
+    ;
+constexpr std::string_view kStyle =
+#include "monitor/page.css.inc"
+    ;
+constexpr std::string_view kScript =
+#include "monitor/page.js.inc"
+    ;
+
+Task<std::string> constant(std::string_view text) { co_return std::string(text); }
+
+}  // namespace
+
+Site Page::site(std::string address) {
+  const auto file = [](const std::string& type, std::string_view text) {
+    return Resource{type + "; charset=utf-8", std::bind_front(constant, text)};
+  };
+  const auto data = [this](Shared& shared) {
+    return Resource{"application/json", std::bind_front(&Page::fetch, this, std::ref(shared))};
+  };
+  return {std::move(address),
+          {{"/", file("text/html", kHtml)},
+           {"/page.css", file("text/css", kStyle)},
+           {"/page.js", file("text/javascript", kScript)},
+           {"/activity.json", data(activity_)},
+           {"/disks.json", data(disks_)}}};
+}
+
+Task<std::string> Page::fetch(Shared& shared) {
+  const Semaphore::Permit turn = co_await shared.turn.acquire();
+  if (env_.now() >= shared.good_until) {
+    shared.text = co_await (this->*shared.make)();
+    shared.good_until = env_.now() + shared.life;
+  }
+  co_return shared.text;
+}
+
+Task<std::string> Page::activity() {
+  const Observer::View view = co_await observer_.look(5s);
+  co_return compact(activity_json(view.status, view.activity));
+}
+
+// Rows without keys, at a third of the size.
+Task<std::string> Page::disks() {
+  const pb::DiskList list = co_await client_.call(admin::kListDisks, {});
+  Json rows = Json::array();
+  for (const pb::DiskInfo& disk : list.disks()) {
+    rows.push_back(
+        Json::array({disk.name(), disk.parent(), disk.owner(), disk.size(), disk.used_bytes()}));
+  }
+  co_return compact(rows);
+}
+
+}  // namespace millpond::monitor

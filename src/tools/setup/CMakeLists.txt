@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+millpond_library(tools_setup runtime_process tools_config nlohmann_json::nlohmann_json)

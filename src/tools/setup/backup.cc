@@ -1,0 +1,134 @@
+#include "tools/setup/backup.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "runtime/base/checksum.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/os/files.h"
+#include "runtime/os/os.h"
+#include "runtime/process/spawn.h"
+#include "tools/config/secrets.h"
+#include "tools/setup/ownership.h"
+
+namespace millpond::setup {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcdctl refuses a flag that one of its variables sets too, and ETCDCTL_API selects other
+// commands.
+void forget_etcdctl_variables() {
+  std::vector<std::string> names;
+  for (char** each = environ; *each != nullptr; ++each) {
+    const std::string_view entry = *each;
+    if (entry.starts_with("ETCDCTL_")) names.emplace_back(entry.substr(0, entry.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+}
+
+// etcdctl logs its steps before it says what went wrong.
+void etcdctl(process::Command arguments) {
+  forget_etcdctl_variables();
+  arguments.insert(arguments.begin(), "etcdctl");
+  try {
+    process::output_of(arguments);
+  } catch (const Error& error) {
+    const std::string_view text = error.what();
+    throw Error(error.code(), "{}", text.substr(text.rfind('\n') + 1));
+  }
+}
+
+// A backup ends with a hash of all that comes before.
+uint32_t fingerprint(const fs::path& file) {
+  std::array<char, 32> hash{};
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream.seekg(-std::ssize(hash), std::ios::end).read(hash.data(), hash.size())) {
+    throw Error(Code::kInvalid, "cannot read a backup from {}", file.string());
+  }
+  return checksum(bytes_of(hash));
+}
+
+Task<> require_stopped(Env& env, etcd::MemberAddress self) {
+  if (co_await attempt(env.connect(self.peer))) {
+    throw Error(Code::kBusy, "{} is running: first stop every member of etcd", self.name);
+  }
+}
+
+// A transfer is given long, so first see that the member answers `question`.
+Result<> save_from(const std::string& endpoint, const etcd::Credentials& credentials,
+                   const std::string& question, const fs::path& file) {
+  const auto ask = [&](process::Command arguments) {
+    arguments.insert(arguments.end(),
+                     {"--endpoints=https://" + endpoint, "--cacert=" + credentials.authority,
+                      "--cert=" + credentials.certificate, "--key=" + credentials.key});
+    etcdctl(std::move(arguments));
+  };
+  try {
+    ask({"endpoint", question, "--command-timeout=2s"});
+    ask({"snapshot", "save", fs::absolute(file), "--command-timeout=10m"});
+  } catch (const Error& error) {
+    if (error.code() == Code::kNotFound) throw;
+    return std::unexpected(error);
+  }
+  os::sync_parent(file);
+  return {};
+}
+
+}  // namespace
+
+void back_up(const etcd::Options& etcd, const fs::path& file) {
+  if (fs::exists(file)) throw Error(Code::kExists, "{} exists: choose another name", file.string());
+  // A member gives its status and a backup from its own state, however far behind that is. Its
+  // health is a linearizable read.
+  for (const std::string& endpoint : etcd.endpoints) {
+    if (save_from(endpoint, etcd.credentials, "health", file)) return;
+  }
+  std::vector<std::string> failures;
+  for (const std::string& endpoint : etcd.endpoints) {
+    const Result<> saved = save_from(endpoint, etcd.credentials, "status", file);
+    if (saved) return spdlog::warn("{} has no quorum, so its backup may be out of date", endpoint);
+    failures.push_back(fmt::format("\n  {}: {}", endpoint, saved.error().what()));
+  }
+  throw Error(Code::kUnavailable,
+              "no member of etcd gave a backup. Run this on a manager's machine.{}",
+              absl::StrJoin(failures, ""));
+}
+
+fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
+  const etcd::MemberAddress& self = member.self();
+  os::run([&](Env& env) { return require_stopped(env, self); });
+  const fs::path directory = member.directory;
+  os::create_private_directories(directory);
+  const fs::path unfinished = directory / ("restoring-" + config::random_word());
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(unfinished, ignored);
+  };
+  etcdctl({"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
+           "--data-dir=" + unfinished.string(),
+           "--initial-advertise-peer-urls=https://" + self.peer,
+           "--initial-cluster=" + etcd::initial_cluster(member.members),
+           fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))});
+  // The member runs as whoever can read its key.
+  give_tree_to_owner_of(member.credentials.key, directory);
+  const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  os::must(syncfs(folder.get()), "sync", directory.string());
+
+  fs::path former;
+  if (fs::exists(directory / "member")) {
+    former = directory / ("before-restore-" + config::random_word());
+    fs::rename(directory / "member", former);
+  }
+  fs::rename(unfinished / "member", directory / "member");
+  os::sync_parent(directory / "member");
+  return former;
+}
+
+}  // namespace millpond::setup

@@ -1,0 +1,19 @@
+// Backups of the metadata, made and restored by etcdctl.
+#pragma once
+
+#include <filesystem>
+
+#include "tools/config/config.h"
+
+namespace millpond::setup {
+
+// Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
+// `file`.
+void back_up(const etcd::Options& etcd, const std::filesystem::path& file);
+
+// Makes `file` the data of a stopped member. Members restored from one file form a new cluster,
+// which is how managers see that the metadata has gone back in time. Returns where the member's
+// former data now is, or nothing if it had none.
+std::filesystem::path restore(const etcd::MemberOptions& member, const std::filesystem::path& file);
+
+}  // namespace millpond::setup

@@ -1,0 +1,48 @@
+// One machine's own part of the configuration: its node and its host.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "tools/config/draft.h"
+
+namespace millpond::setup {
+
+// A machine uses a run of ports, in this order.
+enum class Port : uint8_t { kManager, kLog, kPool, kHost, kEtcd, kEtcdPeer, kCount };
+
+struct Place {
+  static constexpr int kUsualPort = 7400;
+
+  // From "HOST", or "HOST:FIRST_PORT". Throws kInvalid.
+  static Place parse(const std::string& text);
+  // The address from which this machine would reach `address`. Sends nothing.
+  static Place facing(const std::string& address);
+
+  std::string address(Port port) const;
+  bool is_this_machine() const;
+
+  std::string host;
+  int first_port = kUsualPort;
+};
+
+// What is empty or not set has a default.
+struct Machine {
+  bool runs_node = true;
+  bool runs_host = true;
+  std::filesystem::path data = "/var/lib/millpond";
+  std::filesystem::path log;
+  std::filesystem::path pool;
+  std::optional<uint64_t> log_bytes;
+  std::optional<uint64_t> pool_bytes;
+  std::string domain;
+  std::filesystem::path socket = config::kUsualSocket;
+  std::string socket_group;
+};
+
+// Adds to `draft`, which has the tables that all machines share, those of this one.
+void describe_machine(config::Draft& draft, const std::string& name, const Place& place,
+                      const Machine& machine);
+
+}  // namespace millpond::setup

@@ -1,0 +1,192 @@
+#include "tools/setup/setup.h"
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "protocol/meta/catalog.h"
+#include "runtime/os/files.h"
+#include "tools/config/secrets.h"
+#include "tools/setup/ownership.h"
+
+namespace millpond::setup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kInvitationVersion = 1;
+
+struct Founder {
+  std::string name;
+  Place place;
+};
+
+std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
+  if (texts.size() % 2 == 0) {
+    throw Error(Code::kInvalid,
+                "list 1, 3 or 5 machines here, since etcd needs a majority of them. "
+                "Any others then join with `millpond join`");
+  }
+  std::vector<Founder> founders;
+  for (const std::string& text : texts) {
+    const size_t equals = text.find('=');
+    if (equals == std::string::npos) {
+      throw Error(Code::kInvalid, "'{}' is not NAME=ADDRESS, such as a=10.0.0.1", text);
+    }
+    const std::string name = text.substr(0, equals);
+    meta::check_name(name);
+    if (std::ranges::count(founders, name, &Founder::name) != 0) {
+      throw Error(Code::kInvalid, "two machines are named {}", name);
+    }
+    founders.push_back({name, Place::parse(text.substr(equals + 1))});
+  }
+  return founders;
+}
+
+// Where the secrets of the machine `name` are kept, by their names in an invitation.
+std::map<std::string, fs::path> secrets_of(const config::Config& config, const std::string& name) {
+  std::map<std::string, fs::path> files{{"cluster_key", config.key_file}};
+  const auto add = [&](const std::string& role, const etcd::Credentials& credentials) {
+    files["authority"] = credentials.authority;
+    files[role + "_certificate"] = credentials.certificate;
+    files[role + "_key"] = credentials.key;
+  };
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0)
+    add("client", config.etcd.credentials);
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    if (member.name == name) add("member", member.credentials);
+  }
+  return files;
+}
+
+void give_to_folder_owner(const config::Config& config) {
+  const fs::path certificates = fs::path(config.etcd.credentials.authority).parent_path();
+  for (const fs::path& tree : {config.file, fs::path(config.key_file), certificates}) {
+    give_tree_to_owner_of(config.file.parent_path(), tree);
+  }
+}
+
+struct Invitation {
+  int millpond_invitation = kInvitationVersion;
+  std::string name;
+  std::string configuration;
+  std::map<std::string, std::string> secrets;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Invitation, millpond_invitation, name, configuration, secrets)
+
+Error not_an_invitation() {
+  return {Code::kInvalid,
+          "that is not an invitation, or not all of one: `millpond invite NAME` prints one, on the "
+          "machine where `millpond init` ran"};
+}
+
+Invitation parse_invitation(const std::string& text) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(text);
+    if (json.at("millpond_invitation").get<int>() > kInvitationVersion) {
+      throw Error(Code::kInvalid,
+                  "the invitation is from a later version of millpond: upgrade this machine");
+    }
+    return json.get<Invitation>();
+  } catch (const nlohmann::json::exception&) {
+    throw not_an_invitation();
+  }
+}
+
+Place own_place(const config::Config& shared, const std::string& name, const std::string& address) {
+  if (!address.empty()) return Place::parse(address);
+  const auto manager = std::ranges::find(shared.managers, name, &config::Manager::name);
+  return manager != shared.managers.end() ? Place::parse(manager->options.address)
+                                          : Place::facing(shared.manager_addresses.front());
+}
+
+void write_secret(const fs::path& path, const std::string& contents) {
+  if (fs::exists(path)) {
+    if (os::read_file(path) == contents) return;
+    throw Error(Code::kExists, "{} belongs to another cluster: move it away first", path.string());
+  }
+  os::create_private_directories(path.parent_path());
+  os::write_private_file(path, contents);
+}
+
+Error already_set_up(const fs::path& file) {
+  return {Code::kExists,
+          "this machine is already set up, in {}: edit that, or name another file with --config",
+          file.string()};
+}
+
+}  // namespace
+
+config::Config init(const fs::path& file, const std::vector<std::string>& machines, int copies,
+                    const Machine& machine) {
+  if (fs::exists(file)) throw already_set_up(file);
+  const std::vector<Founder> founders = parse_founders(machines);
+  const auto self =
+      std::ranges::find_if(founders, [](const Founder& f) { return f.place.is_this_machine(); });
+  if (self == founders.end())
+    throw Error(Code::kInvalid, "none of these addresses is this machine's");
+
+  config::Draft draft(
+      file, "# A machine of a Millpond cluster. Paths are relative to this file's folder.");
+  draft.add("cluster", "",
+            {{"copies", copies, "fixed when the cluster first starts"},
+             {"encrypt", true, "connections between machines"},
+             {"key_file", "cluster.key"},
+             {"etcd_token", config::random_word()}});
+  for (const auto& [name, place] : founders) {
+    draft.add("etcd", name,
+              {{"address", place.address(Port::kEtcd)},
+               {"peer_address", place.address(Port::kEtcdPeer)},
+               {"dir", (Machine().data / "etcd").string()}});
+  }
+  for (const auto& [name, place] : founders)
+    draft.add("manager", name, {{"address", place.address(Port::kManager)}});
+  describe_machine(draft, self->name, self->place, machine);
+
+  // The file comes last, so that an attempt which fails can be made again.
+  config::Config config = draft.parse();
+  os::create_directories(config.file.parent_path());
+  config::create_root_secrets(config);
+  config::issue_missing_certificates(config);
+  draft.save();
+  give_to_folder_owner(config);
+  return config;
+}
+
+std::string invite(const config::Config& config, const std::string& name) {
+  meta::check_name(name);
+  config::Draft shared(config.file, os::read_file(config.file));
+  shared.remove_all("node");
+  shared.remove_all("host");
+  Invitation invitation{.name = name, .configuration = shared.text()};
+  for (const auto& [key, path] : secrets_of(config, name)) {
+    invitation.secrets[key] = os::read_file(path);
+  }
+  return nlohmann::json(invitation).dump(2);
+}
+
+config::Config join(const fs::path& file, const std::string& invitation_text,
+                    const std::string& address, const Machine& machine) {
+  const Invitation invitation = parse_invitation(invitation_text);
+  const std::string& name = invitation.name;
+  config::Draft draft(file, invitation.configuration);
+  const Place place = own_place(draft.parse(), name, address);
+  if (!place.is_this_machine()) {
+    throw Error(Code::kInvalid, "{} is at {}, which is not an address of this machine", name,
+                place.host);
+  }
+  describe_machine(draft, name, place, machine);
+  if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
+
+  config::Config config = draft.parse();
+  const std::map<std::string, fs::path> secrets = secrets_of(config, name);
+  for (const auto& [key, path] : secrets) {
+    if (!invitation.secrets.contains(key)) throw not_an_invitation();
+  }
+  os::create_directories(config.file.parent_path());
+  for (const auto& [key, path] : secrets) write_secret(path, invitation.secrets.at(key));
+  draft.save();
+  give_to_folder_owner(config);
+  return config;
+}
+
+}  // namespace millpond::setup

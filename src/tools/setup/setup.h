@@ -1,0 +1,31 @@
+// Setting up a cluster of real machines.
+//
+// Every machine's file lists etcd's members and the managers, and beyond those only its own node
+// and host. So a machine joins without a change on any other.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "tools/config/config.h"
+#include "tools/setup/machine.h"
+
+namespace millpond::setup {
+
+// Writes `file`, with the cluster's key and etcd's certificates beside it. Each of `machines` is
+// NAME=ADDRESS, and runs etcd and a manager; one is this machine. Throws kExists or kInvalid.
+config::Config init(const std::filesystem::path& file, const std::vector<std::string>& machines,
+                    int copies, const Machine& machine);
+
+// All that the machine `name` needs to join, secrets included: the cluster's key and, only if it
+// runs them, the certificates of its manager and its member of etcd.
+std::string invite(const config::Config& config, const std::string& name);
+
+// Writes `file` and the secrets from an invitation. An empty `address` stands for the one in the
+// invitation, or else the one from which this machine reaches the managers. Joining again in the
+// same way changes nothing. Throws kExists or kInvalid.
+config::Config join(const std::filesystem::path& file, const std::string& invitation,
+                    const std::string& address, const Machine& machine);
+
+}  // namespace millpond::setup

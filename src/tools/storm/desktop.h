@@ -1,0 +1,65 @@
+// One desktop: it issues requests, checks every read against its ledger, and keeps its own score.
+// It outlives the phases of a storm, and one thread uses it at a time.
+#pragma once
+
+#include "tools/storm/drive.h"
+#include "tools/storm/report.h"
+#include "tools/storm/timeline.h"
+
+namespace millpond::bench {
+
+class Desktop {
+ public:
+  // What the desktops of one thread share while they boot.
+  struct Stage {
+    Env& env;
+    Timeline& timeline;
+    Time start;
+    Duration length;
+  };
+
+  struct Snapshot {
+    std::string name;
+    Ledger::Window window;
+  };
+
+  Desktop(std::string name, const Image& image, uint64_t seed, double activity);
+
+  const std::string& name() const { return name_; }
+  const Tally& tally() const { return tally_; }
+  const std::vector<Snapshot>& snapshots() const { return snapshots_; }
+
+  // Scattered writes, which are not timed.
+  Task<> age(Env& env, Drive& drive, uint64_t bytes);
+  // Issues each request when it is due, and times it from then.
+  Task<> boot_open_loop(const Stage& stage, Drive& drive);
+  // Issues the same number of requests as an average desktop, each burst when the last has
+  // finished.
+  Task<> boot_closed_loop(const Stage& stage, Drive& drive);
+  // May overlap a boot.
+  Task<> take_snapshot(Env& env, DiskMaker& maker);
+
+  // Checks every block that the desktop has ever written, on its disk or on one of its snapshots.
+  Task<> read_back(Env& env, Drive& drive, const Snapshot* snapshot = nullptr);
+  // Makes every read of the image's boot, in order and untimed.
+  Task<> rehearse(Env& env, Drive& drive);
+  // Checks all the data of the image.
+  Task<> read_image(Env& env, Drive& drive);
+
+ private:
+  Task<> age_in_turn(Drive& drive, uint64_t& blocks_left);
+  Task<> perform(const Stage& stage, Drive& drive, Kind kind, Time due);
+  Task<> write(Drive& drive, Range range);
+  Task<> verify_all(Env& env, Drive& drive, std::vector<Range> ranges, Ledger::Window window);
+  Task<> verify_in_turn(Drive& drive, std::span<const Range>& left, const Ledger::Window& window);
+  void verify(const Drive& drive, uint64_t offset, const Bytes& data, const Ledger::Window& window);
+
+  std::string name_;
+  Ledger ledger_;
+  Arrivals arrivals_;
+  Addresses addresses_;
+  std::vector<Snapshot> snapshots_;
+  Tally tally_;
+};
+
+}  // namespace millpond::bench

@@ -1,0 +1,279 @@
+#include "tools/storm/fleet.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/wording.h"
+
+namespace millpond::bench {
+namespace {
+
+constexpr size_t kJobsPerThread = 8;
+constexpr uint32_t kClonesReadBack = 8;
+constexpr Duration kCommandPatience = 2min;
+
+Task<> run_shift(Env& env, const SiteFactory& sites, const Fleet::Shift& shift, size_t begin,
+                 size_t end) {
+  const std::unique_ptr<Site> site = sites(env);
+  co_await shift(env, *site, begin, end);
+}
+
+// Thousands of disks move at once after a storm, and a command that times out among them must not
+// cost the storm its report.
+template <class T>
+Task<T> patiently(Env& env, std::function<Task<T>()> command) {
+  for (const Time give_up = env.now() + kCommandPatience;;) {
+    Result<T> result = co_await attempt(command());
+    if (result || result.error().code() != Code::kUnavailable || env.now() > give_up) {
+      co_return unwrap(std::move(result));
+    }
+    spdlog::warn("trying a command again: {}", result.error().what());
+    co_await env.sleep(2s);
+  }
+}
+
+Task<std::string> attach_one(Env& env, Site& site, std::string name, std::string host) {
+  co_return (co_await patiently<Site::Names>(env, [&] { return site.attach({name}, host); })).at(0);
+}
+
+Task<> write_extent(Drive& drive, const Image& image, Range extent) {
+  co_await drive.write(extent.offset, image.contents(extent));
+}
+
+Task<> write_image(Env& env, Drive& drive, const Image& image) {
+  std::vector<Task<>> writes;
+  for (const Range extent : image.extents()) writes.push_back(write_extent(drive, image, extent));
+  return run_all(env, std::move(writes), 4);
+}
+
+}  // namespace
+
+Task<> Fleet::in_threads(size_t count, Shift shift) {
+  const size_t threads = std::min<size_t>(plan_.threads, count);
+  std::vector<Task<>> running;
+  running.reserve(threads);
+  for (size_t i = 0; i < threads; ++i) {
+    running.push_back(env_.run_on_new_thread(fmt::format("storm{}", i), [&, i](Env& env) {
+      return run_shift(env, sites_, shift, count * i / threads, count * (i + 1) / threads);
+    }));
+  }
+  co_await run_all(env_, std::move(running));
+}
+
+Task<> Fleet::for_each(size_t count, Job job) {
+  co_await in_threads(count, [&job](Env& env, Site& site, size_t begin, size_t end) {
+    std::vector<Task<>> jobs;
+    for (size_t item = begin; item < end; ++item) jobs.push_back(job(env, site, item));
+    return run_all(env, std::move(jobs), kJobsPerThread);
+  });
+}
+
+Task<> Fleet::prepare() {
+  const Options& options = plan_.options;
+  if (site_.maker() == nullptr) {
+    co_await adopt(site_.given_disks());
+  } else {
+    design_images(options.image_size);
+    progress_(fmt::format("making {} images of {}, each with {} of data", plan_.images,
+                          human_size(options.image_size),
+                          human_size(images_[0].extents().size() * Image::kExtentBytes)));
+    co_await for_each(plan_.images, std::bind_front(&Fleet::make_image, this));
+    progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
+    co_await clone_desktops();
+    if (options.booted_before) {
+      progress_("reading each image as a boot would");
+      co_await for_each(witnesses_.size(), [this](Env& env, Site& site, size_t image) {
+        return rehearse(env, site, witnesses_[image]);
+      });
+    }
+  }
+  if (options.aged_bytes > 0) {
+    progress_(fmt::format("ageing each desktop by {}", human_size(options.aged_bytes)));
+    co_await for_each(desktops_.size(), std::bind_front(&Fleet::age, this));
+  }
+  progress_("attaching the desktops");
+  addresses_.resize(desktops_.size());
+  std::vector<Task<>> hosts;
+  hosts.reserve(plan_.busy_hosts);
+  for (size_t seat = 0; seat < plan_.busy_hosts; ++seat) hosts.push_back(attach(seat));
+  co_await run_all(env_, std::move(hosts), kJobsPerThread);
+}
+
+void Fleet::design_images(uint64_t size) {
+  if (size < Image::kExtentBytes) throw Error(Code::kInvalid, "a disk must have 1 MiB at least");
+  for (uint32_t image = 0; image < plan_.images; ++image) {
+    images_.emplace_back(derive(derive(plan_.seed, 2), image), round_down(size, kBlockBytes),
+                         image_data_bytes(plan_.options));
+  }
+}
+
+Task<> Fleet::adopt(Site::Names disks) {
+  uint64_t size = plan_.options.image_size;
+  disks.resize(plan_.seats.size());
+  for (const std::string& address : co_await site_.attach(disks, "")) {
+    size = std::min(size, (co_await site_.connect(address))->size());
+  }
+  design_images(size);
+  for (size_t i = 0; i < disks.size(); ++i) {
+    const Plan::Seat& seat = plan_.seats[i];
+    desktops_.emplace_back(disks[i], images_[seat.image], seat.seed, seat.activity);
+  }
+  progress_(fmt::format("writing an image to each of {} disks", disks.size()));
+  co_await for_each(disks.size(), std::bind_front(&Fleet::overwrite, this));
+}
+
+Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
+  const std::string& name = desktops_[seat].name();
+  const Image& image = images_[plan_.seats[seat].image];
+  Drive drive(env, site, name, co_await attach_one(env, site, name, ""));
+  for (uint64_t at = 0; at < image.size(); at += kGiB) {
+    co_await drive.zero({at, static_cast<uint32_t>(std::min(kGiB, image.size() - at))});
+  }
+  co_await write_image(env, drive, image);
+}
+
+Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
+  if (!plan_.makes(image)) co_return;
+  const std::string name = plan_.image_name(image);
+  co_await site.maker()->create(name, images_[image].size());
+  {
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
+    co_await write_image(env, drive, images_[image]);
+  }
+  co_await site.detach({name});
+  co_await site.maker()->snapshot(plan_.golden_snapshot(image));
+}
+
+// `witness` stands for an image. The clone is made for this alone.
+Task<> Fleet::rehearse(Env& env, Site& site, Desktop& witness) {
+  const std::string stem = witness.name().substr(0, witness.name().find('@')) + "-rehearsal";
+  const std::string name = (co_await site.maker()->clone(witness.name(), stem, 1)).at(0);
+  {
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
+    co_await witness.rehearse(env, drive);
+  }
+  co_await site.detach({name});
+}
+
+Task<> Fleet::clone_desktops() {
+  std::vector<uint32_t> counts(plan_.images);
+  for (const Plan::Seat& seat : plan_.seats) ++counts[seat.image];
+  std::vector<Task<Site::Names>> cloning;
+  for (uint32_t image = 0; image < plan_.images; ++image) {
+    cloning.push_back(clone_image(image, counts[image]));
+    if (plan_.makes(image)) add_witness(plan_.golden_snapshot(image), image);
+  }
+  const auto names = co_await gather(env_, std::move(cloning), kJobsPerThread);
+  for (const Plan::Seat& seat : plan_.seats) {
+    desktops_.emplace_back(names[seat.image].at(--counts[seat.image]), images_[seat.image],
+                           seat.seed, seat.activity);
+  }
+}
+
+Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
+  if (count == 0) co_return {};
+  const std::string stem = fmt::format("{}desk{}", plan_.prefix(), image);
+  while (true) {
+    Result<Site::Names> names =
+        co_await attempt(site_.maker()->clone(plan_.golden_snapshot(image), stem, count));
+    const bool another_shard_is_at_it = !names && names.error().code() == Code::kNotFound &&
+                                        !plan_.makes(image) &&
+                                        env_.unix_seconds() < plan_.options.start_at;
+    if (!another_shard_is_at_it) co_return unwrap(std::move(names));
+    co_await env_.sleep(500ms);
+  }
+}
+
+Task<> Fleet::age(Env& env, Site& site, size_t seat) {
+  Desktop& desktop = desktops_[seat];
+  const std::string& name = desktop.name();
+  const uint32_t snapshots = site.maker() != nullptr ? plan_.options.aged_snapshots : 0;
+  {
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.other_host_of(seat)));
+    for (uint32_t round = 0; round <= snapshots; ++round) {
+      if (round > 0) co_await site.maker()->snapshot(fmt::format("{}@age{}", name, round));
+      co_await desktop.age(env, drive, plan_.options.aged_bytes / (snapshots + 1));
+    }
+  }
+  co_await site.detach({name});
+}
+
+// Attaches all the desktops of the host of `first_seat`.
+Task<> Fleet::attach(size_t first_seat) {
+  Site::Names names;
+  for (size_t seat = first_seat; seat < desktops_.size(); seat += plan_.busy_hosts) {
+    names.push_back(desktops_[seat].name());
+  }
+  const Site::Names addresses = co_await site_.attach(names, plan_.host_of(first_seat));
+  for (size_t i = 0; i < names.size(); ++i) {
+    addresses_[first_seat + i * plan_.busy_hosts] = addresses.at(i);
+  }
+}
+
+Task<Duration> Fleet::stamp_clones() {
+  const uint32_t image = plan_.options.shard % plan_.images;
+  const Time began = env_.now();
+  const Site::Names names = co_await site_.maker()->clone(plan_.golden_snapshot(image),
+                                                          plan_.prefix() + "clone", plan_.clones);
+  const Duration took = env_.now() - began;
+  const size_t step = ceil_div(names.size(), kClonesReadBack);
+  for (size_t i = 0; i < names.size(); i += step) add_witness(names[names.size() - 1 - i], image);
+  co_return took;
+}
+
+void Fleet::add_witness(std::string name, uint32_t image) {
+  witnesses_.emplace_back(std::move(name), images_[image], 0, 1);
+}
+
+Task<> Fleet::detach() {
+  Site::Names names;
+  for (const Desktop& desktop : desktops_) names.push_back(desktop.name());
+  co_await patiently<void>(env_, [&] { return site_.detach(names); });
+}
+
+Task<> Fleet::read_back() {
+  // Some hosts may have been killed since the plan was made.
+  const Site::Names hosts = co_await patiently<Site::Names>(env_, [&] { return site_.hosts(); });
+  const auto host_after = [&](size_t seat) {
+    const size_t own = std::ranges::find(hosts, plan_.host_of(seat)) - hosts.begin();
+    return hosts.empty() ? "" : hosts[(own + 1) % hosts.size()];
+  };
+  co_await for_each(desktops_.size(), [&](Env& env, Site& site, size_t seat) {
+    return read_back_desktop(env, site, seat, host_after(seat));
+  });
+  co_await for_each(witnesses_.size(), [&](Env& env, Site& site, size_t i) {
+    return read_back_witness(env, site, witnesses_[i], host_after(i));
+  });
+}
+
+Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t seat, std::string host) {
+  Desktop& desktop = desktops_[seat];
+  Drive drive(env, site, desktop.name(), co_await attach_one(env, site, desktop.name(), host));
+  co_await desktop.read_back(env, drive);
+  for (const Desktop::Snapshot& snapshot : desktop.snapshots()) {
+    // A snapshot is read either as it is or through a clone. Half go each way.
+    std::string name = snapshot.name;
+    if (plan_.seats[seat].seed % 2 == 0) {
+      const auto copy = [&] {
+        return site.maker()->clone(snapshot.name, desktop.name() + "-copy", 1);
+      };
+      name = (co_await patiently<Site::Names>(env, copy)).at(0);
+    }
+    Drive frozen(env, site, name, co_await attach_one(env, site, name, host));
+    co_await desktop.read_back(env, frozen, &snapshot);
+  }
+}
+
+Task<> Fleet::read_back_witness(Env& env, Site& site, Desktop& witness, std::string host) {
+  Drive drive(env, site, witness.name(),
+              co_await attach_one(env, site, witness.name(), std::move(host)));
+  co_await witness.read_image(env, drive);
+}
+
+Tally Fleet::tally() const {
+  Tally sum;
+  for (const Desktop& desktop : desktops_) sum += desktop.tally();
+  for (const Desktop& witness : witnesses_) sum += witness.tally();
+  return sum;
+}
+
+}  // namespace millpond::bench

@@ -1,0 +1,69 @@
+// The disks of one shard, before and after the storm itself: it makes and ages them, and reads them
+// back. It belongs to the thread of its Env, and lends its desktops to other threads for a phase.
+#pragma once
+
+#include <deque>
+
+#include "tools/storm/desktop.h"
+#include "tools/storm/plan.h"
+
+namespace millpond::bench {
+
+using Progress = std::function<void(const std::string& line)>;
+
+class Fleet {
+ public:
+  // Works on the items from `begin` up to `end`.
+  using Shift = std::function<Task<>(Env&, Site&, size_t begin, size_t end)>;
+
+  Fleet(Env& env, Site& site, const SiteFactory& sites, const Plan& plan, const Progress& progress)
+      : env_(env), site_(site), sites_(sites), plan_(plan), progress_(progress) {}
+
+  // Leaves each desktop attached to its host.
+  Task<> prepare();
+  // By seat.
+  std::deque<Desktop>& desktops() { return desktops_; }
+  const std::string& address_of(size_t seat) const { return addresses_[seat]; }
+
+  // Makes the storm's clones, and gives the time that it took.
+  Task<Duration> stamp_clones();
+
+  Task<> detach();
+  // On other hosts than those that wrote it, so that the data comes from where it is stored.
+  Task<> read_back();
+  // Of the desktops, and of all else that was read back.
+  Tally tally() const;
+
+  // Divides `count` items among the plan's threads.
+  Task<> in_threads(size_t count, Shift shift);
+
+ private:
+  using Job = std::function<Task<>(Env&, Site&, size_t item)>;
+  Task<> for_each(size_t count, Job job);
+
+  void design_images(uint64_t size);
+  Task<> adopt(Site::Names disks);
+  Task<> overwrite(Env& env, Site& site, size_t seat);
+  Task<> make_image(Env& env, Site& site, uint32_t image);
+  Task<> rehearse(Env& env, Site& site, Desktop& witness);
+  Task<> clone_desktops();
+  Task<Site::Names> clone_image(uint32_t image, uint32_t count);
+  Task<> age(Env& env, Site& site, size_t seat);
+  Task<> attach(size_t first_seat);
+
+  Task<> read_back_desktop(Env& env, Site& site, size_t seat, std::string host);
+  Task<> read_back_witness(Env& env, Site& site, Desktop& witness, std::string host);
+  void add_witness(std::string name, uint32_t image);
+
+  Env& env_;
+  Site& site_;
+  const SiteFactory& sites_;
+  const Plan& plan_;
+  const Progress& progress_;
+  std::deque<Image> images_;
+  std::deque<Desktop> desktops_;
+  Site::Names addresses_;          // by seat
+  std::deque<Desktop> witnesses_;  // images and clones that nobody writes to
+};
+
+}  // namespace millpond::bench

@@ -1,0 +1,27 @@
+// What a storm costs the processes and devices that serve it. It is sampled as the storm goes,
+// since a process that is killed takes its counters with it. It belongs to one thread.
+#pragma once
+
+#include "tools/storm/report.h"
+#include "tools/storm/site.h"
+
+namespace millpond::bench {
+
+// The first sample of each kind is the zero from which the rest count.
+class Meter {
+ public:
+  void sample_processes(const std::vector<Watched>& processes);
+  void sample_devices(const std::vector<NodeCounters>& nodes);
+
+  const std::map<std::string, Usage>& usage() const { return usage_; }
+  DeviceWrites device_writes() const;
+
+ private:
+  bool begun_ = false;
+  std::map<pid_t, double> cpu_seconds_before_;
+  std::map<std::string, Usage> usage_;
+  std::map<std::string, NodeCounters> last_seen_;
+  DeviceWrites written_;
+};
+
+}  // namespace millpond::bench

@@ -1,0 +1,12 @@
+// An NBD connection made with libnbd, so that the storm shares no protocol code with the server.
+#pragma once
+
+#include "tools/storm/site.h"
+
+namespace millpond::bench {
+
+// `env` is from os::run. Writes carry FUA, or are followed by a flush if the server offers only
+// that. A link that is destroyed while idle tells the server.
+Task<std::unique_ptr<Link>> connect_nbd(Env& env, std::string uri);
+
+}  // namespace millpond::bench

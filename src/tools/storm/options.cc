@@ -1,0 +1,55 @@
+#include "tools/storm/options.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "tools/storm/workload.h"
+
+namespace millpond::bench {
+namespace {
+
+constexpr uint32_t kMaxDefaultDesktops = 600;
+constexpr uint32_t kSiteImages = 30;
+constexpr uint64_t kCopies = 2;
+constexpr uint64_t kLogWraps = 4;
+
+}  // namespace
+
+uint32_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint32_t default_desktops(uint32_t cores) {
+  // Two cores go to etcd, the manager and the nodes before the first desktop boots.
+  const uint64_t desktops = round_down(uint64_t{20} * (std::max(cores, 2U) - 2), kDesktopsPerHost);
+  return std::clamp<uint64_t>(desktops, kDesktopsPerHost, kMaxDefaultDesktops);
+}
+
+ClusterSize cluster_for(const Options& options) {
+  const uint32_t desktops = options.desktops.value_or(default_desktops(usable_cores()));
+  const auto written = static_cast<uint64_t>(desktops * options.seconds * kWritesPerSecond *
+                                             mean_bytes(Kind::kWrite));
+  const uint64_t stored = written + desktops * options.aged_bytes +
+                          image_count(options, desktops) * image_data_bytes(options);
+  ClusterSize size;
+  size.hosts = ceil_div(desktops, kDesktopsPerHost) + 1;
+  size.log_bytes =
+      std::max(round_up(written * kCopies / size.nodes / kLogWraps, 64 * kMiB), 128 * kMiB);
+  // Pools are sparse files, so room to spare costs nothing.
+  size.pool_bytes = std::max(round_up(3 * stored * kCopies / size.nodes, kGiB), 16 * kGiB);
+  return size;
+}
+
+uint32_t image_count(const Options& options, uint32_t desktops) {
+  return options.images.value_or(std::clamp(desktops / 20, std::min(desktops, 2U), kSiteImages));
+}
+
+uint64_t image_data_bytes(const Options& options) {
+  // Enough that the busiest desktop does not come round to the start of its boot.
+  const double read = options.seconds * kReadsPerSecond * activity_at(1) * mean_bytes(Kind::kRead);
+  return std::clamp(static_cast<uint64_t>(read), 4 * kMiB, kGiB);
+}
+
+}  // namespace millpond::bench

@@ -1,0 +1,57 @@
+// What can be chosen about a storm, and what suits a machine when nothing is.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/base/units.h"
+#include "tools/storm/site.h"
+
+namespace millpond::bench {
+
+struct Options {
+  std::optional<uint32_t> desktops;  // of all shards together
+  double seconds = 30;
+  bool closed_loop = false;
+  bool booted_before = false;
+  std::optional<uint64_t> seed;
+
+  std::optional<uint32_t> images;
+  uint64_t image_size = 40 * kGiB;
+  uint64_t aged_bytes = 0;  // of scattered writes to each desktop, before the storm
+  uint32_t aged_snapshots = 4;
+
+  // Made during an open-loop storm, by all shards together.
+  std::optional<uint32_t> clones;
+  std::optional<uint32_t> snapshots;
+
+  uint32_t shard = 0;
+  uint32_t shards = 1;
+  std::optional<int64_t> start_at;  // in seconds since 1970
+
+  std::optional<uint32_t> threads;
+  std::vector<Watched> watched;  // besides those that the site knows of
+  bool keep = false;             // the disks
+};
+
+// The cores that this process may use.
+uint32_t usable_cores();
+// A storm that a machine of that size carries, cluster and all.
+uint32_t default_desktops(uint32_t cores);
+
+// The cluster on one machine for a storm: 30 desktops a host, a spare host to write the images so
+// that the others stay cold, and logs that wrap several times.
+struct ClusterSize {
+  uint32_t nodes = 3;
+  uint32_t hosts = 0;
+  uint64_t log_bytes = 0;
+  uint64_t pool_bytes = 0;
+};
+ClusterSize cluster_for(const Options& options);
+
+// The defaults that follow from the number of desktops and from the storm's length.
+uint32_t image_count(const Options& options, uint32_t desktops);
+uint64_t image_data_bytes(const Options& options);
+
+}  // namespace millpond::bench

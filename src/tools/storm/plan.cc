@@ -1,0 +1,71 @@
+#include "tools/storm/plan.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "tools/storm/workload.h"
+
+namespace millpond::bench {
+namespace {
+
+constexpr uint32_t kSiteClones = 2000;
+constexpr uint32_t kMaxDefaultSnapshots = 200;
+constexpr size_t kDesktopsPerThread = 100;
+
+}  // namespace
+
+Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, size_t given_disks)
+    : options(chosen), seed(storm_seed), hosts(std::move(reachable)) {
+  const uint32_t desktops = count_desktops(given_disks);
+  images = image_count(options, desktops);
+  seat_desktops(desktops);
+  if (seats.empty()) throw Error(Code::kInvalid, "there are more shards than desktops");
+  if (given_disks != 0 && given_disks < seats.size()) {
+    throw Error(Code::kInvalid, "{} desktops need as many URIs, not {}", seats.size(), given_disks);
+  }
+  if (!hosts.empty()) busy_hosts = std::min(hosts.size(), ceil_div(seats.size(), kDesktopsPerHost));
+  if (!options.closed_loop && given_disks == 0) {
+    clones = share_of(options.clones.value_or(std::min(kSiteClones, desktops * 10 / 3)));
+    snapshots = share_of(options.snapshots.value_or(kMaxDefaultSnapshots));
+    snapshots = std::min<size_t>(snapshots, seats.size());
+  }
+  threads = options.threads.value_or(
+      std::min<size_t>(ceil_div(seats.size(), kDesktopsPerThread), ceil_div(usable_cores(), 2)));
+}
+
+std::string Plan::prefix_of(uint32_t shard) const {
+  return fmt::format("storm-{:08x}-{}-", static_cast<uint32_t>(derive(seed, 0)), shard);
+}
+
+std::string Plan::image_name(uint32_t image) const {
+  return fmt::format("{}image{}", prefix_of(image % options.shards), image);
+}
+
+uint32_t Plan::share_of(uint32_t total) const {
+  return (total + options.shards - 1 - options.shard) / options.shards;
+}
+
+uint32_t Plan::count_desktops(size_t given_disks) const {
+  if (options.desktops) return *options.desktops;
+  if (options.shards > 1) throw Error(Code::kInvalid, "--shard needs --desktops, for all shards");
+  if (given_disks != 0) return given_disks;
+  const uint32_t for_machine = default_desktops(usable_cores());
+  if (hosts.empty()) return for_machine;
+  return std::min<size_t>(for_machine, std::max<size_t>(hosts.size() - 1, 1) * kDesktopsPerHost);
+}
+
+// Images and busy desktops fall on hosts by chance, as on a site that does not plan for a storm.
+void Plan::seat_desktops(uint32_t desktops) {
+  Dice dice(derive(seed, 1));
+  std::vector<uint32_t> ranks(desktops);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::shuffle(ranks, dice);
+  for (uint32_t i = 0; i < desktops; ++i) {
+    const Seat seat{.seed = dice(),
+                    .image = ranks[i] % images,
+                    .activity = activity_at((ranks[i] + 0.5) / desktops)};
+    if (i % options.shards == options.shard) seats.push_back(seat);
+  }
+}
+
+}  // namespace millpond::bench

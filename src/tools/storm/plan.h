@@ -1,0 +1,51 @@
+// One shard's part in a storm, with every default filled in. Shards that are given the same options
+// agree on the images, and on which desktops are whose, without talking to each other.
+#pragma once
+
+#include "tools/storm/options.h"
+#include "tools/storm/site.h"
+
+namespace millpond::bench {
+
+struct Plan {
+  struct Seat {
+    uint64_t seed = 0;
+    uint32_t image = 0;
+    double activity = 1;
+  };
+
+  // Throws kInvalid if the options do not fit the site.
+  Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, size_t given_disks);
+
+  // Begins the name of every disk that the shard makes.
+  std::string prefix() const { return prefix_of(options.shard); }
+  std::string image_name(uint32_t image) const;
+  std::string golden_snapshot(uint32_t image) const { return image_name(image) + "@gold"; }
+  bool makes(uint32_t image) const { return image % options.shards == options.shard; }
+
+  // Where the desktop in that seat boots.
+  std::string host_of(size_t seat) const { return host_at(seat % busy_hosts); }
+  // Another host, if there is one: what is done there leaves nothing in the first one's cache.
+  std::string other_host_of(size_t seat) const { return host_at(seat % busy_hosts + 1); }
+  std::string image_host() const { return hosts.empty() ? "" : hosts.back(); }
+  size_t warm_hosts() const { return busy_hosts == hosts.size() ? 1 : 0; }
+
+  Options options;
+  uint64_t seed;
+  Site::Names hosts;
+  size_t busy_hosts = 1;  // the first of `hosts`
+  uint32_t images = 0;
+  std::vector<Seat> seats;
+  uint32_t clones = 0;
+  uint32_t snapshots = 0;
+  uint32_t threads = 1;
+
+ private:
+  std::string prefix_of(uint32_t shard) const;
+  std::string host_at(size_t i) const { return hosts.empty() ? "" : hosts[i % hosts.size()]; }
+  uint32_t share_of(uint32_t total) const;
+  uint32_t count_desktops(size_t given_disks) const;
+  void seat_desktops(uint32_t desktops);
+};
+
+}  // namespace millpond::bench

@@ -1,0 +1,216 @@
+#include "tools/storm/storm.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+namespace millpond::bench {
+namespace {
+
+// The nodes' counters reach the status by heartbeat, so they are given this long to arrive.
+constexpr Duration kCounterDelay = 1500ms;
+constexpr Duration kPollPause = 10ms;
+
+Task<> await_connection(Drive& drive) { co_await drive.size(); }
+
+}  // namespace
+
+Storm::Storm(Env& env, SiteFactory sites, const Options& options, Progress progress)
+    : env_(env),
+      sites_(std::move(sites)),
+      options_(options),
+      progress_(std::move(progress)),
+      site_(sites_(env)),
+      errands_(env),
+      watchers_(env) {}
+
+Task<Report> Storm::run() {
+  const absl::Cleanup stop = [this] {
+    watchers_.cancel();
+    errands_.cancel();
+  };
+  plan_.emplace(options_, choose_seed(), co_await site_->hosts(), site_->given_disks().size());
+  fleet_.emplace(env_, *site_, sites_, *plan_, progress_);
+  co_await fleet_->prepare();
+  co_await boot();
+  progress_("detaching the desktops");
+  co_await fleet_->detach();
+  const Time destaged = env_.now();
+  progress_("reading everything back");
+  co_await fleet_->read_back();
+  co_await env_.sleep_until(destaged + kCounterDelay);
+  co_await sample_devices();
+  sum_up();
+  co_return report_;
+}
+
+Task<> Storm::clean_up() {
+  if (!fleet_ || site_->maker() == nullptr) co_return;
+  const Incidents wrong = fleet_->tally().wrong_reads;
+  // A storm that stopped early has no report to say so.
+  if (wrong.count > 0) progress_("wrong bytes, first in " + wrong.first.front());
+  if (options_.keep || wrong.count > 0) {
+    progress_(fmt::format("keeping the disks named {}*", plan_->prefix()));
+    co_return;
+  }
+  progress_("removing the disks");
+  co_await site_->maker()->remove_all(plan_->prefix());
+}
+
+uint64_t Storm::choose_seed() {
+  if (options_.seed) return *options_.seed;
+  // Shards must agree on it, and the start is what they share.
+  return static_cast<uint32_t>(options_.start_at ? derive(*options_.start_at, 0) : env_.random());
+}
+
+Task<> Storm::boot() {
+  timelines_.resize(plan_->threads);
+  std::vector<Task<>> parts;
+  parts.push_back(
+      fleet_->in_threads(plan_->seats.size(), std::bind_front(&Storm::boot_seats, this)));
+  parts.push_back(conduct());
+  co_await run_all(env_, std::move(parts));
+  report_.seconds = in_seconds(env_.now() - start_.load());
+  sample_processes();
+  watchers_.cancel();
+  watchers_.spawn(watch_devices());
+  co_await errands_.join();
+}
+
+Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
+  std::deque<Desktop>& desktops = fleet_->desktops();
+  std::deque<Drive> drives;
+  std::vector<Task<>> connecting;
+  for (size_t seat = begin; seat < end; ++seat) {
+    drives.emplace_back(env, site, desktops[seat].name(), fleet_->address_of(seat));
+    connecting.push_back(await_connection(drives.back()));
+  }
+  co_await run_all(env, std::move(connecting));
+  connected_ += end - begin;
+  while (start_.load() == kNever) co_await env.sleep(kPollPause);
+
+  const Desktop::Stage stage{env, timelines_[timelines_taken_++], start_,
+                             from_seconds(options_.seconds)};
+  TaskGroup snapshots(env);
+  std::vector<Task<>> boots;
+  for (size_t seat = begin; seat < end; ++seat) {
+    Desktop& desktop = desktops[seat];
+    boots.push_back(options_.closed_loop ? desktop.boot_closed_loop(stage, drives[seat - begin])
+                                         : desktop.boot_open_loop(stage, drives[seat - begin]));
+    // Neighbouring seats are on different hosts, so the first ones spread the snapshots evenly.
+    if (seat < plan_->snapshots) {
+      const double share = static_cast<double>(seat + 1) / (plan_->snapshots + 1);
+      snapshots.spawn(
+          snapshot_at(env, site, desktop, stage.start + from_seconds(options_.seconds * share)));
+    }
+  }
+  co_await run_all(env, std::move(boots));
+  co_await snapshots.join();
+}
+
+Task<> Storm::snapshot_at(Env& env, Site& site, Desktop& desktop, Time time) {
+  co_await env.sleep_until(time);
+  co_await desktop.take_snapshot(env, *site.maker());
+}
+
+// Sets the start once every desktop is connected, and returns at the start.
+Task<> Storm::conduct() {
+  while (connected_ < plan_->seats.size()) co_await env_.sleep(kPollPause);
+  Time start = env_.now() + kCounterDelay;
+  if (options_.start_at) {
+    // The one use of the calendar: it is all that different machines have in common.
+    const Duration left = std::chrono::seconds(*options_.start_at) -
+                          std::chrono::system_clock::now().time_since_epoch();
+    if (left < 2 * kPollPause) {
+      throw Error(Code::kInvalid, "this shard was ready {:.0f} s too late: give a later --start-at",
+                  in_seconds(-left));
+    }
+    progress_(fmt::format("waiting {:.0f} s for the start", in_seconds(left)));
+    start = env_.now() + left;
+  }
+  start_ = start;
+  co_await env_.sleep_until(start);
+  progress_(fmt::format("booting {} desktops", plan_->seats.size()));
+  sample_processes();
+  watchers_.spawn(watch_devices());
+  watchers_.spawn(show_progress(start));
+  if (plan_->clones > 0) errands_.spawn(clone_at(start + from_seconds(options_.seconds / 3)));
+}
+
+Task<> Storm::clone_at(Time time) {
+  co_await env_.sleep_until(time);
+  const Result<Duration> took = co_await attempt(fleet_->stamp_clones());
+  if (!took) {
+    report_.tally.failures.add(fmt::format("clone: {}", took.error().what()));
+    co_return;
+  }
+  report_.clones = plan_->clones;
+  report_.clone_seconds = in_seconds(*took);
+}
+
+Task<> Storm::show_progress(Time start) {
+  for (size_t second = 0;; ++second) {
+    co_await env_.sleep_until(start + std::chrono::seconds(second + 1));
+    const Latencies done = in_second(second);
+    progress_(fmt::format("{:4} s {:7} writes, p99 {:7.2f} ms {:7} reads, p99 {:7.2f} ms",
+                          second + 1, done.writes.count(), in_ms(done.writes.quantile(0.99)),
+                          done.reads.count(), in_ms(done.reads.quantile(0.99))));
+    sample_processes();
+  }
+}
+
+Task<> Storm::watch_devices() {
+  while (true) {
+    co_await sample_devices();
+    // Every sample is of the whole cluster, so one shard is enough to follow it through faults.
+    if (options_.shard != 0) co_return;
+    co_await env_.sleep(1s);
+  }
+}
+
+// Managers may be down on purpose. The next sample then makes up for this one.
+Task<> Storm::sample_devices() {
+  if (const auto nodes = co_await attempt(site_->counters())) meter_.sample_devices(*nodes);
+}
+
+void Storm::sample_processes() {
+  std::vector<Watched> processes = site_->processes();
+  processes.insert(processes.end(), options_.watched.begin(), options_.watched.end());
+  processes.push_back({"client", getpid()});
+  meter_.sample_processes(processes);
+}
+
+Latencies Storm::in_second(size_t second) const {
+  Latencies sum;
+  for (const Timeline& timeline : timelines_) sum += timeline.at(second);
+  return sum;
+}
+
+void Storm::sum_up() {
+  report_.seed = plan_->seed;
+  report_.closed_loop = options_.closed_loop;
+  report_.booted_before = options_.booted_before && site_->maker() != nullptr;
+  report_.aged_bytes = options_.aged_bytes;
+  report_.images = plan_->images;
+  report_.desktops = plan_->seats.size();
+  report_.hosts = plan_->hosts.empty() ? 0 : plan_->busy_hosts;
+  report_.warm_hosts = plan_->warm_hosts();
+  report_.tally += fleet_->tally();
+  report_.processes = meter_.usage();
+  report_.devices = meter_.device_writes();
+  for (const Timeline& timeline : timelines_) {
+    while (report_.timeline.size() < timeline.seconds()) {
+      report_.timeline.push_back(in_second(report_.timeline.size()));
+    }
+  }
+  for (const Desktop& desktop : fleet_->desktops()) {
+    const Tally& tally = desktop.tally();
+    if (tally.reconnections == 0) report_.undisturbed += tally.latencies;
+    Histogram both = tally.latencies.writes;
+    both += tally.latencies.reads;
+    if (const double p99_ms = in_ms(both.quantile(0.99)); p99_ms > report_.worst_disk.p99_ms) {
+      report_.worst_disk = {desktop.name(), p99_ms, in_ms(both.max())};
+    }
+  }
+}
+
+}  // namespace millpond::bench

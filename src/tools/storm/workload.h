@@ -1,0 +1,60 @@
+// What a desktop asks of its disk, and when. docs/benchmarks.md gives the figures in one table.
+#pragma once
+
+#include "tools/storm/ledger.h"
+
+namespace millpond::bench {
+
+enum class Kind : uint8_t { kRead, kWrite };
+
+inline constexpr double kWritesPerSecond = 39;  // of an average desktop
+inline constexpr double kReadsPerSecond = 60;
+inline constexpr size_t kQueueDepth = 16;  // QEMU's limit for one disk
+inline constexpr size_t kDesktopsPerHost = 30;
+
+// A request's length, and its offset from a block boundary.
+Range draw_shape(Kind kind, Dice& dice);
+double mean_bytes(Kind kind);
+
+// How busy a desktop is, as a multiple of the average, by its rank from 0 (idlest) to 1.
+double activity_at(double rank);
+
+// When requests fall due. It never depends on how fast they are answered.
+class Arrivals {
+ public:
+  struct Arrival {
+    Kind kind = Kind::kRead;
+    Duration due{};  // after the start
+    bool ends_burst = false;
+  };
+
+  Arrivals(uint64_t seed, double activity);
+  Arrival next();
+
+ private:
+  Dice dice_;
+  double mean_pause_seconds_;
+  Arrival last_{.ends_burst = true};
+};
+
+// Where requests go.
+class Addresses {
+ public:
+  Addresses(uint64_t seed, const Ledger& ledger) : seed_(seed), dice_(seed), ledger_(ledger) {}
+
+  Range next_read();
+  // These two overlap no write in flight.
+  Range next_write();
+  Range next_ageing_write();
+
+ private:
+  uint64_t any_block(uint64_t draw) const;
+  Range place(Range shape, uint64_t offset) const;
+
+  uint64_t seed_;
+  Dice dice_;
+  const Ledger& ledger_;
+  size_t boot_step_ = 0;
+};
+
+}  // namespace millpond::bench
