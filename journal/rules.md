@@ -1,7 +1,7 @@
 # The rules, and whether the tests notice when one is broken
 
 A test that has never failed shows little. So each rule of the design was split into the clauses that
-carry a promise, and each clause was broken by one substitution in the source. `tests/rules/breaks.toml`
+carry a promise, and each clause was broken by one substitution in the source. `tests/rules/breaks/`
 has the substitutions under the names below, and `tests/rules/break-rules` repeats the exercise.
 
 ## What it found
