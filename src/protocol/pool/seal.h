@@ -25,6 +25,19 @@ struct SealedBlock {
 // Consecutive slots of one segment.
 using SealedBlocks = std::vector<SealedBlock>;
 
+// The same in two buffers, as they travel. A block of which there is no good copy has a seal of
+// zeros.
+struct SealedRun {
+  Bytes seals;  // a Seal for each block
+  Bytes data;
+
+  uint32_t count() const { return static_cast<uint32_t>(seals.size() / sizeof(Seal)); }
+  Seal seal(uint32_t index) const { return load<Seal>(seals, index * sizeof(Seal)); }
+  ByteSpan block(uint32_t index) const {
+    return ByteSpan(data).subspan(index * kBlockBytes, kBlockBytes);
+  }
+};
+
 // Neither depends on the group.
 Seal seal_of(Address address, uint64_t tag, ByteSpan data);
 bool is_intact(Address address, const SealedBlock& block);
