@@ -1,5 +1,6 @@
 #include "tools/cli/storm_command.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "runtime/io/sync.h"
@@ -18,6 +19,11 @@ void parse_shard(const std::string& text, bench::Options& options) {
       options.shard >= options.shards || options.shards > kMaxDesktops) {
     throw CLI::ValidationError("--shard", "expected I/N, with I from 0 to N-1, such as 0/4");
   }
+}
+
+void parse_workload(const std::string& name, bench::Options& options) {
+  const auto& names = bench::kWorkloadNames;
+  options.workload = static_cast<bench::Workload>(std::ranges::find(names, name) - names.begin());
 }
 
 void parse_watched(const std::vector<std::string>& texts, bench::Options& options) {
@@ -58,6 +64,12 @@ Task<> storm_and_clean_up(Env& env, const bench::SiteFactory& sites, const bench
 }  // namespace
 
 void add_extent_options(CLI::App& command, bench::Options& options) {
+  command
+      .add_option_function<std::string>(
+          "--workload", [&](const std::string& name) { parse_workload(name, options); },
+          "What desktops do; else synthetic")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(bench::kWorkloadNames.begin(), bench::kWorkloadNames.end())));
   command.add_option("--desktops", options.desktops, "How many, in all shards; else by the cores")
       ->check(CLI::Range(1U, kMaxDesktops));
   command.add_option("--seconds", options.seconds, "How long they boot; else 30")

@@ -26,11 +26,13 @@ Task<> report_when_overdue(Env& env, std::string snapshot) {
 
 }  // namespace
 
-Desktop::Desktop(std::string name, const Image& image, uint64_t seed, double activity)
+Desktop::Desktop(std::string name, const Image& image, uint64_t seed, double activity,
+                 const Mix& mix)
     : name_(std::move(name)),
+      mix_(mix),
       ledger_(image, derive(seed, 0)),
-      arrivals_(derive(seed, 1), activity),
-      addresses_(derive(seed, 2), ledger_) {}
+      arrivals_(derive(seed, 1), activity, mix),
+      addresses_(derive(seed, 2), ledger_, mix) {}
 
 Task<> Desktop::age(Env& env, Drive& drive, uint64_t bytes) {
   uint64_t blocks_left = bytes / kBlockBytes;
@@ -71,7 +73,7 @@ Task<> Desktop::boot_open_loop(const Stage& stage, Drive& drive) {
 
 Task<> Desktop::boot_closed_loop(const Stage& stage, Drive& drive) {
   co_await stage.env.sleep_until(stage.start);
-  auto left = std::lround(in_seconds(stage.length) * (kWritesPerSecond + kReadsPerSecond));
+  auto left = std::lround(in_seconds(stage.length) * (kWritesPerSecond + mix_.reads_per_second));
   while (left > 0) {
     std::vector<Task<>> burst;
     for (bool ended = false; !ended && left > 0; --left) {

@@ -23,7 +23,7 @@ class Desktop {
     Ledger::Window window;
   };
 
-  Desktop(std::string name, const Image& image, uint64_t seed, double activity);
+  Desktop(std::string name, const Image& image, uint64_t seed, double activity, const Mix& mix);
 
   const std::string& name() const { return name_; }
   const Tally& tally() const { return tally_; }
@@ -55,6 +55,7 @@ class Desktop {
   void verify(const Drive& drive, uint64_t offset, const Bytes& data, const Ledger::Window& window);
 
   std::string name_;
+  const Mix& mix_;
   Ledger ledger_;
   Arrivals arrivals_;
   Addresses addresses_;

@@ -102,7 +102,7 @@ void Fleet::design_images(uint64_t size) {
   if (size < Image::kExtentBytes) throw Error(Code::kInvalid, "a disk must have 1 MiB at least");
   for (uint32_t image = 0; image < plan_.images; ++image) {
     images_.emplace_back(derive(derive(plan_.seed, 2), image), round_down(size, kBlockBytes),
-                         image_data_bytes(plan_.options));
+                         image_data_bytes(plan_.options), plan_.options.mix());
   }
 }
 
@@ -115,7 +115,8 @@ Task<> Fleet::adopt(Site::Names disks) {
   design_images(size);
   for (size_t i = 0; i < disks.size(); ++i) {
     const Plan::Seat& seat = plan_.seats[i];
-    desktops_.emplace_back(disks[i], images_[seat.image], seat.seed, seat.activity);
+    desktops_.emplace_back(disks[i], images_[seat.image], seat.seed, seat.activity,
+                           plan_.options.mix());
   }
   progress_(fmt::format("writing an image to each of {} disks", disks.size()));
   co_await for_each(disks.size(), std::bind_front(&Fleet::overwrite, this));
@@ -165,7 +166,7 @@ Task<> Fleet::clone_desktops() {
   const auto names = co_await gather(env_, std::move(cloning), kJobsPerThread);
   for (const Plan::Seat& seat : plan_.seats) {
     desktops_.emplace_back(names[seat.image].at(--counts[seat.image]), images_[seat.image],
-                           seat.seed, seat.activity);
+                           seat.seed, seat.activity, plan_.options.mix());
   }
 }
 
@@ -221,7 +222,7 @@ Task<Duration> Fleet::stamp_clones() {
 }
 
 void Fleet::add_witness(std::string name, uint32_t image) {
-  witnesses_.emplace_back(std::move(name), images_[image], 0, 1);
+  witnesses_.emplace_back(std::move(name), images_[image], 0, 1, kSyntheticMix);
 }
 
 Task<> Fleet::detach() {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tools/storm/workload.h"
-
 namespace millpond::bench {
 namespace {
 
@@ -12,7 +10,8 @@ constexpr uint64_t kMaxReadsOfFile = 8;
 
 }  // namespace
 
-Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes) : seed_(seed), size_(size) {
+Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix)
+    : seed_(seed), size_(size) {
   const uint64_t count = std::min(ceil_div(data_bytes, kExtentBytes), size / kExtentBytes);
   CHECK(count > 0);
   stride_ = round_down(size / count, kBlockBytes);
@@ -21,15 +20,15 @@ Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes) : seed_(seed), s
     const uint64_t slack = dice.below(stride_ - kExtentBytes + 1);
     extents_.push_back({i * stride_ + round_down(slack, kBlockBytes), kExtentBytes});
   }
-  plan_boot(dice);
+  plan_boot(mix.read_sizes, dice);
 }
 
-void Image::plan_boot(Dice& dice) {
+void Image::plan_boot(const Sizes& sizes, Dice& dice) {
   std::vector<std::vector<Range>> files(1);
   uint64_t left_in_file = 1;
   for (const Range extent : extents_) {
     for (uint64_t at = extent.offset; at < extent.end();) {
-      Range read = draw_shape(Kind::kRead, dice);
+      Range read = draw_shape(sizes, dice);
       read.offset += at;
       read.length = std::min<uint64_t>(read.length, extent.end() - read.offset);
       at = round_up(read.end(), kBlockBytes);

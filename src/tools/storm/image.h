@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "tools/storm/pattern.h"
+#include "tools/storm/mix.h"
 
 namespace millpond::bench {
 
@@ -13,7 +13,7 @@ class Image {
   static constexpr uint32_t kExtentBytes = kMiB;
 
   // The data is in whole extents, scattered over the disk. The rest is a hole.
-  Image(uint64_t seed, uint64_t size, uint64_t data_bytes);
+  Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix = kSyntheticMix);
 
   uint64_t size() const { return size_; }
   const std::vector<Range>& extents() const { return extents_; }
@@ -24,7 +24,7 @@ class Image {
   bool matches(uint64_t offset, ByteSpan sector) const;
 
  private:
-  void plan_boot(Dice& dice);
+  void plan_boot(const Sizes& sizes, Dice& dice);
 
   uint64_t seed_;
   uint64_t size_;

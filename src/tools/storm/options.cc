@@ -30,7 +30,7 @@ uint32_t default_desktops(uint32_t cores) {
 ClusterSize cluster_for(const Options& options) {
   const uint32_t desktops = options.desktops.value_or(default_desktops(usable_cores()));
   const auto written = static_cast<uint64_t>(desktops * options.seconds * kWritesPerSecond *
-                                             mean_bytes(Kind::kWrite));
+                                             mean_bytes(kWriteSizes));
   const uint64_t stored = written + desktops * options.aged_bytes +
                           image_count(options, desktops) * image_data_bytes(options);
   ClusterSize size;
@@ -48,7 +48,9 @@ uint32_t image_count(const Options& options, uint32_t desktops) {
 
 uint64_t image_data_bytes(const Options& options) {
   // Enough that the busiest desktop does not come round to the start of its boot.
-  const double read = options.seconds * kReadsPerSecond * activity_at(1) * mean_bytes(Kind::kRead);
+  const Mix& mix = options.mix();
+  const double read =
+      options.seconds * mix.reads_per_second * activity_at(1) * mean_bytes(mix.read_sizes);
   return std::clamp(static_cast<uint64_t>(read), 4 * kMiB, kGiB);
 }
 

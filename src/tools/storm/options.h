@@ -6,11 +6,20 @@
 #include <vector>
 
 #include "runtime/base/units.h"
+#include "tools/storm/mix.h"
 #include "tools/storm/site.h"
 
 namespace millpond::bench {
 
+enum class Workload : uint8_t { kSynthetic, kUnordered };
+inline constexpr std::array<std::string_view, 2> kWorkloadNames{"synthetic", "unordered"};
+
 struct Options {
+  const Mix& mix() const {
+    return workload == Workload::kUnordered ? kUnorderedMix : kSyntheticMix;
+  }
+
+  Workload workload = Workload::kSynthetic;
   std::optional<uint32_t> desktops;  // of all shards together
   double seconds = 30;
   bool closed_loop = false;

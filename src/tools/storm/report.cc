@@ -45,7 +45,7 @@ Tally& Tally::operator+=(const Tally& other) {
 }
 
 Report& Report::operator+=(const Report& shard) {
-  if (shard.seed != seed || shard.closed_loop != closed_loop) {
+  if (shard.seed != seed || shard.workload != workload || shard.closed_loop != closed_loop) {
     throw Error(Code::kInvalid,
                 "these are reports of different storms: their seeds or modes differ");
   }

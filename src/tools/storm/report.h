@@ -57,6 +57,7 @@ struct DeviceWrites {
 
 struct Report {
   uint64_t seed = 0;
+  std::string workload;
   bool closed_loop = false;
   bool booted_before = false;
   uint64_t aged_bytes = 0;

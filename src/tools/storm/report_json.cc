@@ -25,16 +25,16 @@ MILLPOND_JSON(Tally, latencies, written_bytes, read_bytes, never_issued, lag, ti
 MILLPOND_JSON(WorstDisk, name, p99_ms, max_ms)
 MILLPOND_JSON(Usage, role, cpu_seconds, peak_memory_bytes)
 MILLPOND_JSON(DeviceWrites, log_bytes, pool_bytes, log_capacity_bytes)
-MILLPOND_JSON(Report, seed, closed_loop, booted_before, aged_bytes, images, desktops, hosts,
-              warm_hosts, seconds, tally, undisturbed, worst_disk, clones, clone_seconds, devices,
-              processes, timeline)
+MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, aged_bytes, images, desktops,
+              hosts, warm_hosts, seconds, tally, undisturbed, worst_disk, clones, clone_seconds,
+              devices, processes, timeline)
 MILLPOND_WRITES_JSON(RoleUsage, processes, cores, cpu_us_per_request, peak_memory_bytes)
 MILLPOND_WRITES_JSON(Summary, writes_per_second, reads_per_second, longest_stall_ms,
                      write_amplification, log_wraps)
 
 namespace {
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 }  // namespace
 

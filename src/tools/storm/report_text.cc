@@ -8,7 +8,7 @@ namespace {
 
 std::string heading(const Report& report) {
   std::string text =
-      fmt::format("Boot storm, {} loop: {} desktops from {} images",
+      fmt::format("Boot storm, {}, {} loop: {} desktops from {} images", report.workload,
                   report.closed_loop ? "closed" : "open", report.desktops, report.images);
   if (report.booted_before) text += " that have booted before";
   if (report.hosts > 0) text += fmt::format(" on {} hosts", report.hosts);

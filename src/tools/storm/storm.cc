@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace millpond::bench {
 namespace {
 
@@ -187,6 +189,7 @@ Latencies Storm::in_second(size_t second) const {
 
 void Storm::sum_up() {
   report_.seed = plan_->seed;
+  report_.workload = kWorkloadNames.at(std::to_underlying(options_.workload));
   report_.closed_loop = options_.closed_loop;
   report_.booted_before = options_.booted_before && site_->maker() != nullptr;
   report_.aged_bytes = options_.aged_bytes;

@@ -1,34 +1,15 @@
 #include "tools/storm/workload.h"
 
 #include <algorithm>
-#include <array>
+#include <numeric>
 
 namespace millpond::bench {
 namespace {
 
-struct Size {
-  uint32_t bytes;
-  double of_writes;
-  double of_reads;
-};
-
-// Stands for any whole number of sectors below a block, of which it is the mean.
-constexpr uint32_t kSmall = kBlockBytes / 2;
-constexpr std::array<Size, 6> kSizes{{
-    {4 * kKiB, 0.80, 0.70},
-    {kSmall, 0.08, 0.04},
-    {8 * kKiB, 0.06, 0.08},
-    {16 * kKiB, 0.035, 0.08},
-    {32 * kKiB, 0.02, 0.06},
-    {64 * kKiB, 0.005, 0.04},
-}};
-constexpr double kMisaligned = 0.10;  // of requests of a block or more
-constexpr uint64_t kSectorsPerBlock = kBlockBytes / kSectorBytes;
-
 constexpr double kMeanBurst = 4;
 constexpr double kMeanGapSeconds = 100e-6;  // within a burst
 
-// The other reads follow the image's boot order.
+// The other reads follow the desktop's boot order.
 constexpr double kReadsOfOwnWrites = 0.15;
 constexpr double kReadsOutOfOrder = 0.05;
 constexpr double kBootReadsSkipped = 0.10;
@@ -39,53 +20,39 @@ constexpr double kWritesOverImage = 0.15;
 constexpr uint64_t kHotBlocks = 65536;
 constexpr double kAgeingOverImage = 0.02;
 
-double share_of(const Size& size, Kind kind) {
-  return kind == Kind::kWrite ? size.of_writes : size.of_reads;
-}
-
-uint32_t draw_size(Kind kind, Dice& dice) {
-  double left = dice.fraction();
-  for (const Size& size : kSizes) {
-    left -= share_of(size, kind);
-    if (left < 0) return size.bytes;
+// Steps of this length, from anywhere, reach each of `count` places once.
+size_t draw_stride(size_t count, Dice dice) {
+  while (true) {
+    const size_t stride = 1 + dice.below(count);
+    if (std::gcd(stride, count) == 1) return stride;
   }
-  return kSizes.back().bytes;
 }
 
 }  // namespace
 
-Range draw_shape(Kind kind, Dice& dice) {
-  const uint32_t bytes = draw_size(kind, dice);
-  const auto some_sectors = [&] { return 1 + dice.below(kSectorsPerBlock - 1); };
-  if (bytes != kSmall) return {dice.chance(kMisaligned) ? some_sectors() * kSectorBytes : 0, bytes};
-  const uint64_t sectors = some_sectors();
-  return {dice.below(kSectorsPerBlock - sectors + 1) * kSectorBytes,
-          static_cast<uint32_t>(sectors * kSectorBytes)};
-}
-
-double mean_bytes(Kind kind) {
-  double mean = 0;
-  for (const Size& size : kSizes) mean += size.bytes * share_of(size, kind);
-  return mean;
-}
-
 // The mean is 1, and the busiest fifth issue 48% of the requests.
 double activity_at(double rank) { return 0.4 + 3 * std::pow(rank, 4); }
 
-Arrivals::Arrivals(uint64_t seed, double activity)
+Arrivals::Arrivals(uint64_t seed, double activity, const Mix& mix)
     : dice_(seed),
-      mean_pause_seconds_(kMeanBurst / (activity * (kWritesPerSecond + kReadsPerSecond)) -
+      share_of_writes_(kWritesPerSecond / (kWritesPerSecond + mix.reads_per_second)),
+      mean_pause_seconds_(kMeanBurst / (activity * (kWritesPerSecond + mix.reads_per_second)) -
                           (kMeanBurst - 1) * kMeanGapSeconds) {}
 
 Arrivals::Arrival Arrivals::next() {
-  if (last_.ends_burst) {
-    const bool writes = dice_.chance(kWritesPerSecond / (kWritesPerSecond + kReadsPerSecond));
-    last_.kind = writes ? Kind::kWrite : Kind::kRead;
-  }
+  if (last_.ends_burst) last_.kind = dice_.chance(share_of_writes_) ? Kind::kWrite : Kind::kRead;
   last_.due +=
       from_seconds(dice_.exponential(last_.ends_burst ? mean_pause_seconds_ : kMeanGapSeconds));
   last_.ends_burst = dice_.chance(1 / kMeanBurst);
   return last_;
+}
+
+Addresses::Addresses(uint64_t seed, const Ledger& ledger, const Mix& mix)
+    : seed_(seed), dice_(seed), ledger_(ledger), mix_(mix) {
+  if (mix.ordered) return;
+  const size_t count = ledger.image().boot_reads().size();
+  boot_step_ = dice_.below(count);
+  boot_stride_ = draw_stride(count, Dice(dice_()));
 }
 
 Range Addresses::next_read() {
@@ -98,15 +65,15 @@ Range Addresses::next_read() {
     const uint64_t age =
         dice_.chance(0.5) ? dice_.skewed(writes.size()) : dice_.below(writes.size());
     const uint64_t offset = writes[writes.size() - 1 - age].offset;
-    return place(draw_shape(Kind::kRead, dice_), round_down(offset, kBlockBytes));
+    return place(draw_shape(mix_.read_sizes, dice_), round_down(offset, kBlockBytes));
   }
   while (dice_.chance(kBootReadsSkipped)) ++boot_step_;
-  return boot[boot_step_++ % boot.size()];
+  return boot[boot_step_++ * boot_stride_ % boot.size()];
 }
 
 Range Addresses::next_write() {
   const std::vector<Range>& boot = ledger_.image().boot_reads();
-  const Range shape = draw_shape(Kind::kWrite, dice_);
+  const Range shape = draw_shape(kWriteSizes, dice_);
   while (true) {
     const double choice = dice_.fraction();
     uint64_t offset = any_block(dice_());

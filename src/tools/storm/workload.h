@@ -7,14 +7,8 @@ namespace millpond::bench {
 
 enum class Kind : uint8_t { kRead, kWrite };
 
-inline constexpr double kWritesPerSecond = 39;  // of an average desktop
-inline constexpr double kReadsPerSecond = 60;
 inline constexpr size_t kQueueDepth = 16;  // QEMU's limit for one disk
 inline constexpr size_t kDesktopsPerHost = 30;
-
-// A request's length, and its offset from a block boundary.
-Range draw_shape(Kind kind, Dice& dice);
-double mean_bytes(Kind kind);
 
 // How busy a desktop is, as a multiple of the average, by its rank from 0 (idlest) to 1.
 double activity_at(double rank);
@@ -28,11 +22,12 @@ class Arrivals {
     bool ends_burst = false;
   };
 
-  Arrivals(uint64_t seed, double activity);
+  Arrivals(uint64_t seed, double activity, const Mix& mix = kSyntheticMix);
   Arrival next();
 
  private:
   Dice dice_;
+  double share_of_writes_;
   double mean_pause_seconds_;
   Arrival last_{.ends_burst = true};
 };
@@ -40,7 +35,7 @@ class Arrivals {
 // Where requests go.
 class Addresses {
  public:
-  Addresses(uint64_t seed, const Ledger& ledger) : seed_(seed), dice_(seed), ledger_(ledger) {}
+  Addresses(uint64_t seed, const Ledger& ledger, const Mix& mix = kSyntheticMix);
 
   Range next_read();
   // These two overlap no write in flight.
@@ -54,7 +49,9 @@ class Addresses {
   uint64_t seed_;
   Dice dice_;
   const Ledger& ledger_;
+  const Mix& mix_;
   size_t boot_step_ = 0;
+  size_t boot_stride_ = 1;
 };
 
 }  // namespace millpond::bench

@@ -27,6 +27,53 @@ TEST(Workload, DesktopsAverageTheSitesRates) {
   EXPECT_NEAR(reads / 600 / 30, 60, 0.5);
 }
 
+// Figures from different commits are compared, so this load must never change.
+TEST(Workload, TheSyntheticStormKeepsItsLoad) {
+  const Options options{.desktops = 60};
+  const Image image(1, options.image_size, image_data_bytes(options));
+  uint64_t fingerprint = 0;
+  for (const Plan::Seat& seat : Plan(options, 1, {}, 0).seats) {
+    Ledger ledger(image, 2);
+    Arrivals arrivals(seat.seed, seat.activity);
+    Addresses addresses(seat.seed, ledger);
+    for (auto next = arrivals.next(); next.due < 5s; next = arrivals.next()) {
+      const Range range = next.kind == Kind::kRead ? addresses.next_read() : addresses.next_write();
+      if (next.kind == Kind::kWrite) ledger.acknowledge(ledger.issue(range));
+      fingerprint = derive(derive(fingerprint, range.offset + range.length), next.due / 1ms);
+    }
+  }
+  EXPECT_EQ(fingerprint, 885367119895399260U);
+}
+
+TEST(Workload, UnorderedDesktopsShareBlocksAndNoOrder) {
+  const Options options{.workload = Workload::kUnordered, .desktops = 200, .seconds = 10};
+  const Image image(1, options.image_size, image_data_bytes(options), kUnorderedMix);
+  const Ledger ledger(image, 2);
+  double reads = 0;
+  double writes = 0;
+  double bytes = 0;
+  std::set<uint64_t> places;
+  std::set<std::pair<uint64_t, uint64_t>> successions;
+  for (const Plan::Seat& seat : Plan(options, 1, {}, 0).seats) {
+    Arrivals arrivals(seat.seed, seat.activity, kUnorderedMix);
+    Addresses addresses(seat.seed, ledger, kUnorderedMix);
+    uint64_t last = 0;
+    for (auto next = arrivals.next(); next.due < 10s; next = arrivals.next()) {
+      ++(next.kind == Kind::kWrite ? writes : reads);
+      if (next.kind == Kind::kWrite) continue;
+      const Range read = addresses.next_read();
+      bytes += read.length;
+      places.insert(read.offset);
+      successions.emplace(std::exchange(last, read.offset), read.offset);
+    }
+  }
+  EXPECT_NEAR(writes / 200 / 10, 39, 1);
+  EXPECT_NEAR(reads / 200 / 10, 100, 2);
+  EXPECT_NEAR(bytes / reads / kKiB, 16, 1);
+  EXPECT_LT(places.size(), reads / 20);
+  EXPECT_GT(successions.size(), reads * 0.9);
+}
+
 TEST(Workload, WritesAreMostlyWholeBlocksAndOftenOverwrite) {
   const Image image(1, 40 * kGiB, 64 * kMiB);
   const Ledger ledger(image, 2);
@@ -43,7 +90,7 @@ TEST(Workload, WritesAreMostlyWholeBlocksAndOftenOverwrite) {
     partial += (write.offset | write.length) % kBlockBytes != 0 ? 1 : 0;
     blocks.insert(write.offset / kBlockBytes);
   }
-  EXPECT_NEAR(bytes / kWrites / mean_bytes(Kind::kWrite), 1, 0.03);
+  EXPECT_NEAR(bytes / kWrites / mean_bytes(kWriteSizes), 1, 0.03);
   EXPECT_NEAR(partial / kWrites, 0.17, 0.01);
   EXPECT_LT(blocks.size(), kWrites * 0.8);
 }
