@@ -55,6 +55,17 @@ class RbdLink final : public Link {
     });
   }
 
+  Task<> trim(Range range) override {
+    co_await submit({}, [&](rbd_completion_t completion) {
+      return rbd_aio_discard(image_.get(), range.offset, range.length, completion);
+    });
+  }
+
+  Task<> flush() override {
+    co_await submit(
+        {}, [&](rbd_completion_t completion) { return rbd_aio_flush(image_.get(), completion); });
+  }
+
   // librados keeps its own connections, and mends them.
   void close() override {}
 

@@ -84,6 +84,16 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
   add_extent_options(command, options);
   command.add_option("--aged-snapshots", options.aged_snapshots, "Taken while ageing; else 4")
       ->check(CLI::Range(0U, 1000U));
+  command.add_option("--speed", options.speed, "Of a replay, against its recording; else 4")
+      ->check(CLI::Range(0.1, 1000.0));
+  command.add_flag("--held-out", options.held_out,
+                   "Replay the recordings that are kept out of tuning");
+  command.add_flag("--keep-images", options.keep_images, "Leave the images, for a later morning");
+  command
+      .add_option("--morning", options.morning, "From 2: boot the images that --seed's storm kept")
+      ->check(CLI::Range(1U, 1000U));
+  command.add_flag("--patched", options.patched,
+                   "On a later morning, first change 10% of each image");
   add_size(command, "--image-size", options.image_size, "Of each disk; else 40G");
   command.add_flag("--booted-before", options.booted_before,
                    "First boot one clone of each image, so that the nodes know it");

@@ -114,6 +114,8 @@ class ClusterSite final : public Site, public DiskMaker {
     return running;
   }
 
+  bool trims_to_zeros() const override { return true; }
+
   DiskMaker* maker() override { return this; }
 
   Task<> create(std::string name, uint64_t size) override {

@@ -26,13 +26,12 @@ Task<> report_when_overdue(Env& env, std::string snapshot) {
 
 }  // namespace
 
-Desktop::Desktop(std::string name, const Image& image, uint64_t seed, double activity,
-                 const Mix& mix)
+Desktop::Desktop(std::string name, const Image& image, const Plan::Seat& seat, const Mix& mix)
     : name_(std::move(name)),
       mix_(mix),
-      ledger_(image, derive(seed, 0)),
-      arrivals_(derive(seed, 1), activity, mix),
-      addresses_(derive(seed, 2), ledger_, mix) {}
+      ledger_(image, derive(seat.seed, 0)),
+      arrivals_(derive(seat.seed, 1), seat.activity, mix),
+      addresses_(derive(seat.seed, 2), ledger_, mix) {}
 
 Task<> Desktop::age(Env& env, Drive& drive, uint64_t bytes) {
   uint64_t blocks_left = bytes / kBlockBytes;
@@ -87,24 +86,71 @@ Task<> Desktop::boot_closed_loop(const Stage& stage, Drive& drive) {
   tally_.reconnections = drive.reconnections();
 }
 
-Task<> Desktop::perform(const Stage& stage, Drive& drive, Kind kind, Time due) {
-  Time answered;
-  if (kind == Kind::kWrite) {
-    const Range range = addresses_.next_write();
-    co_await write(drive, range);
-    answered = stage.env.now();
-    tally_.written_bytes += range.length;
-  } else {
-    const Range range = addresses_.next_read();
-    Ledger::Window window = ledger_.open_window();
-    const Bytes data = co_await drive.read(range);
-    answered = stage.env.now();
-    ledger_.close_window(window);
-    verify(drive, range.offset, data, window);
-    tally_.read_bytes += range.length;
+Task<> Desktop::replay(const Stage& stage, Drive& drive, Plan::Replay replay) {
+  Env& env = stage.env;
+  const Time began = stage.start + replay.start;
+  Time answered = began;
+  Duration waited{};
+  for (size_t done = 0; const Recording::Step& step : replay.steps) {
+    const Time due = answered + from_seconds(in_seconds(step.pause) * replay.pause_factor);
+    if (due > env.now()) co_await env.sleep_until(due);
+    const Time issued = env.now();
+    tally_.lag.record(issued - due);
+    std::vector<Task<>> requests;
+    requests.reserve(step.requests.size());
+    for (const auto [kind, range] : step.requests) {
+      requests.push_back(perform(stage, drive, kind, issued, range));
+    }
+    co_await (requests.size() == 1 ? std::move(requests[0]) : run_all(env, std::move(requests)));
+    answered = env.now();
+    waited += answered - issued;
+    if (++done != replay.steps_to_desktop) continue;
+    tally_.time_to_desktop.record(answered - began);
+    tally_.wait_to_desktop.record(waited);
   }
+  tally_.wait.record(waited);
+  tally_.reconnections = drive.reconnections();
+}
+
+Task<> Desktop::perform(const Stage& stage, Drive& drive, Kind kind, Time due,
+                        std::optional<Range> given) {
+  Range range = given.value_or(Range{});
+  if (!given) range = kind == Kind::kWrite ? addresses_.next_write() : addresses_.next_read();
+  Ledger::Window window;
+  Bytes data;
+  switch (kind) {
+    case Kind::kRead:
+      window = ledger_.open_window();
+      data = co_await drive.read(range);
+      break;
+    case Kind::kWrite:
+      co_await write(drive, range);
+      tally_.written_bytes += range.length;
+      break;
+    case Kind::kFlush:
+      co_await drive.flush();
+      break;
+    case Kind::kTrim:
+      co_await trim(drive, range);
+      break;
+  }
+  const Time answered = stage.env.now();
   select(tally_.latencies, kind).record(answered - due);
   stage.timeline.record(answered - stage.start, kind, answered - due);
+  if (kind != Kind::kRead) co_return;
+  ledger_.close_window(window);
+  verify(drive, range.offset, data, window);
+  tally_.read_bytes += range.length;
+  if (!ledger_.shows_image(range.offset)) co_return;
+  tally_.image_read_bytes += range.length;
+  image_reads_.push_back(range);
+}
+
+Task<> Desktop::trim(Drive& drive, Range range) {
+  const Ledger::Version version = ledger_.issue(
+      range, drive.trims_to_zeros() ? Ledger::Effect::kZeros : Ledger::Effect::kZerosOrNone);
+  co_await drive.trim(range);
+  ledger_.acknowledge(version);
 }
 
 Task<> Desktop::write(Drive& drive, Range range) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tools/storm/drive.h"
+#include "tools/storm/plan.h"
 #include "tools/storm/report.h"
 #include "tools/storm/timeline.h"
 
@@ -23,11 +24,13 @@ class Desktop {
     Ledger::Window window;
   };
 
-  Desktop(std::string name, const Image& image, uint64_t seed, double activity, const Mix& mix);
+  Desktop(std::string name, const Image& image, const Plan::Seat& seat, const Mix& mix);
 
   const std::string& name() const { return name_; }
   const Tally& tally() const { return tally_; }
   const std::vector<Snapshot>& snapshots() const { return snapshots_; }
+  // What it has read of its image's data while it booted.
+  const std::vector<Range>& image_reads() const { return image_reads_; }
 
   // Scattered writes, which are not timed.
   Task<> age(Env& env, Drive& drive, uint64_t bytes);
@@ -36,6 +39,8 @@ class Desktop {
   // Issues the same number of requests as an average desktop, each burst when the last has
   // finished.
   Task<> boot_closed_loop(const Stage& stage, Drive& drive);
+  // Issues each step of its recording a pause after the last was answered.
+  Task<> replay(const Stage& stage, Drive& drive, Plan::Replay replay);
   // May overlap a boot.
   Task<> take_snapshot(Env& env, DiskMaker& maker);
 
@@ -48,8 +53,11 @@ class Desktop {
 
  private:
   Task<> age_in_turn(Drive& drive, uint64_t& blocks_left);
-  Task<> perform(const Stage& stage, Drive& drive, Kind kind, Time due);
+  // Without a range, it makes one up as it starts.
+  Task<> perform(const Stage& stage, Drive& drive, Kind kind, Time due,
+                 std::optional<Range> given = {});
   Task<> write(Drive& drive, Range range);
+  Task<> trim(Drive& drive, Range range);
   Task<> verify_all(Env& env, Drive& drive, std::vector<Range> ranges, Ledger::Window window);
   Task<> verify_in_turn(Drive& drive, std::span<const Range>& left, const Ledger::Window& window);
   void verify(const Drive& drive, uint64_t offset, const Bytes& data, const Ledger::Window& window);
@@ -60,6 +68,7 @@ class Desktop {
   Arrivals arrivals_;
   Addresses addresses_;
   std::vector<Snapshot> snapshots_;
+  std::vector<Range> image_reads_;
   Tally tally_;
 };
 

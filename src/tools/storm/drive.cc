@@ -71,6 +71,14 @@ Task<> Drive::zero(Range range) {
   return persist<void>("zeroing", range, [range](Link& link) { return link.zero(range); });
 }
 
+Task<> Drive::trim(Range range) {
+  return persist<void>("trim", range, [range](Link& link) { return link.trim(range); });
+}
+
+Task<> Drive::flush() {
+  return persist<void>("flush", {}, [](Link& link) { return link.flush(); });
+}
+
 void Drive::drop(const std::shared_ptr<Link>& link) {
   if (!link || link != link_) return;
   std::exchange(link_, nullptr)->close();

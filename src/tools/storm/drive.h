@@ -22,6 +22,7 @@ class Drive {
   Drive(Env& env, Site& site, std::string name, std::string address);
 
   const std::string& name() const { return name_; }
+  bool trims_to_zeros() const { return site_.trims_to_zeros(); }
   uint64_t reconnections() const { return connections_ > 0 ? connections_ - 1 : 0; }
 
   // Waits for a connection.
@@ -29,6 +30,8 @@ class Drive {
   Task<Bytes> read(Range range);
   Task<> write(uint64_t offset, Bytes data);
   Task<> zero(Range range);
+  Task<> trim(Range range);
+  Task<> flush();
 
  private:
   struct Call {

@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "runtime/base/wording.h"
 
 namespace millpond::bench {
 namespace {
 
 constexpr size_t kJobsPerThread = 8;
-constexpr uint32_t kClonesReadBack = 8;
+constexpr uint32_t kClonesReadBack = 8;  // but one of a recorded image, which is large
 constexpr Duration kCommandPatience = 2min;
 
 Task<> run_shift(Env& env, const SiteFactory& sites, const Fleet::Shift& shift, size_t begin,
@@ -39,10 +41,23 @@ Task<> write_extent(Drive& drive, const Image& image, Range extent) {
   co_await drive.write(extent.offset, image.contents(extent));
 }
 
-Task<> write_image(Env& env, Drive& drive, const Image& image) {
+Task<> write_image(Env& env, Drive& drive, const Image& image, const std::vector<Range>& extents) {
   std::vector<Task<>> writes;
-  for (const Range extent : image.extents()) writes.push_back(write_extent(drive, image, extent));
-  return run_all(env, std::move(writes), 4);
+  writes.reserve(extents.size());
+  for (const Range extent : extents) writes.push_back(write_extent(drive, image, extent));
+  return run_all(env, std::move(writes), 4 * kMiB / extents.front().length);
+}
+
+uint64_t bytes_of_blocks_in(std::vector<Range> ranges) {
+  std::ranges::sort(ranges, {}, &Range::offset);
+  uint64_t bytes = 0;
+  uint64_t counted_to = 0;
+  for (const Range range : ranges) {
+    const uint64_t begin = std::max(counted_to, round_down(range.offset, kBlockBytes));
+    counted_to = std::max(counted_to, round_up(range.end(), kBlockBytes));
+    bytes += counted_to - begin;
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -73,36 +88,50 @@ Task<> Fleet::prepare() {
     co_await adopt(site_.given_disks());
   } else {
     design_images(options.image_size);
-    progress_(fmt::format("making {} images of {}, each with {} of data", plan_.images,
-                          human_size(options.image_size),
-                          human_size(images_[0].extents().size() * Image::kExtentBytes)));
-    co_await for_each(plan_.images, std::bind_front(&Fleet::make_image, this));
+    if (options.morning == 1) {
+      progress_(fmt::format("making {} images of {}, each with about {} of data", plan_.images,
+                            human_size(options.image_size), human_size(images_[0].data_bytes())));
+      co_await for_each(plan_.images, std::bind_front(&Fleet::make_image, this));
+    } else if (options.patched) {
+      progress_("patching the images");
+      co_await for_each(plan_.images, std::bind_front(&Fleet::patch_image, this));
+    }
     progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
     co_await clone_desktops();
     if (options.booted_before) {
       progress_("reading each image as a boot would");
-      co_await for_each(witnesses_.size(), [this](Env& env, Site& site, size_t image) {
-        return rehearse(env, site, witnesses_[image]);
-      });
+      co_await for_each(witnesses_.size(), std::bind_front(&Fleet::rehearse, this));
     }
   }
   if (options.aged_bytes > 0) {
     progress_(fmt::format("ageing each desktop by {}", human_size(options.aged_bytes)));
     co_await for_each(desktops_.size(), std::bind_front(&Fleet::age, this));
   }
+}
+
+Task<> Fleet::attach() {
   progress_("attaching the desktops");
   addresses_.resize(desktops_.size());
   std::vector<Task<>> hosts;
   hosts.reserve(plan_.busy_hosts);
-  for (size_t seat = 0; seat < plan_.busy_hosts; ++seat) hosts.push_back(attach(seat));
+  for (size_t seat = 0; seat < plan_.busy_hosts; ++seat) hosts.push_back(attach_host(seat));
   co_await run_all(env_, std::move(hosts), kJobsPerThread);
 }
 
 void Fleet::design_images(uint64_t size) {
   if (size < Image::kExtentBytes) throw Error(Code::kInvalid, "a disk must have 1 MiB at least");
-  for (uint32_t image = 0; image < plan_.images; ++image) {
-    images_.emplace_back(derive(derive(plan_.seed, 2), image), round_down(size, kBlockBytes),
-                         image_data_bytes(plan_.options), plan_.options.mix());
+  const Options& options = plan_.options;
+  if (options.recorded() && size < kRecordedDiskBytes) {
+    throw Error(Code::kInvalid, "the recordings need disks of {}, not {}",
+                human_size(kRecordedDiskBytes), human_size(size));
+  }
+  size = round_down(size, kBlockBytes);
+  for (uint32_t i = 0; i < plan_.images; ++i) {
+    const uint64_t seed = derive(derive(plan_.seed, 2), i);
+    const Image image = options.recorded()
+                            ? Image(seed, size, system_of(i), longest_replay(options))
+                            : Image(seed, size, image_data_bytes(options), options.mix());
+    images_.push_back(options.patched ? image.patched() : image);
   }
 }
 
@@ -115,8 +144,7 @@ Task<> Fleet::adopt(Site::Names disks) {
   design_images(size);
   for (size_t i = 0; i < disks.size(); ++i) {
     const Plan::Seat& seat = plan_.seats[i];
-    desktops_.emplace_back(disks[i], images_[seat.image], seat.seed, seat.activity,
-                           plan_.options.mix());
+    desktops_.emplace_back(disks[i], images_[seat.image], seat, plan_.options.mix());
   }
   progress_(fmt::format("writing an image to each of {} disks", disks.size()));
   co_await for_each(disks.size(), std::bind_front(&Fleet::overwrite, this));
@@ -129,24 +157,34 @@ Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
   for (uint64_t at = 0; at < image.size(); at += kGiB) {
     co_await drive.zero({at, static_cast<uint32_t>(std::min(kGiB, image.size() - at))});
   }
-  co_await write_image(env, drive, image);
+  co_await write_image(env, drive, image, image.extents());
 }
 
 Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
   if (!plan_.makes(image)) co_return;
+  co_await site.maker()->create(plan_.image_name(image), images_[image].size());
+  co_await publish(env, site, image, images_[image].extents());
+}
+
+// Writes those extents to the image's disk, and takes the golden snapshot.
+Task<> Fleet::publish(Env& env, Site& site, uint32_t image, std::vector<Range> extents) {
   const std::string name = plan_.image_name(image);
-  co_await site.maker()->create(name, images_[image].size());
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
-    co_await write_image(env, drive, images_[image]);
+    co_await write_image(env, drive, images_[image], extents);
   }
   co_await site.detach({name});
   co_await site.maker()->snapshot(plan_.golden_snapshot(image));
 }
 
-// `witness` stands for an image. The clone is made for this alone.
-Task<> Fleet::rehearse(Env& env, Site& site, Desktop& witness) {
-  const std::string stem = witness.name().substr(0, witness.name().find('@')) + "-rehearsal";
+Task<> Fleet::patch_image(Env& env, Site& site, uint32_t image) {
+  if (plan_.makes(image)) co_await publish(env, site, image, images_[image].patched_extents());
+}
+
+// So far the witnesses are this shard's images. The clone is made for this alone.
+Task<> Fleet::rehearse(Env& env, Site& site, size_t image) {
+  Desktop& witness = witnesses_[image];
+  const std::string stem = fmt::format("{}rehearsal{}", plan_.prefix(), image);
   const std::string name = (co_await site.maker()->clone(witness.name(), stem, 1)).at(0);
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
@@ -165,8 +203,8 @@ Task<> Fleet::clone_desktops() {
   }
   const auto names = co_await gather(env_, std::move(cloning), kJobsPerThread);
   for (const Plan::Seat& seat : plan_.seats) {
-    desktops_.emplace_back(names[seat.image].at(--counts[seat.image]), images_[seat.image],
-                           seat.seed, seat.activity, plan_.options.mix());
+    desktops_.emplace_back(names[seat.image].at(--counts[seat.image]), images_[seat.image], seat,
+                           plan_.options.mix());
   }
 }
 
@@ -179,8 +217,15 @@ Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
     const bool another_shard_is_at_it = !names && names.error().code() == Code::kNotFound &&
                                         !plan_.makes(image) &&
                                         env_.unix_seconds() < plan_.options.start_at;
-    if (!another_shard_is_at_it) co_return unwrap(std::move(names));
-    co_await env_.sleep(500ms);
+    if (another_shard_is_at_it) {
+      co_await env_.sleep(500ms);
+    } else if (!names && names.error().code() == Code::kNotFound && plan_.options.morning > 1) {
+      throw Error(Code::kNotFound,
+                  "{}: run the first morning with the same options and --keep-images",
+                  names.error().what());
+    } else {
+      co_return unwrap(std::move(names));
+    }
   }
 }
 
@@ -199,7 +244,7 @@ Task<> Fleet::age(Env& env, Site& site, size_t seat) {
 }
 
 // Attaches all the desktops of the host of `first_seat`.
-Task<> Fleet::attach(size_t first_seat) {
+Task<> Fleet::attach_host(size_t first_seat) {
   Site::Names names;
   for (size_t seat = first_seat; seat < desktops_.size(); seat += plan_.busy_hosts) {
     names.push_back(desktops_[seat].name());
@@ -216,13 +261,14 @@ Task<Duration> Fleet::stamp_clones() {
   const Site::Names names = co_await site_.maker()->clone(plan_.golden_snapshot(image),
                                                           plan_.prefix() + "clone", plan_.clones);
   const Duration took = env_.now() - began;
-  const size_t step = ceil_div(names.size(), kClonesReadBack);
+  const size_t step =
+      plan_.options.recorded() ? names.size() : ceil_div(names.size(), kClonesReadBack);
   for (size_t i = 0; i < names.size(); i += step) add_witness(names[names.size() - 1 - i], image);
   co_return took;
 }
 
 void Fleet::add_witness(std::string name, uint32_t image) {
-  witnesses_.emplace_back(std::move(name), images_[image], 0, 1, kSyntheticMix);
+  witnesses_.emplace_back(std::move(name), images_[image], Plan::Seat{}, kSyntheticMix);
 }
 
 Task<> Fleet::detach() {
@@ -242,7 +288,9 @@ Task<> Fleet::read_back() {
     return read_back_desktop(env, site, seat, host_after(seat));
   });
   co_await for_each(witnesses_.size(), [&](Env& env, Site& site, size_t i) {
-    return read_back_witness(env, site, witnesses_[i], host_after(i));
+    // Whole images would warm the desktops' hosts for the next morning.
+    return read_back_witness(env, site, witnesses_[i],
+                             plan_.options.keep_images ? plan_.image_host() : host_after(i));
   });
 }
 
@@ -268,6 +316,26 @@ Task<> Fleet::read_back_witness(Env& env, Site& site, Desktop& witness, std::str
   Drive drive(env, site, witness.name(),
               co_await attach_one(env, site, witness.name(), std::move(host)));
   co_await witness.read_image(env, drive);
+}
+
+uint64_t Fleet::needed_image_bytes() const {
+  std::map<std::pair<size_t, uint32_t>, std::vector<Range>> reads;  // by host and image
+  for (size_t seat = 0; seat < desktops_.size(); ++seat) {
+    std::vector<Range>& all = reads[{seat % plan_.busy_hosts, plan_.seats[seat].image}];
+    const std::vector<Range>& own = desktops_[seat].image_reads();
+    all.insert(all.end(), own.begin(), own.end());
+  }
+  uint64_t bytes = 0;
+  for (auto& [place, ranges] : reads) bytes += bytes_of_blocks_in(std::move(ranges));
+  return bytes;
+}
+
+Task<> Fleet::remove() {
+  DiskMaker& maker = *site_.maker();
+  if (!plan_.options.keep_images) co_return co_await maker.remove_all(plan_.prefix());
+  for (const char* kind : {"desk", "clone", "rehearsal"}) {
+    co_await maker.remove_all(plan_.prefix() + kind);
+  }
 }
 
 Tally Fleet::tally() const {

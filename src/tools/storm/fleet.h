@@ -19,8 +19,9 @@ class Fleet {
   Fleet(Env& env, Site& site, const SiteFactory& sites, const Plan& plan, const Progress& progress)
       : env_(env), site_(site), sites_(sites), plan_(plan), progress_(progress) {}
 
-  // Leaves each desktop attached to its host.
   Task<> prepare();
+  // Each desktop to its host.
+  Task<> attach();
   // By seat.
   std::deque<Desktop>& desktops() { return desktops_; }
   const std::string& address_of(size_t seat) const { return addresses_[seat]; }
@@ -33,6 +34,11 @@ class Fleet {
   Task<> read_back();
   // Of the desktops, and of all else that was read back.
   Tally tally() const;
+  // The least that cold hosts could have fetched: each block of an image once for each that read
+  // it.
+  uint64_t needed_image_bytes() const;
+  // All that the storm has made, or all but the images.
+  Task<> remove();
 
   // Divides `count` items among the plan's threads.
   Task<> in_threads(size_t count, Shift shift);
@@ -45,11 +51,13 @@ class Fleet {
   Task<> adopt(Site::Names disks);
   Task<> overwrite(Env& env, Site& site, size_t seat);
   Task<> make_image(Env& env, Site& site, uint32_t image);
-  Task<> rehearse(Env& env, Site& site, Desktop& witness);
+  Task<> patch_image(Env& env, Site& site, uint32_t image);
+  Task<> publish(Env& env, Site& site, uint32_t image, std::vector<Range> extents);
+  Task<> rehearse(Env& env, Site& site, size_t image);
   Task<> clone_desktops();
   Task<Site::Names> clone_image(uint32_t image, uint32_t count);
   Task<> age(Env& env, Site& site, size_t seat);
-  Task<> attach(size_t first_seat);
+  Task<> attach_host(size_t first_seat);
 
   Task<> read_back_desktop(Env& env, Site& site, size_t seat, std::string host);
   Task<> read_back_witness(Env& env, Site& site, Desktop& witness, std::string host);

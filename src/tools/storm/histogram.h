@@ -14,14 +14,17 @@ void from_json(const nlohmann::ordered_json& json, Histogram& histogram);
 
 namespace millpond::bench {
 
-// The two kinds of request, side by side.
+// The kinds of request, side by side.
 struct Latencies {
   Histogram writes;
   Histogram reads;
+  Histogram others;  // flushes and trims
 
+  uint64_t count() const { return writes.count() + reads.count() + others.count(); }
   Latencies& operator+=(const Latencies& other) {
     writes += other.writes;
     reads += other.reads;
+    others += other.others;
     return *this;
   }
 };

@@ -7,6 +7,7 @@ namespace {
 
 // A boot reads a file in up to this many neighbouring requests, and then goes elsewhere.
 constexpr uint64_t kMaxReadsOfFile = 8;
+constexpr size_t kPatchEvery = 10;
 
 }  // namespace
 
@@ -14,14 +15,21 @@ Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix)
     : seed_(seed), size_(size) {
   const uint64_t count = std::min(ceil_div(data_bytes, kExtentBytes), size / kExtentBytes);
   CHECK(count > 0);
-  stride_ = round_down(size / count, kBlockBytes);
+  const uint64_t stride = round_down(size / count, kBlockBytes);
   Dice dice(derive(seed, 1));
   for (uint64_t i = 0; i < count; ++i) {
-    const uint64_t slack = dice.below(stride_ - kExtentBytes + 1);
-    extents_.push_back({i * stride_ + round_down(slack, kBlockBytes), kExtentBytes});
+    const uint64_t slack = dice.below(stride - kExtentBytes + 1);
+    extents_.push_back({i * stride + round_down(slack, kBlockBytes), kExtentBytes});
   }
   plan_boot(mix.read_sizes, dice);
 }
+
+Image::Image(uint64_t seed, uint64_t size, const System& system, Duration time)
+    : seed_(seed),
+      size_(size),
+      texture_(Texture::kImage),
+      extents_(extents_read(system, time)),
+      boot_reads_(reads_of_image(system.for_tuning.front(), time)) {}
 
 void Image::plan_boot(const Sizes& sizes, Dice& dice) {
   std::vector<std::vector<Range>> files(1);
@@ -43,13 +51,31 @@ void Image::plan_boot(const Sizes& sizes, Dice& dice) {
   for (const auto& file : files) boot_reads_.insert(boot_reads_.end(), file.begin(), file.end());
 }
 
-bool Image::matches(uint64_t offset, ByteSpan sector) const {
-  const uint64_t stretch = offset / stride_;
-  if (stretch < extents_.size() && extents_[stretch].contains(offset)) {
-    return matches_pattern(seed_, offset, sector);
+Image Image::patched() const {
+  Image image = *this;
+  image.patched_ = true;
+  return image;
+}
+
+bool Image::is_patched(size_t extent) const { return patched_ && extent % kPatchEvery == 0; }
+
+std::vector<Range> Image::patched_extents() const {
+  std::vector<Range> patch;
+  for (size_t i = 0; i < extents_.size(); ++i) {
+    if (is_patched(i)) patch.push_back(extents_[i]);
   }
-  static constexpr std::array<uint8_t, kSectorBytes> kHole{};
-  return std::memcmp(sector.data(), kHole.data(), kHole.size()) == 0;
+  return patch;
+}
+
+std::optional<Author> Image::author_at(uint64_t offset) const {
+  const auto extent = std::ranges::upper_bound(extents_, offset, {}, &Range::end);
+  if (extent == extents_.end() || !extent->contains(offset)) return std::nullopt;
+  return Author{is_patched(extent - extents_.begin()) ? derive(seed_, 2) : seed_, texture_};
+}
+
+bool Image::matches(uint64_t offset, ByteSpan sectors) const {
+  const std::optional<Author> author = author_at(offset);
+  return author ? matches_pattern(*author, offset, sectors) : holds_zeros(sectors);
 }
 
 }  // namespace millpond::bench

@@ -27,15 +27,20 @@ class Ledger {
     Version issued_at_close = 0;
   };
 
+  // What a change leaves. After a trim, some storage may still hold what was there.
+  enum class Effect : uint8_t { kData, kZeros, kZerosOrNone };
+
   Ledger(const Image& image, uint64_t seed) : image_(image), seed_(seed) {}
 
   const Image& image() const { return image_; }
   const std::vector<Range>& writes() const { return writes_; }
   bool being_written(Range range) const;
+  // Whether a read there is of the image's data.
+  bool shows_image(uint64_t offset) const;
   // Every block that a write has touched, in order.
   std::vector<Range> written_blocks() const;
 
-  Version issue(Range range);
+  Version issue(Range range, Effect effect = Effect::kData);
   Bytes contents(Version version) const;
   void acknowledge(Version version);
 
@@ -48,13 +53,16 @@ class Ledger {
  private:
   using History = std::span<const Version>;
 
+  Author author_of(Version version) const;
+  bool shows(Version version, uint64_t offset, ByteSpan sector) const;
   History history_of(uint64_t block) const;
   bool permitted(uint64_t offset, ByteSpan sector, History history, const Window& window) const;
   std::string identify(uint64_t offset, ByteSpan sector, const Window& window) const;
 
   const Image& image_;
   uint64_t seed_;
-  std::vector<Range> writes_;  // by version
+  std::vector<Range> writes_;    // by version
+  std::vector<Effect> effects_;  // by version
   absl::InlinedVector<Version, 4> in_flight_;
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Version, 4>> histories_;  // by block
 };

@@ -25,21 +25,50 @@ uint64_t resident_bytes_of(pid_t pid) {
   return resident * sysconf(_SC_PAGESIZE);
 }
 
+// Since the process started. Nothing once it has ended.
+std::optional<Usage> usage_of(pid_t pid) {
+  const std::optional<double> cpu_seconds = cpu_seconds_of(pid);
+  if (!cpu_seconds) return std::nullopt;
+  Usage usage{.cpu_seconds = *cpu_seconds, .peak_memory_bytes = resident_bytes_of(pid)};
+  std::ifstream counters(fmt::format("/proc/{}/io", pid));
+  std::string name;
+  for (uint64_t value = 0; counters >> name >> value;) {
+    if (name == "read_bytes:") usage.device_read_bytes = value;
+    if (name == "write_bytes:") usage.device_written_bytes = value;
+  }
+  return usage;
+}
+
 // A counter that has fallen belongs to a node that has restarted.
 uint64_t growth(uint64_t before, uint64_t now) { return now >= before ? now - before : now; }
 
 }  // namespace
 
+void Meter::sample_sockets(const std::vector<Watched>& processes) {
+  std::vector<pid_t> pids;
+  pids.reserve(processes.size());
+  for (const Watched& process : processes) pids.push_back(process.pid);
+  sockets_.sample(pids);
+}
+
 void Meter::sample_processes(const std::vector<Watched>& processes) {
   static const std::string machine = config::machine_name();
+  sample_sockets(processes);
   for (const auto& [role, pid] : processes) {
-    const std::optional<double> cpu_seconds = cpu_seconds_of(pid);
-    if (!cpu_seconds) continue;
-    if (!begun_) cpu_seconds_before_[pid] = *cpu_seconds;
+    const std::optional<Usage> now = usage_of(pid);
+    if (!now) continue;
+    if (!begun_) before_[pid] = *now;
+    const Usage& before = before_[pid];
     Usage& usage = usage_[fmt::format("{}/{}", machine, pid)];
     usage.role = role;
-    usage.cpu_seconds = *cpu_seconds - cpu_seconds_before_[pid];
-    usage.peak_memory_bytes = std::max(usage.peak_memory_bytes, resident_bytes_of(pid));
+    usage.cpu_seconds = now->cpu_seconds - before.cpu_seconds;
+    usage.peak_memory_bytes = std::max(usage.peak_memory_bytes, now->peak_memory_bytes);
+    // A process that has ended and not been reaped has a clock, but no counters.
+    if (now->peak_memory_bytes == 0) continue;
+    usage.device_read_bytes = now->device_read_bytes - before.device_read_bytes;
+    usage.device_written_bytes = now->device_written_bytes - before.device_written_bytes;
+    usage.sent_bytes = sockets_.of(pid).sent_bytes;
+    usage.received_bytes = sockets_.of(pid).received_bytes;
   }
   begun_ = true;
 }

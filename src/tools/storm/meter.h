@@ -4,12 +4,15 @@
 
 #include "tools/storm/report.h"
 #include "tools/storm/site.h"
+#include "tools/storm/sockets.h"
 
 namespace millpond::bench {
 
 // The first sample of each kind is the zero from which the rest count.
 class Meter {
  public:
+  void sample_sockets(const std::vector<Watched>& processes);
+  // And their sockets.
   void sample_processes(const std::vector<Watched>& processes);
   void sample_devices(const std::vector<NodeCounters>& nodes);
 
@@ -18,7 +21,8 @@ class Meter {
 
  private:
   bool begun_ = false;
-  std::map<pid_t, double> cpu_seconds_before_;
+  SocketMeter sockets_;
+  std::map<pid_t, Usage> before_;
   std::map<std::string, Usage> usage_;
   std::map<std::string, NodeCounters> last_seen_;
   DeviceWrites written_;

@@ -57,7 +57,8 @@ class NbdLink final : public Link {
     }
     size_ = nbd_get_size(handle_.get());
     durable_ = nbd_can_fua(handle_.get()) == 1 ? LIBNBD_CMD_FLAG_FUA : 0;
-    must_flush_ = durable_ == 0 && nbd_can_flush(handle_.get()) == 1;
+    can_flush_ = nbd_can_flush(handle_.get()) == 1;
+    can_trim_ = nbd_can_trim(handle_.get()) == 1;
     pump_.spawn(pump());
   }
 
@@ -84,6 +85,21 @@ class NbdLink final : public Link {
     });
   }
 
+  // A guest asks for neither of these unless its disk offers it.
+  Task<> trim(Range range) override {
+    if (!can_trim_) co_return;
+    co_await change({}, [&](nbd_completion_callback callback) {
+      return nbd_aio_trim(handle_.get(), range.length, range.offset, callback, durable_);
+    });
+  }
+
+  Task<> flush() override {
+    if (!can_flush_) co_return;
+    co_await submit({}, [&](nbd_completion_callback callback) {
+      return nbd_aio_flush(handle_.get(), callback, 0);
+    });
+  }
+
   void close() override {
     pump_.cancel();
     handle_.reset();
@@ -92,14 +108,12 @@ class NbdLink final : public Link {
  private:
   Task<> change(Bytes buffer, const auto& issue) {
     Task<> done = submit(std::move(buffer), issue);
-    return must_flush_ ? flush_after(std::move(done)) : std::move(done);
+    return durable_ == 0 ? flush_after(std::move(done)) : std::move(done);
   }
 
   Task<> flush_after(Task<> change) {
     co_await change;
-    co_await submit({}, [&](nbd_completion_callback callback) {
-      return nbd_aio_flush(handle_.get(), callback, 0);
-    });
+    co_await flush();
   }
 
   Task<> submit(Bytes buffer, const auto& issue) {
@@ -150,7 +164,8 @@ class NbdLink final : public Link {
   std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_create(), nbd_close};
   uint64_t size_ = 0;
   uint32_t durable_ = 0;  // the flags that make a write so
-  bool must_flush_ = false;
+  bool can_flush_ = false;
+  bool can_trim_ = false;
   int awaited_ = 0;
   TaskGroup pump_;
 };

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint32_t kMaxDefaultDesktops = 600;
 constexpr uint32_t kSiteImages = 30;
+constexpr uint32_t kRecordedImages = 6;
+// A real boot reads as many bytes as this many synthetic ones, and more.
+constexpr uint32_t kRecordedWeight = 5;
 constexpr uint64_t kCopies = 2;
 constexpr uint64_t kLogWraps = 4;
 
@@ -21,14 +24,16 @@ uint32_t usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-uint32_t default_desktops(uint32_t cores) {
+uint32_t default_desktops(uint32_t cores, Workload workload) {
   // Two cores go to etcd, the manager and the nodes before the first desktop boots.
   const uint64_t desktops = round_down(uint64_t{20} * (std::max(cores, 2U) - 2), kDesktopsPerHost);
-  return std::clamp<uint64_t>(desktops, kDesktopsPerHost, kMaxDefaultDesktops);
+  const uint32_t synthetic = std::clamp<uint64_t>(desktops, kDesktopsPerHost, kMaxDefaultDesktops);
+  return workload == Workload::kRecorded ? synthetic / kRecordedWeight : synthetic;
 }
 
 ClusterSize cluster_for(const Options& options) {
-  const uint32_t desktops = options.desktops.value_or(default_desktops(usable_cores()));
+  const uint32_t desktops =
+      options.desktops.value_or(default_desktops(usable_cores(), options.workload));
   const auto written = static_cast<uint64_t>(desktops * options.seconds * kWritesPerSecond *
                                              mean_bytes(kWriteSizes));
   const uint64_t stored = written + desktops * options.aged_bytes +
@@ -43,15 +48,21 @@ ClusterSize cluster_for(const Options& options) {
 }
 
 uint32_t image_count(const Options& options, uint32_t desktops) {
-  return options.images.value_or(std::clamp(desktops / 20, std::min(desktops, 2U), kSiteImages));
+  const uint32_t most = options.recorded() ? kRecordedImages : kSiteImages;
+  return options.images.value_or(std::clamp(desktops / 20, std::min(desktops, 2U), most));
 }
 
 uint64_t image_data_bytes(const Options& options) {
+  if (options.recorded()) return kGiB;  // about
   // Enough that the busiest desktop does not come round to the start of its boot.
   const Mix& mix = options.mix();
   const double read =
       options.seconds * mix.reads_per_second * activity_at(1) * mean_bytes(mix.read_sizes);
   return std::clamp(static_cast<uint64_t>(read), 4 * kMiB, kGiB);
+}
+
+Duration longest_replay(const Options& options) {
+  return from_seconds(options.seconds * options.speed * (1 + kSpeedSpread));
 }
 
 }  // namespace millpond::bench

@@ -11,10 +11,12 @@
 
 namespace millpond::bench {
 
-enum class Workload : uint8_t { kSynthetic, kUnordered };
-inline constexpr std::array<std::string_view, 2> kWorkloadNames{"synthetic", "unordered"};
+enum class Workload : uint8_t { kSynthetic, kUnordered, kRecorded };
+inline constexpr std::array<std::string_view, 3> kWorkloadNames{"synthetic", "unordered",
+                                                                "recorded"};
 
 struct Options {
+  bool recorded() const { return workload == Workload::kRecorded; }
   const Mix& mix() const {
     return workload == Workload::kUnordered ? kUnorderedMix : kSyntheticMix;
   }
@@ -25,6 +27,13 @@ struct Options {
   bool closed_loop = false;
   bool booted_before = false;
   std::optional<uint64_t> seed;
+
+  double speed = 4;       // of the average desktop, as a multiple of its recording's
+  bool held_out = false;  // which recordings
+
+  uint32_t morning = 1;  // a later one boots other desktops from the images that the first kept
+  bool patched = false;
+  bool keep_images = false;
 
   std::optional<uint32_t> images;
   uint64_t image_size = 40 * kGiB;
@@ -47,7 +56,7 @@ struct Options {
 // The cores that this process may use.
 uint32_t usable_cores();
 // A storm that a machine of that size carries, cluster and all.
-uint32_t default_desktops(uint32_t cores);
+uint32_t default_desktops(uint32_t cores, Workload workload = Workload::kSynthetic);
 
 // The cluster on one machine for a storm: 30 desktops a host, a spare host to write the images so
 // that the others stay cold, and logs that wrap several times.
@@ -62,5 +71,10 @@ ClusterSize cluster_for(const Options& options);
 // The defaults that follow from the number of desktops and from the storm's length.
 uint32_t image_count(const Options& options, uint32_t desktops);
 uint64_t image_data_bytes(const Options& options);
+
+// Recorded desktops are this much faster or slower than the average, at most.
+inline constexpr double kSpeedSpread = 0.25;
+// As much of a recording as the fastest desktop can replay.
+Duration longest_replay(const Options& options);
 
 }  // namespace millpond::bench

@@ -47,9 +47,19 @@ class Dice {
   uint64_t thrown_ = 0;
 };
 
+// How data compresses: not at all, or under LZ4 as a recorded image and its guests' writes did.
+enum class Texture : uint8_t { kNoise, kImage, kWrites };
+
+struct Author {
+  uint64_t seed = 0;
+  Texture texture = Texture::kNoise;
+};
+
 // Every word of a sector depends on `author` and on the sector's place, so data that is stale,
-// torn, misplaced or another disk's never matches, and none of it compresses or deduplicates.
-Bytes make_pattern(uint64_t author, Range range);
-bool matches_pattern(uint64_t author, uint64_t offset, ByteSpan sector);
+// torn, misplaced or another disk's never matches, and none of it deduplicates. The exception is
+// the blocks of zeros among Texture::kWrites.
+Bytes make_pattern(Author author, Range range);
+bool matches_pattern(Author author, uint64_t offset, ByteSpan sectors);
+bool holds_zeros(ByteSpan data);
 
 }  // namespace millpond::bench

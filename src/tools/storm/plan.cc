@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "tools/storm/workload.h"
 
@@ -11,12 +12,23 @@ namespace {
 constexpr uint32_t kSiteClones = 2000;
 constexpr uint32_t kMaxDefaultSnapshots = 200;
 constexpr size_t kDesktopsPerThread = 100;
+constexpr size_t kReplaysPerThread = 30;
+constexpr double kStartsWithin = 1.0 / 3;  // of a recorded storm
 
 }  // namespace
 
 Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, size_t given_disks)
     : options(chosen), seed(storm_seed), hosts(std::move(reachable)) {
   const uint32_t desktops = count_desktops(given_disks);
+  if (options.morning > 1 && (!options.seed || given_disks != 0)) {
+    throw Error(Code::kInvalid, "a later --morning needs the first one's cluster and --seed");
+  }
+  if (options.patched && options.morning == 1) {
+    throw Error(Code::kInvalid, "--patched needs a later --morning");
+  }
+  if (options.held_out && !options.recorded()) {
+    throw Error(Code::kInvalid, "--held-out needs --workload recorded");
+  }
   images = image_count(options, desktops);
   seat_desktops(desktops);
   if (seats.empty()) throw Error(Code::kInvalid, "there are more shards than desktops");
@@ -29,8 +41,9 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
     snapshots = share_of(options.snapshots.value_or(kMaxDefaultSnapshots));
     snapshots = std::min<size_t>(snapshots, seats.size());
   }
+  const size_t per_thread = options.recorded() ? kReplaysPerThread : kDesktopsPerThread;
   threads = options.threads.value_or(
-      std::min<size_t>(ceil_div(seats.size(), kDesktopsPerThread), ceil_div(usable_cores(), 2)));
+      std::min<size_t>(ceil_div(seats.size(), per_thread), ceil_div(usable_cores(), 2)));
 }
 
 std::string Plan::prefix_of(uint32_t shard) const {
@@ -41,6 +54,35 @@ std::string Plan::image_name(uint32_t image) const {
   return fmt::format("{}image{}", prefix_of(image % options.shards), image);
 }
 
+std::string Plan::golden_snapshot(uint32_t image) const {
+  if (!options.patched) return unpatched_snapshot(image);
+  return fmt::format("{}-patched{}", unpatched_snapshot(image), options.morning);
+}
+
+std::string Plan::unpatched_snapshot(uint32_t image) const {
+  if (!options.keep_images && options.morning == 1) return image_name(image) + "@gold";
+  // Other options design other images, and to take these for them would look like wrong bytes.
+  uint64_t design = derive(std::to_underlying(options.workload), options.image_size);
+  design = derive(derive(design, longest_replay(options) / 1ms), image_data_bytes(options));
+  return fmt::format("{}@gold-{:08x}", image_name(image), static_cast<uint32_t>(design));
+}
+
+Plan::Replay Plan::replay_of(const Seat& seat) const {
+  Dice dice(derive(seat.seed, 3));
+  const System& system = system_of(seat.image);
+  const std::vector<Recording>& choice = options.held_out ? system.held_out : system.for_tuning;
+  const Recording& recording = choice[dice.below(choice.size())];
+  const double start = options.seconds * kStartsWithin * dice.fraction();
+  const double speed = options.speed * (1 + kSpeedSpread * (2 * dice.fraction() - 1));
+  Replay replay{.steps = recording.first(from_seconds((options.seconds - start) * speed)),
+                .steps_to_desktop = recording.steps_to_desktop};
+  if (!options.closed_loop) {
+    replay.start = from_seconds(start);
+    replay.pause_factor = 1 / speed;
+  }
+  return replay;
+}
+
 uint32_t Plan::share_of(uint32_t total) const {
   return (total + options.shards - 1 - options.shard) / options.shards;
 }
@@ -49,14 +91,14 @@ uint32_t Plan::count_desktops(size_t given_disks) const {
   if (options.desktops) return *options.desktops;
   if (options.shards > 1) throw Error(Code::kInvalid, "--shard needs --desktops, for all shards");
   if (given_disks != 0) return given_disks;
-  const uint32_t for_machine = default_desktops(usable_cores());
+  const uint32_t for_machine = default_desktops(usable_cores(), options.workload);
   if (hosts.empty()) return for_machine;
   return std::min<size_t>(for_machine, std::max<size_t>(hosts.size() - 1, 1) * kDesktopsPerHost);
 }
 
 // Images and busy desktops fall on hosts by chance, as on a site that does not plan for a storm.
 void Plan::seat_desktops(uint32_t desktops) {
-  Dice dice(derive(seed, 1));
+  Dice dice(options.morning == 1 ? derive(seed, 1) : derive(derive(seed, 1), options.morning));
   std::vector<uint32_t> ranks(desktops);
   std::iota(ranks.begin(), ranks.end(), 0);
   std::ranges::shuffle(ranks, dice);

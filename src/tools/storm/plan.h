@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tools/storm/options.h"
+#include "tools/storm/recording.h"
 #include "tools/storm/site.h"
 
 namespace millpond::bench {
@@ -14,14 +15,26 @@ struct Plan {
     double activity = 1;
   };
 
+  // One desktop's part in a recorded storm. It never depends on how fast the storage is.
+  struct Replay {
+    std::span<const Recording::Step> steps;
+    size_t steps_to_desktop = 0;
+    Duration start{};
+    double pause_factor = 0;
+  };
+
   // Throws kInvalid if the options do not fit the site.
   Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, size_t given_disks);
 
   // Begins the name of every disk that the shard makes.
   std::string prefix() const { return prefix_of(options.shard); }
   std::string image_name(uint32_t image) const;
-  std::string golden_snapshot(uint32_t image) const { return image_name(image) + "@gold"; }
+  // The one that this morning's desktops are cloned from.
+  std::string golden_snapshot(uint32_t image) const;
+  std::string unpatched_snapshot(uint32_t image) const;
   bool makes(uint32_t image) const { return image % options.shards == options.shard; }
+
+  Replay replay_of(const Seat& seat) const;
 
   // Where the desktop in that seat boots.
   std::string host_of(size_t seat) const { return host_at(seat % busy_hosts); }

@@ -33,9 +33,12 @@ Tally& Tally::operator+=(const Tally& other) {
   latencies += other.latencies;
   written_bytes += other.written_bytes;
   read_bytes += other.read_bytes;
+  image_read_bytes += other.image_read_bytes;
   never_issued += other.never_issued;
   lag += other.lag;
   time_to_desktop += other.time_to_desktop;
+  wait_to_desktop += other.wait_to_desktop;
+  wait += other.wait;
   snapshots += other.snapshots;
   reconnections += other.reconnections;
   read_back_bytes += other.read_back_bytes;
@@ -54,6 +57,7 @@ Report& Report::operator+=(const Report& shard) {
   warm_hosts += shard.warm_hosts;
   seconds = std::max(seconds, shard.seconds);
   tally += shard.tally;
+  needed_image_bytes += shard.needed_image_bytes;
   undisturbed += shard.undisturbed;
   if (shard.worst_disk.p99_ms > worst_disk.p99_ms) worst_disk = shard.worst_disk;
   timeline.resize(std::max(timeline.size(), shard.timeline.size()));
@@ -73,9 +77,12 @@ std::map<std::string, RoleUsage> usage_by_role(const Report& report) {
     RoleUsage& role = roles[usage.role];
     ++role.processes;
     role.cores += ratio(usage.cpu_seconds, report.seconds);
-    role.cpu_us_per_request +=
-        ratio(usage.cpu_seconds * 1e6, done.writes.count() + done.reads.count());
+    role.cpu_us_per_request += ratio(usage.cpu_seconds * 1e6, done.count());
     role.peak_memory_bytes += usage.peak_memory_bytes;
+    role.sent_bytes += usage.sent_bytes;
+    role.received_bytes += usage.received_bytes;
+    role.device_read_bytes += usage.device_read_bytes;
+    role.device_written_bytes += usage.device_written_bytes;
   }
   return roles;
 }
@@ -89,6 +96,26 @@ Summary::Summary(const Report& report) {
       in_ms(std::max(report.tally.latencies.writes.max(), report.tally.latencies.reads.max()));
   write_amplification = ratio(devices.log_bytes + devices.pool_bytes, report.tally.written_bytes);
   log_wraps = ratio(devices.log_bytes, devices.log_capacity_bytes);
+
+  std::map<std::string, RoleUsage> roles = usage_by_role(report);
+  const RoleUsage hosts = roles[roles.contains("host") ? "host" : "client"];
+  RoleUsage stores;
+  for (const auto& [name, role] : roles) {
+    if (name == "host" || name == "client" || name == "etcd") continue;
+    stores.received_bytes += role.received_bytes;
+    stores.device_read_bytes += role.device_read_bytes;
+    stores.device_written_bytes += role.device_written_bytes;
+  }
+  const Tally& tally = report.tally;
+  fetched_bytes = hosts.received_bytes;
+  fetched_share = ratio(fetched_bytes, tally.image_read_bytes);
+  fetched_per_needed = ratio(fetched_bytes, report.needed_image_bytes);
+  sent_per_written = ratio(hosts.sent_bytes, tally.written_bytes);
+  // The stores may be on other machines, and may also send to each other.
+  network_per_guest_byte = ratio(fetched_bytes + std::max(hosts.sent_bytes, stores.received_bytes),
+                                 tally.read_bytes + tally.written_bytes);
+  device_writes_per_written = ratio(stores.device_written_bytes, tally.written_bytes);
+  device_reads_per_read = ratio(stores.device_read_bytes, tally.read_bytes);
 }
 
 }  // namespace millpond::bench

@@ -23,9 +23,12 @@ struct Tally {
   Latencies latencies;
   uint64_t written_bytes = 0;
   uint64_t read_bytes = 0;
+  uint64_t image_read_bytes = 0;  // the part of those that was the image's data
   uint64_t never_issued = 0;
   Histogram lag;  // how late the storm itself issued a request for which the disk had room
   Histogram time_to_desktop;
+  Histogram wait_to_desktop;  // the part of that with a request in flight
+  Histogram wait;             // the same, over a whole replay
   Histogram snapshots;
   uint64_t reconnections = 0;
   uint64_t read_back_bytes = 0;
@@ -46,6 +49,10 @@ struct Usage {
   std::string role;
   double cpu_seconds = 0;
   uint64_t peak_memory_bytes = 0;
+  uint64_t sent_bytes = 0;  // these two over TCP, and from before the desktops were attached
+  uint64_t received_bytes = 0;
+  uint64_t device_read_bytes = 0;
+  uint64_t device_written_bytes = 0;
 };
 
 // What all the nodes wrote, from the start until everything was destaged.
@@ -60,6 +67,9 @@ struct Report {
   std::string workload;
   bool closed_loop = false;
   bool booted_before = false;
+  bool held_out = false;
+  uint32_t morning = 1;
+  bool patched = false;
   uint64_t aged_bytes = 0;
   uint64_t images = 0;
   uint64_t desktops = 0;
@@ -68,7 +78,8 @@ struct Report {
   double seconds = 0;       // from the start to the last answer
 
   Tally tally;
-  Latencies undisturbed;  // of the desktops that kept their connection
+  uint64_t needed_image_bytes = 0;  // each block of an image, once for each host that read it
+  Latencies undisturbed;            // of the desktops that kept their connection
   WorstDisk worst_disk;
   std::vector<Latencies> timeline;
   uint64_t clones = 0;
@@ -87,6 +98,10 @@ struct RoleUsage {
   double cores = 0;
   double cpu_us_per_request = 0;
   uint64_t peak_memory_bytes = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t device_read_bytes = 0;
+  uint64_t device_written_bytes = 0;
 };
 std::map<std::string, RoleUsage> usage_by_role(const Report& report);
 
@@ -99,6 +114,16 @@ struct Summary {
   double longest_stall_ms = 0;
   double write_amplification = 0;  // bytes to all devices, for each byte that a desktop wrote
   double log_wraps = 0;
+
+  // The rest is by the kernel's counts while the desktops booted. "Hosts" are the client itself,
+  // for storage that has none.
+  uint64_t fetched_bytes = 0;            // all that hosts received
+  double fetched_share = 0;              // of what desktops read of images
+  double fetched_per_needed = 0;         // see Report::needed_image_bytes
+  double sent_per_written = 0;           // by hosts, for each byte that a desktop wrote
+  double network_per_guest_byte = 0;     // read or written
+  double device_writes_per_written = 0;  // these two by the processes that store the data
+  double device_reads_per_read = 0;
 };
 
 std::string to_text(const Report& report);

@@ -18,19 +18,24 @@ using Json = nlohmann::ordered_json;
     NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, __VA_ARGS__)) \
   }
 
-MILLPOND_JSON(Latencies, writes, reads)
+MILLPOND_JSON(Latencies, writes, reads, others)
 MILLPOND_JSON(Incidents, count, first)
-MILLPOND_JSON(Tally, latencies, written_bytes, read_bytes, never_issued, lag, time_to_desktop,
-              snapshots, reconnections, read_back_bytes, wrong_reads, failures)
+MILLPOND_JSON(Tally, latencies, written_bytes, read_bytes, image_read_bytes, never_issued, lag,
+              time_to_desktop, wait_to_desktop, wait, snapshots, reconnections, read_back_bytes,
+              wrong_reads, failures)
 MILLPOND_JSON(WorstDisk, name, p99_ms, max_ms)
-MILLPOND_JSON(Usage, role, cpu_seconds, peak_memory_bytes)
+MILLPOND_JSON(Usage, role, cpu_seconds, peak_memory_bytes, sent_bytes, received_bytes,
+              device_read_bytes, device_written_bytes)
 MILLPOND_JSON(DeviceWrites, log_bytes, pool_bytes, log_capacity_bytes)
-MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, aged_bytes, images, desktops,
-              hosts, warm_hosts, seconds, tally, undisturbed, worst_disk, clones, clone_seconds,
-              devices, processes, timeline)
-MILLPOND_WRITES_JSON(RoleUsage, processes, cores, cpu_us_per_request, peak_memory_bytes)
+MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, held_out, morning, patched,
+              aged_bytes, images, desktops, hosts, warm_hosts, seconds, tally, needed_image_bytes,
+              undisturbed, worst_disk, clones, clone_seconds, devices, processes, timeline)
+MILLPOND_WRITES_JSON(RoleUsage, processes, cores, cpu_us_per_request, peak_memory_bytes, sent_bytes,
+                     received_bytes, device_read_bytes, device_written_bytes)
 MILLPOND_WRITES_JSON(Summary, writes_per_second, reads_per_second, longest_stall_ms,
-                     write_amplification, log_wraps)
+                     write_amplification, log_wraps, fetched_bytes, fetched_share,
+                     fetched_per_needed, sent_per_written, network_per_guest_byte,
+                     device_writes_per_written, device_reads_per_read)
 
 namespace {
 

@@ -8,10 +8,12 @@ namespace {
 
 std::string heading(const Report& report) {
   std::string text =
-      fmt::format("Boot storm, {}, {} loop: {} desktops from {} images", report.workload,
-                  report.closed_loop ? "closed" : "open", report.desktops, report.images);
+      fmt::format("Boot storm, {}{}{}: {} desktops from {} {}images", report.workload,
+                  report.held_out ? ", held out" : "", report.closed_loop ? ", closed loop" : "",
+                  report.desktops, report.images, report.patched ? "patched " : "");
   if (report.booted_before) text += " that have booted before";
   if (report.hosts > 0) text += fmt::format(" on {} hosts", report.hosts);
+  if (report.morning > 1) text += fmt::format(", morning {}", report.morning);
   if (report.aged_bytes > 0) text += fmt::format(", aged by {}", human_size(report.aged_bytes));
   text += fmt::format(", {:.1f} s, seed {}\n", report.seconds, report.seed);
   if (report.warm_hosts > 0) {
@@ -32,12 +34,15 @@ std::string latency_table(const Report& report) {
   const Tally& tally = report.tally;
   std::string text = fmt::format("{:<22}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "Latency, ms", "count",
                                  "p50", "p99", "p99.9", "max");
-  text += row("writes", tally.latencies.writes) + row("reads", tally.latencies.reads);
+  text += row("writes", tally.latencies.writes) + row("reads", tally.latencies.reads) +
+          row("flushes and trims", tally.latencies.others);
   if (tally.reconnections > 0) {
     text += row("writes, other hosts", report.undisturbed.writes);
     text += row("reads, other hosts", report.undisturbed.reads);
   }
-  return text + row("time to desktop", tally.time_to_desktop) + row("snapshots", tally.snapshots) +
+  return text + row("time to desktop", tally.time_to_desktop) +
+         row("  waiting for I/O", tally.wait_to_desktop) +
+         row("each one's whole wait", tally.wait) + row("snapshots", tally.snapshots) +
          row("the client's own lag", tally.lag);
 }
 
@@ -81,6 +86,24 @@ std::string figures(const Report& report) {
   return text;
 }
 
+std::string traffic(const Report& report) {
+  const Summary summary(report);
+  std::string text;
+  if (summary.fetched_bytes > 0) {
+    text += line("Network", "{:.2f} bytes for each guest byte; {:.2f} sent for each written",
+                 summary.network_per_guest_byte, summary.sent_per_written);
+    text += line(
+        "Fetched by hosts", "{}: {:.1f}% of images' bytes read, {:.2f} times their distinct ones",
+        human_size(summary.fetched_bytes), 100 * summary.fetched_share, summary.fetched_per_needed);
+  }
+  if (summary.device_writes_per_written > 0) {
+    text += line("Devices, in the storm",
+                 "{:.2f} bytes written for each written; {:.2f} read for each read",
+                 summary.device_writes_per_written, summary.device_reads_per_read);
+  }
+  return text;
+}
+
 std::string list(std::string_view label, const Incidents& incidents) {
   std::string text = line(label, "{}", incidents.count);
   for (const std::string& what : incidents.first) text += fmt::format("  {}\n", what);
@@ -99,8 +122,8 @@ std::string verdict(const Report& report) {
 }  // namespace
 
 std::string to_text(const Report& report) {
-  return fmt::format("{}\n{}\n{}\n{}{}", heading(report), latency_table(report),
-                     usage_table(report), figures(report), verdict(report));
+  return fmt::format("{}\n{}\n{}\n{}{}{}", heading(report), latency_table(report),
+                     usage_table(report), figures(report), traffic(report), verdict(report));
 }
 
 }  // namespace millpond::bench

@@ -26,6 +26,8 @@ class Link {
   // Durable on return.
   virtual Task<> write(uint64_t offset, Bytes data) = 0;
   virtual Task<> zero(Range range) = 0;
+  virtual Task<> trim(Range range) = 0;
+  virtual Task<> flush() = 0;
   // Breaks the connection.
   virtual void close() = 0;
 };
@@ -70,6 +72,9 @@ class Site {
   // Null if the storm cannot make disks here, and must use the given ones.
   virtual DiskMaker* maker() = 0;
   virtual Names given_disks() const { return {}; }
+
+  // Whether it promises that what is trimmed reads as zeros.
+  virtual bool trims_to_zeros() const { return false; }
 
   // Those that are up and that this machine can reach.
   virtual Task<Names> hosts() { co_return {}; }

@@ -33,6 +33,9 @@ Task<Report> Storm::run() {
   plan_.emplace(options_, choose_seed(), co_await site_->hosts(), site_->given_disks().size());
   fleet_.emplace(env_, *site_, sites_, *plan_, progress_);
   co_await fleet_->prepare();
+  // Hosts may fetch ahead as soon as they know what will boot.
+  meter_.sample_sockets(processes());
+  co_await fleet_->attach();
   co_await boot();
   progress_("detaching the desktops");
   co_await fleet_->detach();
@@ -54,8 +57,8 @@ Task<> Storm::clean_up() {
     progress_(fmt::format("keeping the disks named {}*", plan_->prefix()));
     co_return;
   }
-  progress_("removing the disks");
-  co_await site_->maker()->remove_all(plan_->prefix());
+  progress_(options_.keep_images ? "removing all but the images" : "removing the disks");
+  co_await fleet_->remove();
 }
 
 uint64_t Storm::choose_seed() {
@@ -96,8 +99,7 @@ Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
   std::vector<Task<>> boots;
   for (size_t seat = begin; seat < end; ++seat) {
     Desktop& desktop = desktops[seat];
-    boots.push_back(options_.closed_loop ? desktop.boot_closed_loop(stage, drives[seat - begin])
-                                         : desktop.boot_open_loop(stage, drives[seat - begin]));
+    boots.push_back(boot_seat(stage, seat, drives[seat - begin]));
     // Neighbouring seats are on different hosts, so the first ones spread the snapshots evenly.
     if (seat < plan_->snapshots) {
       const double share = static_cast<double>(seat + 1) / (plan_->snapshots + 1);
@@ -107,6 +109,14 @@ Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
   }
   co_await run_all(env, std::move(boots));
   co_await snapshots.join();
+}
+
+Task<> Storm::boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive) {
+  Desktop& desktop = fleet_->desktops()[seat];
+  if (options_.recorded())
+    return desktop.replay(stage, drive, plan_->replay_of(plan_->seats[seat]));
+  return options_.closed_loop ? desktop.boot_closed_loop(stage, drive)
+                              : desktop.boot_open_loop(stage, drive);
 }
 
 Task<> Storm::snapshot_at(Env& env, Site& site, Desktop& desktop, Time time) {
@@ -174,12 +184,14 @@ Task<> Storm::sample_devices() {
   if (const auto nodes = co_await attempt(site_->counters())) meter_.sample_devices(*nodes);
 }
 
-void Storm::sample_processes() {
+std::vector<Watched> Storm::processes() const {
   std::vector<Watched> processes = site_->processes();
   processes.insert(processes.end(), options_.watched.begin(), options_.watched.end());
   processes.push_back({"client", getpid()});
-  meter_.sample_processes(processes);
+  return processes;
 }
+
+void Storm::sample_processes() { meter_.sample_processes(processes()); }
 
 Latencies Storm::in_second(size_t second) const {
   Latencies sum;
@@ -192,6 +204,10 @@ void Storm::sum_up() {
   report_.workload = kWorkloadNames.at(std::to_underlying(options_.workload));
   report_.closed_loop = options_.closed_loop;
   report_.booted_before = options_.booted_before && site_->maker() != nullptr;
+  report_.held_out = options_.held_out;
+  report_.morning = options_.morning;
+  report_.patched = options_.patched;
+  report_.needed_image_bytes = fleet_->needed_image_bytes();
   report_.aged_bytes = options_.aged_bytes;
   report_.images = plan_->images;
   report_.desktops = plan_->seats.size();

@@ -23,12 +23,14 @@ class Storm {
   uint64_t choose_seed();
   Task<> boot();
   Task<> boot_seats(Env& env, Site& site, size_t begin, size_t end);
+  Task<> boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive);
   Task<> snapshot_at(Env& env, Site& site, Desktop& desktop, Time time);
   Task<> conduct();
   Task<> clone_at(Time time);
   Task<> show_progress(Time start);
   Task<> watch_devices();
   Task<> sample_devices();
+  std::vector<Watched> processes() const;
   void sample_processes();
   Latencies in_second(size_t second) const;
   void sum_up();

@@ -10,7 +10,8 @@
 namespace millpond::bench {
 
 inline Histogram& select(Latencies& latencies, Kind kind) {
-  return kind == Kind::kWrite ? latencies.writes : latencies.reads;
+  if (kind == Kind::kRead) return latencies.reads;
+  return kind == Kind::kWrite ? latencies.writes : latencies.others;
 }
 
 class Timeline {

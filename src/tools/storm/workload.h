@@ -2,12 +2,10 @@
 #pragma once
 
 #include "tools/storm/ledger.h"
+#include "tools/storm/request.h"
 
 namespace millpond::bench {
 
-enum class Kind : uint8_t { kRead, kWrite };
-
-inline constexpr size_t kQueueDepth = 16;  // QEMU's limit for one disk
 inline constexpr size_t kDesktopsPerHost = 30;
 
 // How busy a desktop is, as a multiple of the average, by its rank from 0 (idlest) to 1.

@@ -19,6 +19,7 @@ enum class Lie : uint8_t {
   kSnapshotsLate,
   kSnapshotsEarly,
   kSharesAClone,
+  kIgnoresTrims,
 };
 
 using Sectors = std::map<uint64_t, Bytes>;
@@ -68,6 +69,14 @@ class MemoryLink final : public Link {
 
   Task<> zero(Range /*range*/) override { panic("a storm that makes its disks zeroes none"); }
 
+  Task<> trim(Range range) override {
+    co_await travel();
+    if (storage_.lie == Lie::kIgnoresTrims) co_return;
+    sectors_->erase(sectors_->lower_bound(range.offset), sectors_->lower_bound(range.end()));
+  }
+
+  Task<> flush() override { return travel(); }
+
   void close() override {
     closed_ = true;
     closing_.notify_all();
@@ -101,6 +110,7 @@ class MemorySite final : public Site, public DiskMaker {
                                            storage_.disks.at(address.substr(slash + 1)));
   }
 
+  bool trims_to_zeros() const override { return true; }
   DiskMaker* maker() override { return this; }
 
   Task<> create(std::string name, uint64_t /*size*/) override {
@@ -274,6 +284,41 @@ TEST_F(StormTest, AClosedLoopReportsTimeToDesktop) {
   EXPECT_EQ(tally.time_to_desktop.count(), 6);
   EXPECT_EQ(tally.latencies.writes.count() + tally.latencies.reads.count(), 6 * 3 * 99);
   EXPECT_LT(tally.time_to_desktop.max(), 1s);
+}
+
+TEST_F(StormTest, AReplayIsChargedForEveryWaitAndItsTrimsAreChecked) {
+  options = {.workload = Workload::kRecorded,
+             .desktops = 1,
+             .seconds = 50,
+             .seed = 1,
+             .clones = 0,
+             .snapshots = 0};
+  const Report report = run();
+  const Tally& tally = report.tally;
+  EXPECT_TRUE(report.right()) << to_text(report);
+  EXPECT_GT(tally.latencies.others.count(), 100);
+  EXPECT_GT(tally.image_read_bytes, tally.read_bytes * 0.95);
+  EXPECT_NEAR(1.0 * report.needed_image_bytes / tally.image_read_bytes, 1, 0.05);
+  // Most steps are one request, which takes `latency` on average.
+  EXPECT_NEAR(1.0 * (tally.wait.max() / storage.latency) / tally.latencies.count(), 0.8, 0.3);
+  EXPECT_LT(tally.wait_to_desktop.max(), tally.wait.max());
+  EXPECT_GT(tally.time_to_desktop.max(), tally.wait_to_desktop.max() + 5s);
+  expect_caught(Lie::kIgnoresTrims, "stale");
+}
+
+TEST_F(StormTest, LaterMorningsBootTheFirstOnesImages) {
+  options.keep_images = true;
+  EXPECT_TRUE(run().right());
+  const auto images = storage.disks;
+  EXPECT_EQ(images.size(), 4) << "two images, each with a snapshot";
+  options.morning = 2;
+  EXPECT_TRUE(run().right());
+  EXPECT_EQ(storage.disks, images);
+  options.morning = 3;
+  options.patched = true;
+  options.keep_images = false;
+  EXPECT_TRUE(run().right());
+  EXPECT_TRUE(storage.disks.empty());
 }
 
 TEST_F(StormTest, ReportsSurviveJsonAndAddUp) {

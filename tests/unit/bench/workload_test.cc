@@ -109,7 +109,7 @@ TEST(Workload, ABootReadsEachBlockOfItsImageOnce) {
 TEST(Workload, ThePatternNeverRepeatsAWord) {
   std::set<uint64_t> words;
   for (const uint64_t author : {1, 2}) {
-    const Bytes data = make_pattern(author, {0, kMiB});
+    const Bytes data = make_pattern({author}, {0, kMiB});
     for (size_t at = 0; at < kMiB; at += sizeof(uint64_t)) words.insert(load<uint64_t>(data, at));
   }
   EXPECT_EQ(words.size(), 2 * kMiB / sizeof(uint64_t));
