@@ -12,9 +12,10 @@ CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 all: build/build.ninja ## the program, at build/millpond, and its manual
 	ninja -C build -j $(JOBS) millpond manual
 
-run: all ## a boot storm on a temporary cluster
+run: all ## a synthetic boot storm and one of real boots, each on a temporary cluster
 	@scripts/install-packages run
 	@scripts/storm build/millpond
+	@scripts/storm build/millpond --workload recorded
 
 test: everything ## unit tests, the simulator, and tests of real clusters
 	@scripts/install-packages run test

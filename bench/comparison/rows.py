@@ -50,6 +50,19 @@ class Row:
 # The storm
 
 
+def report_of_storm(
+    store: Store, flags: list[str], on_progress: Callable[[str], None] = lambda line: None
+) -> Any:
+    command = [*store.storm_command(), *flags, "--json"]
+    ended = follow_storm(command, os.environ | store.env, on_progress)
+    if not ended.stdout:
+        raise Failure(f"the storm stopped: {ended.stderr}")
+    report = json.loads(ended.stdout)
+    if not report["right"]:
+        raise Failure(f"WRONG BYTES: {report['tally']['wrong_reads']}")
+    return report
+
+
 def run_storm(store: Store, size: list[str], extra: list[str], kill_after: float | None) -> Any:
     def on_progress(line: str) -> None:
         if kill_after is not None and line.startswith("storm: booting"):
@@ -57,14 +70,7 @@ def run_storm(store: Store, size: list[str], extra: list[str], kill_after: float
             store.kill_servers()
 
     with store.running(size):
-        command = [*store.storm_command(), *size, *extra, "--keep", "--json"]
-        ended = follow_storm(command, os.environ | store.env, on_progress)
-    if not ended.stdout:
-        raise Failure(f"the storm stopped: {ended.stderr}")
-    result = json.loads(ended.stdout)
-    if not result["right"]:
-        raise Failure(f"WRONG BYTES: {result['tally']['wrong_reads']}")
-    return result
+        return report_of_storm(store, [*size, *extra, "--keep"], on_progress)
 
 
 def storm_size(settings: Settings, desktops: int) -> list[str]:
@@ -92,6 +98,21 @@ def storm(
         "clones/s": report["clones"] / (report["clone_seconds"] or 1),
         "cores, client included": sum(role["cores"] for role in report["roles"].values()),
         "client's lag p99, ms": report["tally"]["lag"]["p99_ms"],
+    }
+
+
+def other_storm(workload: str, desktops: int, settings: Settings, store: Store) -> Metrics:
+    report = run_storm(store, [*storm_size(settings, desktops), "--workload", workload], [], None)
+    tally = report["tally"]
+    metrics = percentiles(tally["latencies"])
+    if workload == "recorded":
+        metrics["time to desktop p50, s"] = tally["time_to_desktop"]["p50_ms"] / 1000
+        metrics["wait to desktop p99, s"] = tally["wait_to_desktop"]["p99_ms"] / 1000
+        metrics["whole wait p50, s"] = tally["wait"]["p50_ms"] / 1000
+    return {
+        **metrics,
+        "network bytes a guest byte": report["network_per_guest_byte"],
+        "device bytes a byte written": report["device_writes_per_written"],
     }
 
 
@@ -313,6 +334,8 @@ def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
     for n in storm_sizes:
         rows += [
             Row(f"storm:{n}", partial(storm, n, False, []), partial(floor_storm, n)),
+            Row(f"unordered:{n}", partial(other_storm, "unordered", n)),
+            Row(f"recorded:{n // 5}", partial(other_storm, "recorded", max(1, n // 5))),
             Row(f"booted:{n}", partial(storm, n, False, ["--booted-before"])),
             Row(f"aged:{n}", partial(storm, n, True, [])),
             Row(f"faults:{n}", partial(storm_with_faults, n)),

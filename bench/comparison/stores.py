@@ -61,6 +61,9 @@ class Store(ABC):
     def empty_caches(self, names: Sequence[str]) -> None:
         """Afterwards those disks' data has to come from the device."""
 
+    def restart_hosts(self) -> None:
+        """Afterwards they have only what they keep on their own devices."""
+
     @abstractmethod
     def kill_servers(self) -> None:
         """Kills a storage process and, if the system has them, a host."""
@@ -69,7 +72,10 @@ class Store(ABC):
 class Millpond(Store):
     FIO_HOSTS = 8
 
-    def __init__(self, binary: Path, scratch: Path, written_bytes: int) -> None:
+    def __init__(
+        self, binary: Path, scratch: Path, written_bytes: int, layout: Sequence[str] = ()
+    ) -> None:
+        self.layout = layout  # flags of `dev up` and their values, in place of the usual ones
         self.binary = binary
         self.written_bytes = written_bytes  # of each pool, before the cluster starts
         self.dir = scratch / "pond"
@@ -84,6 +90,8 @@ class Millpond(Store):
         size = ["--hosts", str(self.FIO_HOSTS), "--pool-size", "64G"]
         if storm:
             size = self.cli("bench", "size", *storm).split()
+        flags = [*size, *self.layout]
+        size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()
         try:
             self.cli("dev", "up", self.dir, *size)
@@ -148,6 +156,14 @@ class Millpond(Store):
     def empty_caches(self, names: Sequence[str]) -> None:
         self.finish_writes(names)
         self.cli("dev", "down", self.dir)
+        self.cli("dev", "up", self.dir)
+
+    def restart_hosts(self) -> None:
+        for name, pid in self.processes().items():
+            if name.startswith("host"):
+                os.kill(pid, signal.SIGTERM)
+        while any(name.startswith("host") for name in self.processes()):
+            time.sleep(0.1)
         self.cli("dev", "up", self.dir)
 
     def kill_servers(self) -> None:

@@ -44,6 +44,18 @@ def report_of(storm: subprocess.Popen[str], status: int = 0) -> Any:
     return report
 
 
+def test_real_boots_are_replayed_and_their_traffic_is_counted(cluster: Cluster) -> None:
+    flags = ["--workload", "recorded", "--desktops", 2, "--images", 1, "--seconds", 0.1]
+    report = report_of(start_storm(cluster, *flags, "--closed-loop"))
+    tally = report["tally"]
+    assert report["right"] and tally["wait_to_desktop"]["count"] == 2
+    assert tally["latencies"]["others"]["count"] > 0
+    assert tally["image_read_bytes"] >= report["needed_image_bytes"] > 100 * MIB
+    # Their host was cold, and the data compresses by less than half.
+    assert report["fetched_per_needed"] > 0.5
+    assert report["roles"]["node"]["device_written_bytes"] > 0
+
+
 def test_a_storm_on_aged_disks_verifies_reports_and_cleans_up(cluster: Cluster) -> None:
     report = report_of(start_storm(cluster, "--desktops", 8, "--seconds", 2, "--aged", "1M"))
     assert report["right"] and report["warm_hosts"] == 0
