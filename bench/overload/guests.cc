@@ -89,7 +89,7 @@ class Guests {
         co_await disk.link->read({slot * plan_.request_bytes, plan_.request_bytes});
       } else {
         const Range range = place_of(disk.writes++);
-        co_await disk.link->write(range.offset, make_pattern(disk.author, range));
+        co_await disk.link->write(range.offset, make_pattern({disk.author}, range));
       }
       const Time now = env_.now();
       if (due >= measured_from_) latency_.record(now - due);
@@ -115,7 +115,7 @@ class Guests {
     for (uint64_t back = 1; back <= disk.writes; back += step) {
       const Range range = place_of(disk.writes - back);
       ++checked_;
-      if (co_await disk.link->read(range) != make_pattern(disk.author, range)) ++wrong_;
+      if (co_await disk.link->read(range) != make_pattern({disk.author}, range)) ++wrong_;
     }
   }
 

@@ -42,8 +42,8 @@ TEST(Recording, DesktopsDifferAndTheHeldOutRecordingsAreKeptApart) {
       paces.insert(replay.pause_factor);
     }
   }
-  EXPECT_GE(recordings[0].size(), 1);
-  EXPECT_GE(recordings[1].size(), 1);
+  EXPECT_GE(recordings[0].size(), 5);
+  EXPECT_GE(recordings[1].size(), 5);
   for (const void* recording : recordings[1]) EXPECT_FALSE(recordings[0].contains(recording));
   EXPECT_EQ(starts.size(), 120);
   EXPECT_EQ(paces.size(), 120);
