@@ -14,6 +14,8 @@
 
 namespace millpond {
 
+class Mailbox;
+
 // A connected socket. Destroying it closes it, and drops what has not been sent.
 class Stream {
  public:
@@ -69,6 +71,8 @@ class File {
   virtual uint64_t size() const = 0;
   // What was never written reads as zeros.
   virtual Task<Bytes> read(uint64_t offset, size_t size) = 0;
+  // Fills the caller's buffer. A cancelled call keeps it, and may write to it, for a while longer.
+  virtual Task<> read_into(uint64_t offset, Bytes buffer) = 0;
   virtual Task<> write(uint64_t offset, Bytes bytes, Durability durability) = 0;
   // Uninitialised memory that is quickest to write from. It is scarce, so do not keep it.
   virtual Bytes write_buffer(size_t size) { return Bytes::allocate_aligned(size); }
@@ -100,6 +104,8 @@ class Env : public Scheduler {
   // Opens `path` for this process alone (else kBusy). If nothing is there, first creates a private,
   // sparse file of `size_if_new` bytes, durably.
   virtual Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) = 0;
+  // A further handle, for reading only, on what some thread of this process has open.
+  virtual Task<std::unique_ptr<File>> open_to_read(std::string path) = 0;
 
   // Runs `work` off this thread, and rethrows what it throws. It owns all that it touches, since it
   // may outlive a cancelled caller.
@@ -108,6 +114,8 @@ class Env : public Scheduler {
   // Runs `main` on a new thread with its own Env, and rethrows what it throws. Cancelling this call
   // cancels `main` and joins the thread. `main` is kept alive until then.
   virtual Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) = 0;
+  // For Remote, through which threads call each other.
+  virtual const std::shared_ptr<Mailbox>& mailbox() = 0;
 };
 
 // Offloads `work` and returns its result.

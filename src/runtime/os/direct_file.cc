@@ -20,6 +20,11 @@ struct Opened {
   uint64_t size = 0;
 };
 
+Opened measure(Descriptor fd, const std::string& path) {
+  const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
+  return {std::move(fd), round_down(size, kBlockBytes)};
+}
+
 void create_if_missing(const std::string& path, uint64_t size) {
   if (access(path.c_str(), F_OK) == 0 || errno != ENOENT) return;
   // A misspelt device must not become a file in memory.
@@ -55,8 +60,14 @@ Opened open_alone(const std::string& path, uint64_t size_if_new) {
   // Pages that could not be written stay in the page cache, as if they had been.
   posix_fadvise(fd.get(), 0, 0, POSIX_FADV_DONTNEED);
   if (!is_device) sync_parent(path);
-  const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
-  return {std::move(fd), round_down(size, kBlockBytes)};
+  return measure(std::move(fd), path);
+}
+
+Opened open_again(const std::string& path) {
+  Descriptor fd(must(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open", path));
+  // If this fails, it did for the first handle too, and both go through the page cache.
+  fcntl(fd.get(), F_SETFL, O_DIRECT);
+  return measure(std::move(fd), path);
 }
 
 class DirectFile final : public File {
@@ -74,6 +85,12 @@ class DirectFile final : public File {
     Bytes bytes = Bytes::allocate_aligned(size);
     co_await transfer("read", {FileCall::Kind::kRead, fd_, offset, bytes});
     co_return bytes;
+  }
+
+  Task<> read_into(uint64_t offset, Bytes buffer) override {
+    check_range("read", offset, buffer.size());
+    CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0);
+    co_await transfer("read", {FileCall::Kind::kRead, fd_, offset, std::move(buffer)});
   }
 
   Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
@@ -155,6 +172,12 @@ Task<std::unique_ptr<File>> open_direct(Loop& loop, std::string path, uint64_t s
     if (result.error().code() != Code::kBusy || loop.now() >= deadline) throw Error(result.error());
     co_await loop.sleep(20ms);
   }
+}
+
+Task<std::unique_ptr<File>> open_direct_to_read(Loop& loop, std::string path) {
+  const auto opened = std::make_shared<Opened>();
+  co_await loop.blocking().run([opened, path] { *opened = open_again(path); });
+  co_return std::make_unique<DirectFile>(loop, std::move(path), std::move(*opened));
 }
 
 }  // namespace millpond::os

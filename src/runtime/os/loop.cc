@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "runtime/io/mailbox.h"
 #include "runtime/os/direct_file.h"
 #include "runtime/os/heap.h"
 #include "runtime/os/network.h"
@@ -44,6 +45,7 @@ Task<> until_rung(Driver& driver, const Doorbell& doorbell) {
 
 Loop::Loop(Backend backend)
     : backend_(backend == Backend::kEpoll ? Backend::kEpoll : Backend::kIoUring),
+      mailbox_(std::make_shared<Mailbox>([this] { mail_has_come_.ring(); })),
       background_("background", background_threads(), Workers::Priority::kBackground),
       blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal),
       resolvers_("resolver", kMaxBlockingThreads, Workers::Priority::kNormal) {
@@ -57,6 +59,8 @@ Loop::Loop(Backend backend)
   if (!driver_) driver_ = make_epoll_driver(*this, blocking_);
 }
 
+Loop::~Loop() { mailbox_->close(); }
+
 void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) {
   Outcome outcome;
   {
@@ -66,6 +70,7 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     for (Workers* workers : {&background_, &blocking_, &resolvers_}) {
       tasks.spawn(collect_from(*workers));
     }
+    tasks.spawn(open_mail());
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
     while (true) {
@@ -82,6 +87,14 @@ Task<> Loop::collect_from(Workers& workers) {
   while (true) {
     co_await driver_->wait_ready(workers.fd(), POLLIN);
     workers.collect();
+  }
+}
+
+Task<> Loop::open_mail() {
+  while (true) {
+    co_await until_rung(*driver_, mail_has_come_);
+    mail_has_come_.clear();
+    mailbox_->open_all();
   }
 }
 
@@ -113,6 +126,10 @@ std::unique_ptr<Listener> Loop::listen(const std::string& address, const std::st
 
 Task<std::unique_ptr<File>> Loop::open(std::string path, uint64_t size_if_new) {
   return open_direct(*this, std::move(path), size_if_new);
+}
+
+Task<std::unique_ptr<File>> Loop::open_to_read(std::string path) {
+  return open_direct_to_read(*this, std::move(path));
 }
 
 Task<> Loop::offload(std::function<void()> work) { return background_.run(std::move(work)); }

@@ -13,6 +13,7 @@ namespace millpond::os {
 class Loop final : public Env {
  public:
   explicit Loop(Backend backend);
+  ~Loop() override;
 
   static Loop& of(Env& env) { return dynamic_cast<Loop&>(env); }
 
@@ -32,15 +33,20 @@ class Loop final : public Env {
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
+  Task<std::unique_ptr<File>> open_to_read(std::string path) override;
   Task<> offload(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
+  const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
 
  private:
   Task<> collect_from(Workers& workers);
+  Task<> open_mail();
 
   Backend backend_;
   std::array<uint64_t, 128> entropy_{};
   size_t entropy_left_ = 0;
+  Doorbell mail_has_come_;
+  std::shared_ptr<Mailbox> mailbox_;
   Workers background_;
   Workers blocking_;
   Workers resolvers_;

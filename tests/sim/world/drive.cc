@@ -24,7 +24,7 @@ Bytes with_bit_flipped(const Bytes& block, size_t offset, int bit) {
 
 class Drive::Handle final : public File {
  public:
-  explicit Handle(Drive& drive) : drive_(drive), world_(drive.world_) { drive_.holder_ = this; }
+  explicit Handle(Drive& drive) : drive_(drive), world_(drive.world_), closings_(drive.closings_) {}
   ~Handle() override {
     if (drive_.holder_ == this) drive_.close();
   }
@@ -40,8 +40,15 @@ class Drive::Handle final : public File {
     co_return drive_.peek(offset, size);
   }
 
+  Task<> read_into(uint64_t offset, Bytes buffer) override {
+    CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0);
+    const Bytes bytes = co_await read(offset, buffer.size());
+    std::ranges::copy(ByteSpan(bytes), buffer.mutable_data());
+  }
+
   Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
     check(offset, bytes.size());
+    CHECK(drive_.holder_ == this);
     CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0);
     ++drive_.counts_.writes;
     drive_.counts_.bytes_written += bytes.size();
@@ -81,7 +88,7 @@ class Drive::Handle final : public File {
   static Error closed() { return {Code::kIo, "the file's process has died"}; }
 
   void check(uint64_t offset, uint64_t length) const {
-    if (drive_.holder_ != this) throw closed();
+    if (drive_.closings_ != closings_) throw closed();
     CHECK(offset % kBlockBytes == 0 && length % kBlockBytes == 0);
     if (offset > size() || length > size() - offset) {
       throw Error(Code::kIo, "{} bytes at {} are past the end of the file", length, offset);
@@ -90,12 +97,21 @@ class Drive::Handle final : public File {
 
   Drive& drive_;
   World& world_;
+  uint64_t closings_;
 };
 
 Task<std::unique_ptr<File>> Drive::open(uint64_t size_if_new) {
   co_await world_.sleep(world_.random().draw(write_latency));
   if (holder_ != nullptr) throw Error(Code::kBusy, "the file is in use");
   if (durable_.size == 0) durable_.size = size_if_new;
+  auto handle = std::make_unique<Handle>(*this);
+  holder_ = handle.get();
+  co_return handle;
+}
+
+Task<std::unique_ptr<File>> Drive::open_to_read() {
+  co_await world_.sleep(world_.random().draw(read_latency));
+  if (holder_ == nullptr) throw Error(Code::kNotFound, "the file is not open");
   co_return std::make_unique<Handle>(*this);
 }
 
@@ -104,6 +120,7 @@ void Drive::close() {
     if (world_.random().chance(0.75)) apply(write);
   }
   holder_ = nullptr;
+  ++closings_;
 }
 
 Bytes Drive::block(uint64_t index) const {

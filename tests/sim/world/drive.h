@@ -34,6 +34,8 @@ class Drive {
   explicit Drive(World& world) : world_(world) {}
 
   Task<std::unique_ptr<File>> open(uint64_t size_if_new);
+  // It works until close().
+  Task<std::unique_ptr<File>> open_to_read();
   // Ends the open File's use of the drive. Each write in flight happens now, or never.
   void close();
   // Each unsynced sector keeps any of its versions, or turns to garbage.
@@ -90,6 +92,7 @@ class Drive {
   uint64_t issued_ = 0;
   uint64_t applied_ = 0;
   const Handle* holder_ = nullptr;
+  uint64_t closings_ = 0;
   Counts counts_;
 };
 

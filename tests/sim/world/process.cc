@@ -1,5 +1,6 @@
 #include "sim/world/process.h"
 
+#include "runtime/io/mailbox.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {
@@ -14,11 +15,17 @@ Duration scaled(Duration duration, double factor) {
 
 }  // namespace
 
-Loop::Loop(Process& process) : process_(process), world_(process.world()) {
+Loop::Loop(Process& process)
+    : process_(process),
+      world_(process.world()),
+      mailbox_(std::make_shared<Mailbox>([this] { has_mail_ = true; })) {
   world_.loops_.push_back(this);
 }
 
-Loop::~Loop() { std::erase(world_.loops_, this); }
+Loop::~Loop() {
+  mailbox_->close();
+  std::erase(world_.loops_, this);
+}
 
 Time Loop::now() const { return process_.clock(); }
 
@@ -36,6 +43,10 @@ std::unique_ptr<Listener> Loop::listen(const std::string& address, const std::st
 
 Task<std::unique_ptr<File>> Loop::open(std::string path, uint64_t size_if_new) {
   return process_.drive(path).open(size_if_new);
+}
+
+Task<std::unique_ptr<File>> Loop::open_to_read(std::string path) {
+  return process_.drive(path).open_to_read();
 }
 
 Task<> Loop::offload(std::function<void()> work) {
@@ -56,13 +67,14 @@ Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)>
 Duration Loop::next_turn() const {
   if (process_.paused()) return Duration::max();
   const Duration earliest = std::max(world_.now(), busy_until_);
-  if (has_ready()) return earliest;
+  if (has_ready() || has_mail_) return earliest;
   const Time deadline = next_deadline();
   return deadline == kNever ? Duration::max() : std::max(earliest, process_.true_time(deadline));
 }
 
 void Loop::take_turn() {
   busy_until_ = world_.now() + world_.random().draw(process_.turn_latency);
+  if (std::exchange(has_mail_, false)) mailbox_->open_all();
   run();
 }
 

@@ -27,8 +27,10 @@ class Loop final : public Env {
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
+  Task<std::unique_ptr<File>> open_to_read(std::string path) override;
   Task<> offload(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
+  const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
 
   Process& process() const { return process_; }
   // The true time at which this loop next has something to do.
@@ -40,6 +42,8 @@ class Loop final : public Env {
   World& world_;
   // A turn takes time, so that work gathers meanwhile and a spinning task cannot stop the clock.
   Duration busy_until_{};
+  bool has_mail_ = false;
+  std::shared_ptr<Mailbox> mailbox_;
 };
 
 class Process {

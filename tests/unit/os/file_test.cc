@@ -47,6 +47,19 @@ LOOP_TEST(Files, KeepWhatWasWritten) {
   EXPECT_LT(bytes_on_disk(path), kMiB);
 }
 
+LOOP_TEST(Files, ShowASecondHandleWhatTheFirstWrote) {
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "file", kMiB);
+  const auto second = co_await env.open_to_read(directory / "file");
+  const Bytes bytes = noise(2 * kBlockBytes, 1);
+  co_await file->write(kBlockBytes, bytes, Durability::kAtNextSync);
+  const Bytes buffer = Bytes::allocate_aligned(bytes.size());
+  co_await second->read_into(kBlockBytes, buffer);
+  EXPECT_TRUE(buffer == bytes);
+  EXPECT_FALSE(co_await attempt(second->write(0, bytes, Durability::kAtNextSync)));
+  EXPECT_FALSE(co_await attempt(env.open_to_read(directory / "missing")));
+}
+
 // io_uring's pages allow it to refuse submissions until overflowed completions have been taken.
 LOOP_TEST(Files, TakeMoreRequestsInATurnThanTheRingHolds) {
   constexpr size_t kReads = 5000;
