@@ -59,6 +59,8 @@ inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x063
 // After a restore of the metadata: lets the cleaner delete whatever the restored records do not
 // name.
 inline constexpr rpc::Method<pb::ResumeDeletionRequest, pb::AdminDone> kResumeDeletion{0x0635};
+// Puts off the rebuilding of a node's copies until it has restarted, or the time has passed.
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kExcuseNode{0x0636};
 
 // For those who show health and problems, and so can tell "unknown" from "none".
 inline pb::StatusRequest health_request() {
