@@ -1,0 +1,78 @@
+// The memory of an ExtentCache: slabs of blocks, each made once and then reused for good. For one
+// thread.
+//
+// The first touch of a page is dear, most of all on a virtual machine. So a worker makes and
+// touches slabs a little ahead of their use, and an arena that is not used takes no memory.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/pool/seal.h"
+#include "runtime/io/env.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::pool {
+
+struct Slab {
+  // Consecutive slots of one segment, which lie together in the slab.
+  struct Extent {
+    SegmentId segment;
+    uint64_t used_at = 0;
+    uint16_t slot = 0;
+    uint8_t at = 0;  // where in the slab, in blocks
+    uint8_t count = 0;
+    bool proven = false;  // it has been read more than once
+    bool favoured = false;
+    bool forgotten = false;
+  };
+  // Which blocks of a stretch of a segment left the cache, and when they had last been used.
+  struct Ghost {
+    uint32_t fingerprint = 0;
+    uint32_t blocks = 0;  // a bit for each
+    uint64_t used_at = 0;
+  };
+
+  explicit Slab(uint32_t blocks);
+
+  uint32_t filled() const { return extents.empty() ? 0 : extents.back().at + extents.back().count; }
+  uint32_t room() const { return capacity - filled(); }
+  // While it is, what it holds must stay where it is.
+  bool is_lent() const { return memory.is_shared(); }
+
+  SealedRun lend(uint32_t at, uint32_t count) const;
+  // They may come from further on in this slab.
+  void put(uint32_t at, ByteSpan seals, ByteSpan data);
+
+  uint32_t capacity;
+  Bytes memory;                 // the blocks, and then their seals
+  std::vector<Extent> extents;  // in the order in which they lie
+  std::vector<Ghost> ghosts;    // its part of the cache's table
+};
+
+class Arena {
+ public:
+  // `capacity_bytes` includes the cache's bookkeeping.
+  Arena(Env& env, uint64_t capacity_bytes);
+
+  uint32_t slab_blocks() const { return slab_blocks_; }
+  size_t most_slabs() const { return most_slabs_; }
+  // Those that have been taken. They never move.
+  const std::vector<std::unique_ptr<Slab>>& slabs() const { return slabs_; }
+
+  // An empty slab. There must be fewer than most_slabs().
+  Slab& take();
+
+ private:
+  bool wants_spares() const;
+  Task<> make_spares();
+
+  Env& env_;
+  uint32_t slab_blocks_;
+  size_t most_slabs_;
+  std::vector<std::unique_ptr<Slab>> slabs_;
+  std::vector<std::unique_ptr<Slab>> spares_;
+  TaskGroup maker_;
+};
+
+}  // namespace millpond::pool

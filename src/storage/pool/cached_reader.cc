@@ -1,0 +1,95 @@
+#include "storage/pool/cached_reader.h"
+
+#include <algorithm>
+
+namespace millpond::pool {
+
+namespace {
+
+constexpr uint32_t kScanBlocks = 64;
+
+}  // namespace
+
+// Announces blocks that are on their way. If their caller is cancelled, those who wait get none.
+class CachedReader::Load {
+ public:
+  Load(CachedReader& owner, Address first, uint32_t count)
+      : owner_(owner), first_(first), count_(count) {
+    owner_.loads_.insert(owner_.first_load_past(first), this);
+  }
+  Load(const Load&) = delete;
+  ~Load() {
+    owner_.loads_.erase(owner_.first_load_past(first_));
+    if (promise_) promise_->set();
+  }
+
+  Address first() const { return first_; }
+  Address end() const { return first_ + count_; }
+  // Made for the first who joins.
+  const std::optional<Promise<SealedRun>>& promise() const { return promise_; }
+  Task<SealedRun> join() { return (promise_ ? *promise_ : promise_.emplace()).get(); }
+
+ private:
+  CachedReader& owner_;
+  Address first_;
+  uint32_t count_;
+  std::optional<Promise<SealedRun>> promise_;
+};
+
+CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader)
+    : cache_(env, capacity_bytes),
+      loader_(std::move(loader)),
+      remembered_reads_(1 + capacity_bytes / (kScanBlocks * kBlockBytes)) {}
+
+std::vector<CachedReader::Load*>::iterator CachedReader::first_load_past(Address address) {
+  return std::ranges::upper_bound(loads_, address, {}, &Load::end);
+}
+
+bool CachedReader::starts_scan(Address address, uint32_t count) {
+  if (count < kScanBlocks) return false;
+  long_reads_.resize(remembered_reads_);
+  const uint64_t hash = hash_of(address);
+  const auto fingerprint = static_cast<uint32_t>(hash);
+  return std::exchange(long_reads_[(hash >> 32) % long_reads_.size()], fingerprint) != fingerprint;
+}
+
+Task<SealedRuns> CachedReader::read(Address address, uint32_t count, Favour favour) {
+  SealedRuns runs;
+  for (uint32_t done = 0; (done += cache_.find(address + done, count - done, runs)) < count;) {
+    const Address at = address + done;
+    uint32_t wanted = cache_.gap(at, count - done).count;
+    const auto next = first_load_past(at);
+    if (next != loads_.end() && (*next)->first() <= at) {
+      const uint32_t skip = at.slot - (*next)->first().slot;
+      const SealedRun run = co_await (*next)->join();
+      if (run.count() == 0) continue;
+      runs.push_back(part_of(run, skip, std::min(count - done, run.count() - skip)));
+    } else {
+      if (next != loads_.end() && (*next)->first() < at + wanted) {
+        wanted = (*next)->first().slot - at.slot;
+      }
+      Load load(  // NOLINT(misc-const-correctness): those who join change it
+          *this, at, wanted);
+      try {
+        runs.push_back(co_await loader_(at, wanted));
+      } catch (const Error& error) {
+        if (load.promise()) load.promise()->fail(error);
+        throw;
+      }
+      CHECK(runs.back().count() == wanted);
+      if (load.promise()) load.promise()->set(runs.back());
+      if (load.promise() || favour == Favour::kYes || !starts_scan(at, wanted)) {
+        cache_.insert(at, runs.back(), favour);
+      }
+    }
+    done += runs.back().count();
+  }
+  co_return runs;
+}
+
+void append_runs(Rope& message, const SealedRuns& runs) {
+  for (const SealedRun& run : runs) message.push_back(run.seals);
+  for (const SealedRun& run : runs) message.push_back(run.data);
+}
+
+}  // namespace millpond::pool

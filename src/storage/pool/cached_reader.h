@@ -1,0 +1,45 @@
+// An ExtentCache that loads what it lacks, on one thread. However many callers miss a block at
+// once, it is loaded once. A load runs in the frame of the first, and if that caller is cancelled
+// the next one starts it again.
+//
+// A long read is cached only if it is shared, repeated or favoured. Most belong to scans, which
+// would pay for a copy and gain nothing.
+#pragma once
+
+#include <functional>
+
+#include "runtime/io/sync.h"
+#include "storage/pool/extent_cache.h"
+
+namespace millpond::pool {
+
+class CachedReader {
+ public:
+  // Gives `count` checked blocks. One with a seal of zeros is passed on, and not cached.
+  using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
+
+  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader);
+
+  // Throws what the loader throws.
+  Task<SealedRuns> read(Address address, uint32_t count, Favour favour = Favour::kNo);
+
+  // A hit needs no coroutine: try `cache().find` first.
+  ExtentCache& cache() { return cache_; }
+
+ private:
+  class Load;
+
+  std::vector<Load*>::iterator first_load_past(Address address);
+  bool starts_scan(Address address, uint32_t count);
+
+  ExtentCache cache_;
+  Loader loader_;
+  std::vector<Load*> loads_;  // by first block; they never overlap
+  size_t remembered_reads_;
+  std::vector<uint32_t> long_reads_;  // fingerprints of about a cacheful of the latest
+};
+
+// As append_blocks does, with no copy.
+void append_runs(Rope& message, const SealedRuns& runs);
+
+}  // namespace millpond::pool

@@ -1,0 +1,102 @@
+// A bounded cache of runs of blocks, for one thread. A request takes one look-up, and is lent the
+// cache's own memory.
+//
+// Once it is full, a newcomer waits in a small ring, and the rest of the cache is left alone. It
+// gets in when it comes back in under half the time for which something there has been idle. So a
+// scan displaces nothing, and a loop that is larger than the cache hits in proportion.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "storage/pool/arena.h"
+
+namespace millpond::pool {
+
+// Consecutive slots of one segment, in as many pieces as they were found in.
+using SealedRuns = absl::InlinedVector<SealedRun, 2>;
+
+inline SealedRun part_of(const SealedRun& run, uint32_t first, uint32_t count) {
+  return {run.seals.slice(first * sizeof(Seal), count * sizeof(Seal)),
+          run.data.slice(first * kBlockBytes, count * kBlockBytes)};
+}
+
+// Favoured blocks displace any others, and only favoured ones displace them.
+enum class Favour : bool { kNo, kYes };
+
+class ExtentCache {
+ public:
+  // `capacity_bytes` includes the cache's own bookkeeping.
+  ExtentCache(Env& env, uint64_t capacity_bytes);
+
+  // Appends the blocks from `address` up to the first that it lacks, and says how many. For as long
+  // as they are held, the slabs that they lie in take no other blocks' place.
+  uint32_t find(Address address, uint32_t count, SealedRuns& runs);
+
+  // The shortest range that holds all that it lacks of these blocks. This is not a use.
+  struct Gap {
+    uint32_t skip = 0;
+    uint32_t count = 0;
+  };
+  Gap gap(Address address, uint32_t count) const;
+
+  // Copies the blocks that it lacks, apart from those with a seal of zeros.
+  void insert(Address address, const SealedRun& run, Favour favour = Favour::kNo);
+  // Favours those of these blocks that it holds.
+  void favour(Address address, uint32_t count);
+  // It looks at every segment.
+  void forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted);
+
+  uint64_t held_bytes() const { return held_blocks_ * kBlockBytes; }
+  uint64_t capacity_bytes() const { return capacity_blocks() * kBlockBytes; }
+  // What it can still take of favoured blocks without displacing any such.
+  uint64_t bytes_to_favour() const;
+
+ private:
+  struct Entry {
+    Slab* slab;
+    uint16_t slot;
+    uint8_t count;
+    uint8_t index;  // among the slab's extents
+
+    uint32_t end() const { return slot + count; }
+    Slab::Extent& extent() const { return slab->extents[index]; }
+  };
+  using Entries = absl::InlinedVector<Entry, 1>;  // by slot; they never overlap
+  struct Hash {
+    size_t operator()(const SegmentId& id) const { return hash_of({.segment = id}); }
+  };
+  // What blocks have to show for a place outside the ring.
+  struct Claim {
+    Favour favour;
+    std::optional<uint64_t> away;  // how long since they were last used, if that is known
+  };
+
+  uint64_t capacity_blocks() const { return arena_.most_slabs() * arena_.slab_blocks(); }
+  std::span<const Entry> entries_from(Address address) const;
+  static Entries::iterator entry_of(Entries& entries, const Slab::Extent& extent);
+  void add(Address address, ByteSpan seals, ByteSpan data, Favour favour);
+  void append(Slab& slab, Slab::Extent extent, ByteSpan seals, ByteSpan data);
+  Slab* place_for(const Claim& claim);
+  Slab* place_in_ring();
+  bool yields(const Slab::Extent& extent, const Claim& claim) const;
+  void thin(Slab& slab, absl::FunctionRef<bool(const Slab::Extent&)> leaves);
+  void drop(Slab::Extent& extent);
+  void count_out(Slab::Extent& extent);
+  Slab::Ghost* ghost(Address address, uint32_t& fingerprint);
+  std::optional<uint64_t> time_away(Address address);
+
+  Arena arena_;
+  absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
+  size_t ring_slabs_;  // the arena's last
+  size_t main_slabs_;  // its first
+  size_t main_hand_ = 0;
+  size_t ring_hand_ = 0;
+  Slab* main_open_ = nullptr;
+  Slab* ring_open_ = nullptr;
+  uint64_t clock_ = 0;  // counts the blocks that were found or inserted
+  uint64_t held_blocks_ = 0;
+  uint64_t favoured_blocks_ = 0;
+};
+
+}  // namespace millpond::pool

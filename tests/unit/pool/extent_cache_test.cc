@@ -1,0 +1,214 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "sim/world/world.h"
+#include "storage/pool/cached_reader.h"
+
+namespace millpond::pool {
+namespace {
+
+// Blocks are numbered through segments of 1,024.
+Address place_of(uint32_t block) { return {{1, 1, block / 1024}, 1, block % 1024}; }
+
+SealedRun run_at(Address address, uint32_t count) {
+  SealedRun run{Bytes::allocate(count * sizeof(Seal)), Bytes::allocate(count * kBlockBytes)};
+  for (uint32_t i = 0; i < count; ++i) {
+    const uint32_t block = address.segment.counter * 1024 + address.slot + i;
+    const Seal seal{{block, 0}, 1};
+    std::memcpy(run.seals.mutable_data() + i * sizeof seal, &seal, sizeof seal);
+    std::memcpy(run.data.mutable_data() + i * kBlockBytes, &block, sizeof block);
+    std::memcpy(run.data.mutable_data() + (i + 1) * kBlockBytes - 4, &block, sizeof block);
+  }
+  return run;
+}
+
+void expect_blocks(const SealedRuns& runs, uint32_t block, uint32_t count) {
+  const uint32_t end = block + count;
+  for (const SealedRun& run : runs) {
+    for (uint32_t i = 0; i < run.count(); ++i, ++block) {
+      ASSERT_EQ(run.seal(i).tag(), block);
+      ASSERT_EQ(load<uint32_t>(run.block(i)), block);
+      ASSERT_EQ(load<uint32_t>(run.block(i), kBlockBytes - 4), block);
+    }
+  }
+  ASSERT_EQ(block, end);
+}
+
+class ExtentCacheTest : public testing::Test {
+ protected:
+  bool read(uint32_t block, uint32_t count, Favour favour = Favour::kNo) {
+    SealedRuns runs;
+    const uint32_t found = cache.find(place_of(block), count, runs);
+    expect_blocks(runs, block, found);
+    runs.clear();
+    if (found < count) cache.insert(place_of(block), run_at(place_of(block), count), favour);
+    return found == count;
+  }
+
+  // The share of hits.
+  double pass(uint32_t first, uint32_t blocks, Favour favour = Favour::kNo, uint32_t step = 4) {
+    double hits = 0;
+    for (uint32_t i = 0; i < blocks; i += step) hits += read(first + i, step, favour) ? step : 0;
+    return hits / blocks;
+  }
+
+  sim::World world;
+  ExtentCache cache{world.process("host").env(), 16 * kMiB};
+};
+
+TEST_F(ExtentCacheTest, GivesTheRightBlocksAndKeepsToItsSizeWhileSomeAreLent) {
+  std::mt19937 random(1);
+  std::vector<std::tuple<SealedRuns, uint32_t, uint32_t>> loans(8);
+  for (int i = 0; i < 30'000; ++i) {
+    const uint32_t block = random() % (random() % 2 == 0 ? 2000 : 20'000) + i / 10'000 * 3000;
+    const uint32_t count = std::min<uint32_t>(1 + random() % 12, 1024 - block % 1024);
+    read(block, count, i % 50 == 0 ? Favour::kYes : Favour::kNo);
+    ASSERT_LE(cache.held_bytes(), 16 * kMiB);
+    if (i % 7001 == 0) cache.forget_if([](const SegmentId& id) { return id.counter % 2 == 0; });
+    if (i % 100 != 0) continue;
+    auto& [runs, first, found] = loans[random() % loans.size()];
+    expect_blocks(runs, first, found);
+    runs.clear();
+    first = block;
+    found = cache.find(place_of(block), count, runs);
+  }
+  EXPECT_GT(cache.held_bytes(), 13 * kMiB);
+}
+
+TEST_F(ExtentCacheTest, NamesTheRangeThatItLacks) {
+  read(4, 4);
+  read(8, 2);
+  read(12, 4);
+  const auto gap = [&](uint32_t block, uint32_t count) {
+    const auto [skip, lacking] = cache.gap(place_of(block), count);
+    return std::pair<int, int>(skip, lacking);
+  };
+  EXPECT_EQ(gap(5, 5), std::pair(5, 0));
+  EXPECT_EQ(gap(5, 10), std::pair(5, 2));
+  EXPECT_EQ(gap(0, 10), std::pair(0, 4));
+  EXPECT_EQ(gap(0, 20), std::pair(0, 20));
+  EXPECT_EQ(gap(14, 4), std::pair(2, 2));
+}
+
+TEST_F(ExtentCacheTest, KeepsNoBlockWithASealOfZeros) {
+  SealedRun run = run_at(place_of(0), 3);
+  std::memset(run.seals.mutable_data() + sizeof(Seal), 0, sizeof(Seal));
+  cache.insert(place_of(0), run);
+  EXPECT_EQ(cache.held_bytes(), 2 * kBlockBytes);
+  EXPECT_EQ(cache.gap(place_of(0), 3).skip, 1);
+}
+
+TEST_F(ExtentCacheTest, AScanLeavesWhatIsInUse) {
+  pass(0, 3000);
+  pass(0, 3000);
+  pass(10'000, 100'000);
+  EXPECT_EQ(pass(0, 3000), 1);
+}
+
+TEST_F(ExtentCacheTest, ALoopOfTwiceItsSizeHitsInProportion) {
+  pass(0, 8192);
+  for (int i = 0; i < 5; ++i) EXPECT_GT(pass(0, 8192), 0.4) << i;
+}
+
+TEST_F(ExtentCacheTest, TakesOnANewWorkingSet) {
+  for (int i = 0; i < 5; ++i) pass(0, 3000);
+  for (int i = 0; i < 5; ++i) pass(10'000, 3000);
+  EXPECT_GT(pass(10'000, 3000), 0.99);
+}
+
+TEST_F(ExtentCacheTest, FavouredBlocksGetInAtOnceAndOutlastARepeatedScan) {
+  for (int i = 0; i < 3; ++i) pass(10'000, 3600);
+  pass(0, 3000, Favour::kYes);
+  for (int i = 0; i < 10; ++i) pass(20'000, 2000);
+  EXPECT_EQ(pass(0, 3000), 1);
+}
+
+class CachedReaderTest : public testing::Test {
+ protected:
+  Task<SealedRun> load(Address address, uint32_t count) {
+    loads.emplace_back(address.slot, count);
+    co_await process.env().sleep(1ms);
+    ++finished_loads;
+    if (failing) throw Error(Code::kStale, "gone");
+    co_return run_at(address, count);
+  }
+
+  Task<> read(uint32_t slot, uint32_t count) {
+    const Result<SealedRuns> runs = co_await attempt(cache.read(place_of(slot), count));
+    if (runs) expect_blocks(*runs, slot, count);
+    ++(runs ? finished_reads : failed_reads);
+  }
+
+  sim::World world;
+  sim::Process& process = world.process("host");
+  CachedReader cache{process.env(), kMiB,
+                     [this](Address address, uint32_t count) { return load(address, count); }};
+  std::vector<std::pair<uint32_t, uint32_t>> loads;
+  int finished_loads = 0;
+  int finished_reads = 0;
+  int failed_reads = 0;
+  bool failing = false;
+};
+
+TEST_F(CachedReaderTest, OverlappingMissesLoadEachBlockOnce) {
+  TaskGroup readers(process.env());
+  readers.spawn(read(4, 4));
+  readers.spawn(read(5, 1));
+  readers.spawn(read(2, 10));
+  world.run(process, readers.join());
+  world.run(process, read(0, 12));
+  using testing::Pair;
+  EXPECT_THAT(loads, testing::ElementsAre(Pair(4, 4), Pair(2, 2), Pair(8, 4), Pair(0, 2)));
+  EXPECT_EQ(finished_reads, 4);
+}
+
+TEST_F(CachedReaderTest, AReadOutlivesTheCallerWhoseLoadItJoined) {
+  TaskGroup first(process.env());
+  TaskGroup second(process.env());
+  first.spawn(read(0, 2));
+  second.spawn(read(1, 1));
+  world.run_for(500us);
+  first.cancel();
+  world.run(process, second.join());
+  EXPECT_EQ(finished_loads, 1);
+  EXPECT_EQ(finished_reads, 1);
+}
+
+TEST_F(CachedReaderTest, ALoadEndsWithItsLastCaller) {
+  TaskGroup reader(process.env());
+  reader.spawn(read(0, 2));
+  world.run_for(500us);
+  reader.cancel();
+  world.run_for(1s);
+  EXPECT_EQ(finished_loads, 0);
+  world.run(process, read(0, 2));
+  EXPECT_EQ(finished_reads, 1);
+}
+
+TEST_F(CachedReaderTest, ALongReadIsCachedOnceItIsRepeatedOrShared) {
+  for (int i = 0; i < 3; ++i) world.run(process, read(0, 64));
+  EXPECT_EQ(loads.size(), 2);
+  TaskGroup readers(process.env());
+  readers.spawn(read(64, 64));
+  readers.spawn(read(100, 1));
+  world.run(process, readers.join());
+  world.run(process, read(64, 64));
+  EXPECT_EQ(loads.size(), 3);
+}
+
+TEST_F(CachedReaderTest, AFailureReachesAllWhoWaitAndIsNotRemembered) {
+  failing = true;
+  TaskGroup readers(process.env());
+  readers.spawn(read(0, 1));
+  readers.spawn(read(0, 1));
+  world.run(process, readers.join());
+  EXPECT_EQ(failed_reads, 2);
+  failing = false;
+  world.run(process, read(0, 1));
+  EXPECT_EQ(finished_reads, 1);
+  EXPECT_EQ(loads.size(), 2);
+}
+
+}  // namespace
+}  // namespace millpond::pool
