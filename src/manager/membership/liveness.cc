@@ -39,19 +39,21 @@ void Liveness::tick() {
 
 void Liveness::hear(pb::Heartbeat heartbeat) {
   const Time now = clock_.now();
-  if (heartbeat.has_log()) {
-    const BootId boot = heartbeat.log().boot();
-    for (const pb::Renewal& renewal : heartbeat.log().renewals()) {
+  if (heartbeat.has_log()) *heartbeat.add_more_logs() = std::move(*heartbeat.mutable_log());
+  for (pb::LogReport& log : *heartbeat.mutable_more_logs()) {
+    const BootId boot = log.boot();
+    for (const pb::Renewal& renewal : log.renewals()) {
       Renewals& known =
           renewals_.try_emplace(renewal.session(), Renewals{.first = now}).first->second;
       known.last[boot] = now - renewal.age_ms() * Duration(1ms);
     }
-    note(logs_, boot, std::move(*heartbeat.mutable_log()), now);
+    note(logs_, boot, std::move(log), now);
   }
-  if (heartbeat.has_pool()) {
-    const BootId boot = heartbeat.pool().boot();
-    last_pool_reports_[heartbeat.pool().node()] = heartbeat.pool();
-    note(pools_, boot, std::move(*heartbeat.mutable_pool()), now);
+  if (heartbeat.has_pool()) *heartbeat.add_more_pools() = std::move(*heartbeat.mutable_pool());
+  for (pb::PoolReport& pool : *heartbeat.mutable_more_pools()) {
+    const BootId boot = pool.boot();
+    last_pool_reports_[pool.node()] = pool;
+    note(pools_, boot, std::move(pool), now);
   }
   if (heartbeat.has_host()) note(hosts_, heartbeat.host().session(), heartbeat.host(), now);
 }

@@ -24,7 +24,7 @@ constexpr int kNormalLane = 1;
 }  // namespace
 
 Managers::Managers(rpc::Network& network, const std::vector<std::string>& addresses,
-                   std::function<pb::Heartbeat()> report)
+                   std::function<Task<pb::Heartbeat>()> report)
     : network_(network), report_(std::move(report)), tasks_(network.env()) {
   if (addresses.empty()) throw Error(Code::kInvalid, "the configuration names no manager");
   for (const std::string& address : addresses) managers_.push_back({.address = address});
@@ -57,7 +57,7 @@ Task<pb::CommitReply> Managers::commit(pb::CommitRequest request) {
 
 Task<> Managers::beat() {
   for (;;) {
-    const pb::Heartbeat heartbeat = report_();
+    const pb::Heartbeat heartbeat = co_await report_();
     choose();
     for (Manager& manager : managers_) {
       if (!std::exchange(manager.pulsing, true)) tasks_.spawn(pulse(manager, heartbeat));

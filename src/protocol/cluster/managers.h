@@ -19,7 +19,7 @@ namespace millpond::cluster {
 class Managers : public meta::Store {
  public:
   Managers(rpc::Network& network, const std::vector<std::string>& addresses,
-           std::function<pb::Heartbeat()> report);
+           std::function<Task<pb::Heartbeat>()> report);
 
   Directory& directory() { return directory_; }
   // Returns once the directory's records are no older than `revision`.
@@ -59,7 +59,7 @@ class Managers : public meta::Store {
   Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent);
 
   rpc::Network& network_;
-  std::function<pb::Heartbeat()> report_;
+  std::function<Task<pb::Heartbeat>()> report_;
   std::vector<Manager> managers_;
   Manager* chosen_;
   bool cut_off_ = false;

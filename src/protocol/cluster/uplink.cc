@@ -35,6 +35,8 @@ Task<bool> claim(Managers& managers, meta::Client client, meta::Key<Record> key,
   co_return true;
 }
 
+Task<pb::Heartbeat> at_once(pb::Heartbeat heartbeat) { co_return heartbeat; }
+
 [[noreturn]] void refuse(std::string_view role, const std::string& name,
                          const std::string& address) {
   throw Error(Code::kExists, "a {} named {} is running at {}: stop it, or choose another name",
@@ -45,6 +47,10 @@ Task<bool> claim(Managers& managers, meta::Client client, meta::Key<Record> key,
 
 Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
                std::function<pb::Heartbeat()> report)
+    : Uplink(network, managers, [report = std::move(report)] { return at_once(report()); }) {}
+
+Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
+               std::function<Task<pb::Heartbeat>()> report)
     : env_(network.env()),
       managers_(std::make_unique<Managers>(network, managers, std::move(report))) {}
 

@@ -20,6 +20,9 @@ class Uplink {
  public:
   Uplink(rpc::Network& network, const std::vector<std::string>& managers,
          std::function<pb::Heartbeat()> report);
+  // For a report that must be gathered from other threads. The heartbeat waits for it.
+  Uplink(rpc::Network& network, const std::vector<std::string>& managers,
+         std::function<Task<pb::Heartbeat>()> report);
   ~Uplink();
 
   Directory& directory();
