@@ -22,8 +22,6 @@ struct Source {
 struct Batch {
   std::set<Seq> missing;
   uint64_t bytes = 0;
-  int asking = 0;
-  Condition answered;
 };
 
 struct Search {
@@ -43,8 +41,12 @@ Task<> take_from(Search& search, Batch& batch, Source source) {
     name.set_seq(seq);
   }
   if (request.records().empty()) co_return;
+  Env& env = search.links.env();
+  const Time asked = env.now();
   Bytes reply = co_await search.links.log_of(source.node, Links::Lane::kFetch)
                     .call(log::kFetch, request, kFetchTimeout);
+  if (request.records_size() == 1)
+    search.links.fetching().note_answer(env.now(), env.now() - asked);
   while (!reply.empty()) {
     log::Record record = log::take_record(reply);
     const log::RecordHeader& header = record.header;
@@ -59,21 +61,18 @@ Task<> ask(Search& search, Batch& batch, Source source) {
   if (!co_await attempt(take_from(search, batch, source))) {
     search.fetched.unreachable.insert(source.node);
   }
-  --batch.asking;
-  batch.answered.notify_all();
 }
 
 Task<> find(Search& search, Batch& batch) {
-  Env& env = search.links.env();
-  const Duration patience = 15ms + 20ms * static_cast<int64_t>(batch.bytes / kMiB);
-  TaskGroup askers(env);
+  // The records are read from the device one by one.
+  const Duration transfer = 12ms + 20ms * static_cast<int64_t>(batch.bytes / kMiB);
+  HedgedCalls calls(search.links.env(), search.links.fetching());
   for (const Source source : search.sources) {
     if (batch.missing.empty()) break;
-    ++batch.asking;
-    askers.spawn(ask(search, batch, source));
-    if (!co_await batch.answered.wait_until(env.now() + patience)) probe("fetch.hedged");
+    calls.start(ask(search, batch, source));
+    if (!co_await calls.wait_for_turn(transfer)) probe("fetch.hedged");
   }
-  while (!batch.missing.empty() && batch.asking > 0) co_await batch.answered.wait();
+  while (!batch.missing.empty() && calls.are_running()) co_await calls.wait_until(kNever);
   search.fetched.complete &= batch.missing.empty();
 }
 

@@ -11,12 +11,6 @@
 #include "runtime/base/mix.h"
 
 namespace millpond::appender {
-namespace {
-
-constexpr Duration kLeastHedgeDelay = 3ms;
-constexpr Duration kMostHedgeDelay = 50ms;
-
-}  // namespace
 
 bool same_members(const LogSet& a, const LogSet& b) {
   return std::ranges::equal(a, b, [](const pb::Member& x, const pb::Member& y) {
@@ -53,10 +47,6 @@ void Links::release(const pb::Disk& before, const pb::Disk& after) {
     if (const auto found = links_.find(node); found != links_.end())
       found->second->release(release);
   }
-}
-
-Duration Links::hedge_delay() const {
-  return std::clamp(4 * first_copy_, kLeastHedgeDelay, kMostHedgeDelay);
 }
 
 Task<> Links::keep_choosing() {

@@ -51,11 +51,11 @@ class Links {
   // Tells the logs that a disk used `before` a commit which records they may drop `after` it.
   void release(const pb::Disk& before, const pb::Disk& after);
 
-  // How long a record waits for its first choices before it also goes to the spare. It follows the
-  // time that the quicker copy takes, so that one slow node does not raise it and a busy cluster is
-  // not made busier.
-  Duration hedge_delay() const;
-  void note_first_copy(Duration took) { first_copy_ += (took - first_copy_) / 8; }
+  // How long a record waits for its first choices before it also goes to the spare.
+  Duration hedge_delay() const { return appending_.patience(); }
+  void note_first_copy(Duration took) { appending_.note_answer(env().now(), took); }
+  Hedging& appending() { return appending_; }
+  Hedging& fetching() { return fetching_; }
 
  private:
   Task<> keep_choosing();
@@ -68,7 +68,8 @@ class Links {
   std::vector<std::shared_ptr<NodeLink>> candidates_;
   LogSet log_set_;
   Condition log_set_changed_;
-  Duration first_copy_{};
+  Hedging appending_{shared_.network.extras()};
+  Hedging fetching_{shared_.network.extras()};
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "host/disk/stack.h"
 
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::disk {
 
@@ -60,14 +61,14 @@ void Stack::start_filling() {
 
 Task<map::Chain> load_chain(Context& context, LayerId layer,
                             std::function<Task<meta::Reader>()> begin_reading) {
-  for (Duration pause = 5ms;; pause = std::min<Duration>(2 * pause, 200ms)) {
+  for (Backoff backoff(5ms, 200ms);;) {
     meta::Reader reader = co_await begin_reading();
     Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
     if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
       co_return unwrap(std::move(chain));
     }
     probe("disk.waited_for_parent");
-    co_await context.env.sleep(pause);
+    co_await backoff.wait(context.env);
   }
 }
 

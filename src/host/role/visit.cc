@@ -49,21 +49,22 @@ Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t
   order.set_migration(migration_);
   order.set_offset(offset);
   order.set_length(length);
-  Duration patience = kLeastPatience;
-  for (Duration pause = kLeastPause;; pause = std::min(2 * pause, kMostPause)) {
+  Backoff patience(kLeastPatience, kMostPatience);
+  for (Backoff backoff(kLeastPause, kMostPause);;) {
     if (owner_.empty()) owner_ = co_await find_owner();
     if (!owner_.empty()) {
-      const Time deadline = env.now() + patience;
-      Result<Reply> reply = co_await attempt(network_.peer(owner_).call(method, order, patience));
+      const Time deadline = env.now() + patience.pause();
+      Result<Reply> reply =
+          co_await attempt(network_.peer(owner_).call(method, order, patience.pause()));
       const Code code = reply ? Code{} : reply.error().code();
       if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided) {
         co_return unwrap(std::move(reply));
       }
       probe("host.visitor_lost_owner");
       owner_.clear();
-      if (env.now() >= deadline) patience = std::min(2 * patience, kMostPatience);
+      if (env.now() >= deadline) patience.next();
     }
-    co_await env.sleep(pause);
+    co_await network_.extras().before_retry(backoff);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/base/outcome.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::manager {
 namespace {
@@ -37,7 +38,7 @@ Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step) {
   bool begun = false;
   const Time began = env.now();
   Time first_loss = kNever;
-  for (Duration pause = 2ms;; pause = std::min(pause * 2, kLongestPause)) {
+  for (Backoff backoff(1ms, kLongestPause);;) {
     const Result<bool> done = co_await attempt(step(begun));
     if (done && *done) co_return;
     const Code code = done ? Code::kStale : done.error().code();
@@ -53,7 +54,7 @@ Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step) {
     if (env.now() - first_loss >= kRacePatience) {
       throw Error(Code::kUnavailable, "its records keep changing; try again");
     }
-    co_await env.sleep(Duration(env.random() % pause.count()));
+    co_await backoff.wait(env);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "manager/repair/settle.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::repair {
@@ -112,14 +113,14 @@ class Maintainer {
 
   Task<> keep_settling(GroupId id) {
     std::string reported;
-    for (Duration pause = 250ms;; pause = std::min(2 * pause, kMaxRetryPause)) {
+    for (Backoff backoff(250ms, kMaxRetryPause);;) {
       const Result<> result = co_await attempt(settle(peers_, meta_, id));
       if (!result && result.error().code() == Code::kNoSpace) co_await attempt(give_up(id));
-      if (!result && pause > 1s && reported != result.error().what()) {
+      if (!result && backoff.pause() > 1s && reported != result.error().what()) {
         reported = result.error().what();
         spdlog::warn("group {} cannot get its copies yet: {}", id, reported);
       }
-      co_await env_.sleep(pause);
+      co_await backoff.wait(env_);
       if (result) co_return;
     }
   }

@@ -13,8 +13,6 @@ namespace millpond::rpc {
 namespace {
 
 constexpr Duration kConnectTimeout = 2s;
-constexpr Duration kFirstBackoff = 10ms;
-constexpr Duration kLongestBackoff = 200ms;
 
 // Until it has proved itself, a stranger gets a place for a short time only.
 constexpr Duration kHandshakeTimeout = 5s;
@@ -64,11 +62,10 @@ class Peer final : public Caller {
     if (result) {
       connection_ = std::move(*result);
       failure_.reset();
-      backoff_ = kFirstBackoff;
+      backoff_.reset();
     } else {
       failure_.emplace(result.error());
-      next_attempt_ = env_.now() + backoff_;
-      backoff_ = std::min(2 * backoff_, kLongestBackoff);
+      next_attempt_ = env_.now() + backoff_.next();
     }
     attempted_.notify_all();
   }
@@ -80,7 +77,7 @@ class Peer final : public Caller {
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
-  Duration backoff_ = kFirstBackoff;
+  Backoff backoff_{10ms, 200ms};
   Condition attempted_;
   TaskGroup dialling_{env_};
 };

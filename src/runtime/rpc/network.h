@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/io/env.h"
+#include "runtime/io/hedging.h"
 #include "runtime/rpc/connection.h"
 
 namespace millpond::rpc {
@@ -26,6 +27,8 @@ class Network {
 
   Env& env() const { return env_; }
   const Handshake& handshake() const { return handshake_; }
+  // The budget for this thread's hedges, retries and fetching ahead.
+  Extras& extras() { return extras_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
   // `router` handles what the other end sends. Gives up after a second or two. `pace` is the most
@@ -43,6 +46,7 @@ class Network {
 
   Env& env_;
   const Handshake& handshake_;
+  Extras extras_{env_};
   std::unique_ptr<State> state_;
 };
 
