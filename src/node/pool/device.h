@@ -11,23 +11,22 @@
 
 namespace millpond::poolstore {
 
-// Where a segment lies.
-struct Layout {
-  uint32_t blocks = 0;
-  Runs runs;
-  pool::Seal only_seal;  // of a segment of one block
-};
+// What `read()` gives, after a few tries if need be. A start frees whatever it does not find.
+template <class Read>
+Task<Result<Bytes>> patiently(Env& env, Read read) {
+  for (Duration pause = 1ms;; pause *= 2) {
+    Result<Bytes> bytes = co_await attempt(read());
+    if (bytes || pause > 64ms) co_return bytes;
+    co_await env.sleep(pause);
+  }
+}
 
 class Device {
  public:
   Device(Env& env, File& file, Pace pace);
 
-  // Durable at the next sync.
-  Task<> write(const Runs& runs, const pool::SealedBlocks& blocks);
-
-  // One read of the device, unless the blocks lie in several runs. A block that fails its checksum,
-  // or cannot be read, comes back empty.
-  Task<pool::SealedBlocks> read(Layout layout, pool::Address address, uint32_t count);
+  // A block in each piece. Durable at the next sync.
+  Task<> write(const Runs& runs, const std::vector<Bytes>& image);
 
   // For the index, past the queue of segments.
   Task<Bytes> read_blocks(Run run) {
@@ -44,7 +43,6 @@ class Device {
 
  private:
   Task<> watch(Task<> operation);
-  Task<Bytes> read_range(const Runs& runs, uint64_t begin, uint64_t end);
 
   Env& env_;
   File& file_;

@@ -10,7 +10,7 @@
 
 namespace millpond::poolstore {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
 
 struct Superblock {
@@ -44,12 +44,25 @@ struct Run {
 };
 using Runs = absl::InlinedVector<Run, 2>;
 
+inline uint64_t blocks_of(const Runs& runs) {
+  uint64_t blocks = 0;
+  for (const Run& run : runs) blocks += run.count;
+  return blocks;
+}
+
 struct Name {
   GroupId group = 0;
   pool::SegmentId segment{};
 
   pool::Address address(uint32_t slot = 0) const { return {segment, group, slot}; }
   auto operator<=>(const Name&) const = default;
+};
+
+// How a segment lies in its runs.
+enum class Form : uint8_t {
+  kInterleaved,  // each seal, then its block. Written by version 1
+  kAligned,      // the seals, padded to whole blocks, then the blocks
+  kScattered,    // a table, then those blocks that the log does not hold for it: see table.h
 };
 
 inline constexpr size_t kRunsPerEntry = 4;
@@ -62,7 +75,8 @@ struct Entry {
   uint64_t serial = 0;  // orders all changes to the index; the same in all parts of a segment
   uint32_t group_version = 0;
   uint16_t blocks = 0;  // of the segment; zero in a free slot
-  uint16_t part = 0;
+  uint16_t part : 12 = 0;
+  uint16_t form : 4 = 0;
   // The low 32 bits of each run's start. A segment of one block keeps its seal in the last three.
   std::array<uint32_t, kRunsPerEntry> starts{};
   // Each run's length in 11 bits, under five more bits of its start.
@@ -86,14 +100,12 @@ static_assert(sizeof(Entry) == 64);
 inline constexpr uint64_t kEntriesPerPage = kBlockBytes / sizeof(Entry);
 inline constexpr uint64_t kMaxPoolBlocks = uint64_t{1} << 34;
 
-// A segment is stored as one record for each block: its seal, then its data. That would double a
-// segment of one block, which is stored as its data alone.
-constexpr uint64_t record_bytes(uint32_t blocks) {
-  return kBlockBytes + (blocks == 1 ? 0 : sizeof(pool::Seal));
+// Seals would double a segment of one block, which is stored as its data alone.
+constexpr uint64_t seal_blocks(uint32_t blocks) {
+  return blocks == 1 ? 0 : ceil_div(blocks * sizeof(pool::Seal), kBlockBytes);
 }
-constexpr uint64_t stored_blocks(uint32_t blocks) {
-  return ceil_div(blocks * record_bytes(blocks), kBlockBytes);
-}
+// The size of a segment that is not scattered.
+constexpr uint64_t stored_blocks(uint32_t blocks) { return seal_blocks(blocks) + blocks; }
 static_assert(stored_blocks(pool::kMaxSegmentBlocks) < 2048);
 
 }  // namespace millpond::poolstore

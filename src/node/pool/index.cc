@@ -26,7 +26,11 @@ Task<Bytes> Index::read_pages(uint64_t first, uint64_t count) {
   if (all) co_return *all;
   Rope blocks;
   for (uint64_t block = run.first; block < run.end(); ++block) {
-    const Result<Bytes> one = co_await attempt(device_.read_blocks({block, 1}));
+    const auto read = [&] { return device_.read_blocks({block, 1}); };
+    // A device that has failed once is not waited for again.
+    const Result<Bytes> one =
+        co_await (unreadable_.empty() ? patiently(env_, read) : attempt(read()));
+    if (!one) unreadable_ = one.error().what();
     blocks.push_back(one ? *one : Bytes::zeros(kBlockBytes));
   }
   co_return flatten(blocks);

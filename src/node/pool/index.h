@@ -23,6 +23,8 @@ class Index {
 
   // Reads the pages that have ever been used. Every slot counts as taken until it is released.
   Task<> load();
+  // Set if a block could not be read. What was loaded may then lack entries, or have old ones.
+  const std::string& unreadable() const { return unreadable_; }
 
   size_t size() const { return pages_.size() * kEntriesPerPage; }
   const Entry& operator[](Slot slot) const {
@@ -63,6 +65,7 @@ class Index {
   absl::btree_set<Slot> free_;
   absl::btree_set<uint64_t> changed_;
   uint64_t serial_ = 0;
+  std::string unreadable_;
 
   Semaphore growing_;
 };

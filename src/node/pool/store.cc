@@ -1,5 +1,6 @@
 #include "node/pool/store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
@@ -23,7 +24,8 @@ uint64_t Store::data_blocks() const {
 uint64_t Store::used_bytes() const {
   const auto by_slots =
       static_cast<uint64_t>(__uint128_t{index_.taken()} * data_blocks() / index_.capacity());
-  const uint64_t by_blocks = data_blocks() - space_.free_blocks() - discarding_blocks_;
+  const uint64_t by_blocks =
+      data_blocks() - space_.free_blocks() - discarding_blocks_ + reserved_blocks_;
   return std::max(by_blocks, by_slots) * kBlockBytes;
 }
 
@@ -36,21 +38,41 @@ void Store::check_writable() const {
   if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
 }
 
-Layout Store::layout_of(const Slots& slots) const {
-  const Entry& first = index_[slots.front()];
-  Layout layout{.blocks = first.blocks, .only_seal = first.only_seal()};
-  for (const Slot slot : slots) {
-    for (size_t i = 0; i < kRunsPerEntry && index_[slot].run(i).count > 0; ++i) {
-      layout.runs.push_back(index_[slot].run(i));
-    }
-  }
-  return layout;
+void Store::fail(std::string_view why) {
+  probe("poolstore.failed");
+  failure_ = fmt::format("the pool in {} takes no more writes: {}", path_, why);
+  spdlog::error("{}", failure_);
+  sync_done_.notify_all();
 }
 
-void Store::add_to_catalog(Slots slots) {
+Location Store::location_of(const Slots& slots) const {
+  const Entry& first = index_[slots.front()];
+  Location location{.serial = first.serial,
+                    .form = static_cast<Form>(first.form),
+                    .blocks = first.blocks,
+                    .only_seal = first.only_seal()};
+  for (const Slot slot : slots) {
+    for (size_t i = 0; i < kRunsPerEntry && index_[slot].run(i).count > 0; ++i) {
+      location.runs.push_back(index_[slot].run(i));
+    }
+  }
+  return location;
+}
+
+std::shared_ptr<const Location> Store::locate(const Name& name) const {
+  const auto found = catalog_.find(name);
+  return found == catalog_.end() ? nullptr : std::make_shared<Location>(location_of(found->second));
+}
+
+void Store::add_to_catalog(Slots slots, Pins pins) {
   const Entry& entry = index_[slots.front()];
   note_version(entry.group, entry.group_version);
   groups_[entry.group].bytes += stored_blocks(entry.blocks) * kBlockBytes;
+  if (static_cast<Form>(entry.form) == Form::kScattered) {
+    const uint64_t reserved = stored_blocks(entry.blocks) - blocks_of(location_of(slots).runs);
+    unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
+    reserved_blocks_ += reserved;
+  }
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -59,7 +81,22 @@ Slots Store::take_from_catalog(const Name& name) {
   auto taken = catalog_.extract(name);
   if (!taken) return {};
   groups_[name.group].bytes -= stored_blocks(index_[taken.mapped().front()].blocks) * kBlockBytes;
+  if (auto scattered = unsettled_.extract(name)) {
+    reserved_blocks_ -= scattered.mapped().reserved_blocks;
+    spare(scattered.mapped().pins);
+  }
   return std::move(taken.mapped());
+}
+
+void Store::spare(Pins& pins) {
+  if (pins.empty()) return;
+  std::ranges::copy(std::exchange(pins, {}), std::back_inserter(spare_pins_));
+  pins_spared_.notify_all();
+}
+
+Task<Pins> Store::take_spare_pins() {
+  while (spare_pins_.empty()) co_await pins_spared_.wait();
+  co_return std::exchange(spare_pins_, {});
 }
 
 void Store::note_version(GroupId group, uint32_t version) {
@@ -84,19 +121,26 @@ std::vector<pool::StoredSegment> Store::list(const Name& from, size_t limit) con
 Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint32_t count) {
   const Name name{address.group, address.segment};
   while (true) {
-    const auto found = catalog_.find(name);
-    if (found == catalog_.end()) co_return std::nullopt;
-    Layout layout = layout_of(found->second);
-    if (address.slot + count > layout.blocks) co_return std::nullopt;
-    const Slot slot = found->second.front();
-    const uint64_t serial = index_[slot].serial;
-    pool::SealedBlocks blocks = co_await device_.read(std::move(layout), address, count);
-    if (index_[slot].serial == serial) co_return blocks;
-    probe("poolstore.erased_during_read");
+    const std::shared_ptr<const Location> location = locate(name);
+    if (!location || address.slot + count > location->blocks) co_return std::nullopt;
+    const auto [run, intact] =
+        co_await read_blocks(env_, {*file_, log_.get()}, *location, address, count);
+    if (const auto now = locate(name); !now || now->serial != location->serial) {
+      probe("poolstore.erased_during_read");
+      continue;
+    }
+    pool::SealedBlocks blocks(count);
+    for (uint32_t i = 0; i < count; ++i) {
+      if (!intact && !is_intact(address + i, run.seal(i), run.block(i))) continue;
+      blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
+    }
+    co_return blocks;
   }
 }
 
 Task<> Store::put(NewSegment segment) {
+  // NOLINTNEXTLINE(bugprone-use-after-move): it has none once run_put has taken them
+  const absl::Cleanup unless_taken = [&] { spare(segment.pins); };
   check_writable();
   const Name name = segment.name;
   note_version(name.group, segment.group_version);
@@ -106,14 +150,19 @@ Task<> Store::put(NewSegment segment) {
     co_return;
   }
   if (!segment.replace && catalog_.contains(name)) co_return;
-  const uint64_t needed = stored_blocks(static_cast<uint32_t>(segment.blocks.size()));
+  const uint64_t needed = segment.stored();
+  CHECK(needed <= stored_blocks(segment.count()));
+  // The room to settle a segment was set aside when it came.
+  const uint64_t growth = unsettled_.contains(name) ? 0 : stored_blocks(segment.count());
   if (needed > space_.free_blocks() ||
-      used_bytes() + needed * kBlockBytes > std::min(segment.fill_limit, capacity_bytes())) {
+      (growth > 0 &&
+       used_bytes() + growth * kBlockBytes > std::min(segment.fill_limit, capacity_bytes()))) {
     throw Error(Code::kNoSpace, "the pool in {} is full", path_);
   }
   Runs runs = space_.allocate(needed, env_.now() < file_system_full_until_);
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
-  queued_bytes_ += segment.blocks.size() * kBlockBytes;
+  queued_bytes_ += needed * kBlockBytes;
+  reserved_blocks_ += stored_blocks(segment.count()) - needed;
   const Promise<> done = writing_[name];
   tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
   co_await done.get();
@@ -124,7 +173,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
-    co_await device_.write(runs, segment.blocks);
+    co_await device_.write(runs, segment.image());
   } catch (const Error& error) {
     probe("poolstore.write_error");
     for (const Slot slot : slots) index_.release(slot);
@@ -140,7 +189,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
 }
 
 Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
-  const auto count = static_cast<uint16_t>(segment.blocks.size());
+  const auto count = static_cast<uint16_t>(segment.count());
   try {
     Slots slots = co_await write_data(segment, runs);
     const uint64_t serial = index_.next_serial();
@@ -150,7 +199,8 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
                   .serial = serial,
                   .group_version = segment.group_version,
                   .blocks = count,
-                  .part = static_cast<uint16_t>(part)};
+                  .part = static_cast<uint16_t>(part),
+                  .form = static_cast<uint16_t>(segment.form())};
       for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
         entry.set_run(i, runs[part * kRunsPerEntry + i]);
       }
@@ -159,15 +209,21 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     }
     segment.blocks.clear();
     co_await barrier();
-    if (Slots replaced = take_from_catalog(segment.name); !replaced.empty()) {
-      remove({std::move(replaced)});
+    Slots replaced = take_from_catalog(segment.name);
+    if (segment.replace && replaced.empty()) {
+      probe("poolstore.erased_while_replaced");
+      remove({std::move(slots)});
+    } else {
+      if (!replaced.empty()) remove({std::move(replaced)});
+      add_to_catalog(std::move(slots), std::exchange(segment.pins, {}));
     }
-    add_to_catalog(std::move(slots));
     done.set();
   } catch (const Error& error) {
+    spare(segment.pins);
     done.fail(error);
   }
-  queued_bytes_ -= count * kBlockBytes;
+  queued_bytes_ -= blocks_of(runs) * kBlockBytes;
+  reserved_blocks_ -= stored_blocks(count) - blocks_of(runs);
   writing_.erase(segment.name);
 }
 
@@ -210,7 +266,7 @@ Promise<> Store::remove(const std::vector<Slots>& segments) {
   Slots all_slots;
   Runs all_runs;
   for (const Slots& slots : segments) {
-    std::ranges::copy(layout_of(slots).runs, std::back_inserter(all_runs));
+    std::ranges::copy(location_of(slots).runs, std::back_inserter(all_runs));
     std::ranges::copy(slots, std::back_inserter(all_slots));
   }
   for (const Slot slot : all_slots) index_.clear(slot);
@@ -253,10 +309,7 @@ Task<> Store::sync_when_wanted() {
       co_await env_.sleep_until(start + device_.sync_interval());
     }
   } catch (const Error& error) {
-    probe("poolstore.failed");
-    failure_ = fmt::format("the pool in {} takes no more writes: {}", path_, error.what());
-    spdlog::error("{}", failure_);
-    sync_done_.notify_all();
+    fail(error.what());
   }
 }
 

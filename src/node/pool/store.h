@@ -3,7 +3,10 @@
 // A segment's data is durable before its entries are written, and it is visible only once they are
 // durable too. Space is reused only when its release is durable. Changes run in the store's own
 // tasks, so a caller that is cancelled leaves nothing half done. After a failed sync or a failed
-// write to the index, the store only reads.
+// write to the index, or if a part of the index could not be read, the store only reads.
+//
+// A scattered segment counts as the size that it will have once it is settled, so there is always
+// room for that. Its pins are let go only when its blocks are durable elsewhere, or it is erased.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -13,24 +16,25 @@
 #include "node/pool/device.h"
 #include "node/pool/free_space.h"
 #include "node/pool/index.h"
+#include "node/pool/location.h"
 #include "node/pool/superblock.h"
+#include "node/pool/table.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
-
-struct NewSegment {
-  Name name;
-  uint32_t group_version = 0;
-  pool::SealedBlocks blocks;  // an empty one is stored as damaged
-  uint64_t fill_limit = UINT64_MAX;
-  bool replace = false;  // takes the place of a damaged copy
-};
 
 class Store {
  public:
   struct Group {
     uint64_t bytes = 0;
     uint32_t version = 0;  // the latest under which the node has been asked to hold it
+  };
+
+  // A scattered segment.
+  struct Unsettled {
+    Pins pins;
+    uint64_t reserved_blocks = 0;
+    Time since;
   };
 
   // Throws as open_or_format does.
@@ -43,6 +47,8 @@ class Store {
 
   // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.
   Task<> put(NewSegment segment);
+  // Null if there is no such segment.
+  std::shared_ptr<const Location> locate(const Name& name) const;
   // Nothing if there is no such segment, or it is shorter. A damaged block comes back empty.
   Task<std::optional<pool::SealedBlocks>> read(pool::Address address, uint32_t count);
   // Returns once the deletions are durable.
@@ -58,6 +64,13 @@ class Store {
   Task<> finish_writes(GroupId group);
   const std::map<GroupId, Group>& groups() const { return groups_; }
 
+  // The file in which scattered segments' blocks lie.
+  void read_log_through(std::unique_ptr<File> log) { log_ = std::move(log); }
+  const std::map<Name, Unsettled>& unsettled() const { return unsettled_; }
+  uint64_t unsettled_bytes() const { return reserved_blocks_ * kBlockBytes; }
+  // Waits for pins that no segment needs any more.
+  Task<Pins> take_spare_pins();
+
   uint64_t used_bytes() const;
   // Shrinks for a while to what the file has already, if its file system is full.
   uint64_t capacity_bytes() const;
@@ -72,8 +85,11 @@ class Store {
 
   Task<> recover();
   bool adopt(const Slots& slots);
-  Layout layout_of(const Slots& slots) const;
-  void add_to_catalog(Slots slots);
+  Task<> load_pins(Name name, Slots& abandoned);
+  void fail(std::string_view why);
+  Location location_of(const Slots& slots) const;
+  void add_to_catalog(Slots slots, Pins pins = {});
+  void spare(Pins& pins);
   Slots take_from_catalog(const Name& name);
 
   Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
@@ -92,12 +108,18 @@ class Store {
   Env& env_;
   std::string path_;
   std::unique_ptr<File> file_;
+  std::unique_ptr<File> log_;
   Superblock superblock_;
   Device device_;
   Index index_;
   Allocator space_;
   absl::btree_map<Name, Slots> catalog_;
   std::map<GroupId, Group> groups_;
+
+  std::map<Name, Unsettled> unsettled_;
+  uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written
+  Pins spare_pins_;
+  Condition pins_spared_;
 
   std::map<Name, Promise<>> writing_;
   uint64_t queued_bytes_ = 0;

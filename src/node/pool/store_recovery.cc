@@ -1,9 +1,16 @@
-// Opening a store: its catalog and its free space are both rebuilt from the index alone.
+// Opening a store: its catalog and its free space are both rebuilt from the index, and its pins
+// from the tables of its scattered segments.
 #include "node/pool/store.h"
 #include "node/pool/superblock.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
+
+namespace {
+
+constexpr size_t kTablesAtOnce = 32;
+
+}  // namespace
 
 Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
              Pace pace)
@@ -39,6 +46,9 @@ Task<> Store::recover() {
   // What a killed process wrote but did not sync is about to be relied on.
   co_await file_->sync();
   co_await index_.load();
+  if (!index_.unreadable().empty()) {
+    fail(fmt::format("a part of its index cannot be read: {}", index_.unreadable()));
+  }
   FreeSpace& free = index_.size() == 0 ? space_.cold : space_.warm;
   free.add({superblock_.blocks - data_blocks(), data_blocks()});
 
@@ -51,8 +61,9 @@ Task<> Store::recover() {
     }
   }
   // Newest first: if damage has brought back an entry that was deleted, its successor wins.
-  std::ranges::sort(
-      in_use, {}, [this](Slot slot) { return std::pair(~index_[slot].serial, index_[slot].part); });
+  std::ranges::sort(in_use, {}, [this](Slot slot) {
+    return std::pair(~index_[slot].serial, +index_[slot].part);
+  });
   Slots abandoned;
   for (size_t next = 0; next < in_use.size();) {
     Slots slots{in_use[next++]};
@@ -61,6 +72,11 @@ Task<> Store::recover() {
     }
     if (!adopt(slots)) abandoned.insert(abandoned.end(), slots.begin(), slots.end());
   }
+  std::vector<Task<>> tables;
+  for (const auto& [name, segment] : unsettled_) tables.push_back(load_pins(name, abandoned));
+  co_await run_all(env_, std::move(tables), kTablesAtOnce);
+  if (!failure_.empty()) co_return;
+
   for (const Slot slot : abandoned) {
     probe("poolstore.entry_abandoned");
     index_.clear(slot);
@@ -72,21 +88,42 @@ Task<> Store::recover() {
   tasks_.spawn(return_idle_space());
 }
 
+// Without its pins a scattered segment is hollow, and must not count as a copy.
+Task<> Store::load_pins(Name name, Slots& abandoned) {
+  const std::shared_ptr<const Location> location = locate(name);
+  const Result<Bytes> table =
+      co_await patiently(env_, [&] { return read_table(*file_, *location); });
+  if (!table && failure_.empty()) {
+    fail(fmt::format("a segment's table cannot be read: {}", table.error().what()));
+  }
+  if (auto pins = table ? pins_in(*table, location->blocks, name.segment) : std::nullopt) {
+    unsettled_.at(name).pins = std::move(*pins);
+    co_return;
+  }
+  probe("poolstore.table_damaged");
+  std::ranges::copy(take_from_catalog(name), std::back_inserter(abandoned));
+  for (const Run& run : location->runs) space_.warm.add(run);
+}
+
 // False if the entries are not a whole segment, or a newer one has its name or its space.
 bool Store::adopt(const Slots& slots) {
-  const Layout layout = layout_of(slots);
-  uint64_t stored = 0;
-  for (const Run& run : layout.runs) stored += run.count;
-  if (layout.blocks > pool::kMaxSegmentBlocks || stored != stored_blocks(layout.blocks) ||
+  const Location location = location_of(slots);
+  const uint64_t stored = blocks_of(location.runs);
+  const uint64_t settled = stored_blocks(location.blocks);
+  const bool whole =
+      location.form == Form::kScattered
+          ? stored >= table_blocks(location.form, location.blocks) && stored < settled
+          : location.form < Form::kScattered && stored == settled;
+  if (location.blocks > pool::kMaxSegmentBlocks || !whole ||
       catalog_.contains(index_[slots.front()].name())) {
     return false;
   }
-  for (size_t i = 0; i < layout.runs.size(); ++i) {
-    if (!space_.warm.contains(layout.runs[i])) {
-      while (i > 0) space_.warm.add(layout.runs[--i]);
+  for (size_t i = 0; i < location.runs.size(); ++i) {
+    if (!space_.warm.contains(location.runs[i])) {
+      while (i > 0) space_.warm.add(location.runs[--i]);
       return false;
     }
-    space_.warm.remove(layout.runs[i]);
+    space_.warm.remove(location.runs[i]);
   }
   add_to_catalog(slots);
   return true;

@@ -84,8 +84,8 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
     spdlog::info("formatted a pool of {} MiB in {}", file.size() / kMiB, path);
     co_return superblock;
   }
-  const Superblock superblock = first ? *first : *second;
-  if (superblock.version != kFormatVersion) {
+  Superblock superblock = first ? *first : *second;
+  if (superblock.version == 0 || superblock.version > kFormatVersion) {
     throw Error(Code::kInvalid, "{} has pool format {}, and this program reads format {}", path,
                 superblock.version, kFormatVersion);
   }
@@ -100,6 +100,10 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
   if (!first || !second || first->checksum != second->checksum) {
     probe("poolstore.superblock_mended");
     co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock);
+  }
+  // Segments stay as they are. This only keeps out a program that cannot read the new ones.
+  if (std::exchange(superblock.version, kFormatVersion) != kFormatVersion) {
+    co_await write_superblock(file, superblock);
   }
   co_return superblock;
 }

@@ -6,19 +6,31 @@
 
 namespace millpond::pool {
 
-Seal seal_of(Address address, uint64_t tag, ByteSpan data) {
+namespace {
+
+uint32_t identity_checksum(Address address, uint64_t tag) {
   const struct {
     SegmentId segment;
     uint64_t slot;
     uint64_t tag;
   } identity{address.segment, address.slot, tag};
-  return {std::bit_cast<std::array<uint32_t, 2>>(tag),
-          checksum(data, checksum(bytes_of(identity)))};
+  return checksum(bytes_of(identity));
 }
 
-bool is_intact(Address address, const SealedBlock& block) {
-  return block.data.size() == kBlockBytes &&
-         seal_of(address, block.seal.tag(), block.data).checksum == block.seal.checksum;
+}  // namespace
+
+Seal seal_of(Address address, uint64_t tag, ByteSpan data) {
+  return {std::bit_cast<std::array<uint32_t, 2>>(tag),
+          checksum(data, identity_checksum(address, tag))};
+}
+
+Seal seal_of(Address address, uint64_t tag, uint32_t data_checksum) {
+  return {std::bit_cast<std::array<uint32_t, 2>>(tag),
+          join_checksums(identity_checksum(address, tag), data_checksum, kBlockBytes)};
+}
+
+bool is_intact(Address address, Seal seal, ByteSpan data) {
+  return data.size() == kBlockBytes && seal_of(address, seal.tag(), data).checksum == seal.checksum;
 }
 
 uint64_t hash_of(Address address) {

@@ -40,7 +40,12 @@ struct SealedRun {
 
 // Neither depends on the group.
 Seal seal_of(Address address, uint64_t tag, ByteSpan data);
-bool is_intact(Address address, const SealedBlock& block);
+// The same seal, from the checksum of the block alone.
+Seal seal_of(Address address, uint64_t tag, uint32_t data_checksum);
+bool is_intact(Address address, Seal seal, ByteSpan data);
+inline bool is_intact(Address address, const SealedBlock& block) {
+  return is_intact(address, block.seal, block.data);
+}
 
 // Of the segment and slot, and the same in every process.
 uint64_t hash_of(Address address);

@@ -68,7 +68,7 @@ TEST_F(ClientTest, ABlockCostsOneDeviceReadHoweverOftenItIsAskedFor) {
   }
   world.run(host, run_all(host.env(), std::move(reads)));
   world.run(host, read_and_compare(written, 77, 1, Purpose::kPage));
-  EXPECT_EQ(device_reads() - before, 1);
+  EXPECT_EQ(device_reads() - before, 2);  // the block, and its segment's seals
 }
 
 TEST_F(ClientTest, ScatteredReadsTakeWhatIsCachedAndGetPastBadCopies) {

@@ -200,6 +200,54 @@ TEST_F(StoreTest, AFullFileSystemStopsOnlyGrowth) {
   EXPECT_EQ(store->failure(), "");
 }
 
+TEST_F(StoreTest, ABlockCostsOneBlockOnceItsSealsAreKnown) {
+  ASSERT_TRUE(put(1, 1024));
+  Env& env = process.env();
+  const std::unique_ptr<File> file = run(env.open_to_read("pool"));
+  const std::shared_ptr<const Location> location = store->locate(name_of(1));
+  ASSERT_TRUE(run(read_blocks(env, {*file}, *location, name_of(1).address(3), 1)).intact);
+  const sim::Drive::Counts before = drive.counts();
+  const BlocksRead read = run(read_blocks(env, {*file}, *location, name_of(1).address(700), 1));
+  EXPECT_EQ(read.run.data, pool::content_of(1, 700));
+  EXPECT_EQ(drive.counts().reads, before.reads + 1);
+  EXPECT_EQ(drive.counts().bytes_read, before.bytes_read + kBlockBytes);
+}
+
+TEST_F(StoreTest, ALocationThatIsOutOfDateGivesNothingOfTheNextSegment) {
+  ASSERT_TRUE(put(1, 8));
+  const std::shared_ptr<const Location> location = store->locate(name_of(1));
+  run(store->erase({name_of(1)}));
+  ASSERT_TRUE(put(2, 8));
+  ASSERT_EQ(store->locate(name_of(2))->runs, location->runs);
+  const std::unique_ptr<File> file = run(process.env().open_to_read("pool"));
+  const BlocksRead read =
+      run(read_blocks(process.env(), {*file}, *location, name_of(1).address(), 8));
+  EXPECT_FALSE(read.intact);
+  EXPECT_EQ(read.run.data, Bytes::zeros(8 * kBlockBytes));
+}
+
+TEST(Store, ReadErrorsAtAStartFreeNothing) {
+  int failed_starts = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Machine machine(seed);
+    machine.open();
+    for (uint32_t number = 0; number < 100; ++number) ASSERT_TRUE(machine.put(number, 2));
+    machine.close();
+    machine.drive.read_error_rate = 0.1 + 0.025 * static_cast<double>(seed);
+    auto opened = machine.run(attempt(Store::open(machine.process.env(), "pool", machine.bytes)));
+    machine.drive.read_error_rate = 0;
+    if (opened) {
+      machine.store = std::move(*opened);
+      const std::string failure = machine.store->failure();
+      EXPECT_EQ(machine.put(100, 50).has_value(), failure.empty());
+      failed_starts += failure.contains("index cannot be read");
+    }
+    machine.open();
+    for (uint32_t number = 0; number < 100; ++number) ASSERT_TRUE(machine.holds(number, 2));
+  }
+  EXPECT_GT(failed_starts, 0);
+}
+
 TEST_F(StoreTest, AFailedSyncIsFinal) {
   ASSERT_TRUE(put(1, 4) && put(2, 4));
   drive.write_error_rate = 1;

@@ -1,0 +1,171 @@
+#include "node/pool/location.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "node/pool/table.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::poolstore {
+namespace {
+
+// Scattered blocks this close together are read at once.
+constexpr uint64_t kLongestGap = 32 * kKiB;
+constexpr uint64_t kLongestGather = 512 * kKiB;
+constexpr size_t kGathersAtOnce = 8;
+
+// The device's block for the segment's `index`th.
+std::optional<uint64_t> block_at(const Runs& runs, uint64_t index) {
+  for (const Run& run : runs) {
+    if (index < run.count) return run.first + index;
+    index -= run.count;
+  }
+  return std::nullopt;
+}
+
+// Blocks of a segment as it is stored, in one buffer.
+Task<Bytes> read_stored(File& file, const Runs& runs, uint64_t first, uint64_t count) {
+  const Bytes buffer = Bytes::allocate_aligned(count * kBlockBytes);
+  uint64_t at = 0;
+  for (const Run& run : runs) {
+    const uint64_t from = std::max(first, at);
+    const uint64_t to = std::min(first + count, at + run.count);
+    if (from < to) {
+      co_await file.read_into(
+          (run.first + from - at) * kBlockBytes,
+          buffer.slice((from - first) * kBlockBytes, (to - from) * kBlockBytes));
+    }
+    at += run.count;
+  }
+  co_return buffer;
+}
+
+Task<pool::SealedRun> read_interleaved(File& file, const Location& location, uint32_t slot,
+                                       uint32_t count) {
+  constexpr uint64_t kRecordBytes = sizeof(pool::Seal) + kBlockBytes;
+  const uint64_t begin = slot * kRecordBytes;
+  const uint64_t first = begin / kBlockBytes;
+  const uint64_t end = ceil_div(begin + count * kRecordBytes, kBlockBytes);
+  const Bytes stored = co_await read_stored(file, location.runs, first, end - first);
+  pool::SealedRun run{Bytes::allocate(count * sizeof(pool::Seal)),
+                      Bytes::allocate(count * kBlockBytes)};
+  for (size_t i = 0; i < count; ++i) {
+    const uint8_t* record = stored.data() + begin % kBlockBytes + i * kRecordBytes;
+    std::copy_n(record, sizeof(pool::Seal), run.seals.mutable_data() + i * sizeof(pool::Seal));
+    std::copy_n(record + sizeof(pool::Seal), kBlockBytes,
+                run.data.mutable_data() + i * kBlockBytes);
+  }
+  co_return run;
+}
+
+Bytes seals_in(const Bytes& table, uint32_t slot, uint32_t count) {
+  return table.slice(slot * sizeof(pool::Seal), count * sizeof(pool::Seal));
+}
+
+Task<pool::SealedRun> read_aligned(Env& env, File& file, const Location& location, uint32_t slot,
+                                   uint32_t count) {
+  Task<Bytes> data = read_stored(file, location.runs, seal_blocks(location.blocks) + slot, count);
+  if (location.blocks == 1) co_return {Bytes::copy(bytes_of(location.only_seal)), co_await data};
+  if (!location.table.empty()) co_return {seals_in(location.table, slot, count), co_await data};
+  std::vector<Task<Bytes>> reads;
+  reads.push_back(read_table(file, location));
+  reads.push_back(std::move(data));
+  std::vector<Bytes> both = co_await gather(env, std::move(reads));
+  location.table = both[0];
+  co_return {seals_in(both[0], slot, count), std::move(both[1])};
+}
+
+// Where one block of a scattered segment is, and where it goes.
+struct Spot {
+  bool in_log;
+  uint64_t position;
+  uint8_t* to;
+};
+
+// One part of the log that cannot be read costs only its own blocks.
+Task<> read_spots(File* file, std::span<const Spot> spots) {
+  const uint64_t start = round_down(spots.front().position, kBlockBytes);
+  const uint64_t end = round_up(spots.back().position + kBlockBytes, kBlockBytes);
+  Bytes bytes = Bytes::zeros(end - start);
+  if (file != nullptr && end <= file->size()) {
+    bytes = (co_await attempt(file->read(start, end - start))).value_or(bytes);
+  }
+  for (const Spot& spot : spots) {
+    std::copy_n(bytes.data() + (spot.position - start), kBlockBytes, spot.to);
+  }
+}
+
+Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& location, uint32_t slot,
+                                     uint32_t count) {
+  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
+  const Bytes table = location.table;
+  pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
+  std::vector<Spot> spots;
+  spots.reserve(count);
+  uint64_t next_own = table_blocks(Form::kScattered, location.blocks);
+  for (uint32_t i = 0; i < slot + count; ++i) {
+    const Sector sector = sector_in(table, location.blocks, i);
+    if (sector == kOwnBlock) ++next_own;
+    if (i < slot) continue;
+    // A table that is not this segment's may name any place: the seals will tell.
+    spots.push_back({sector != kOwnBlock,
+                     sector != kOwnBlock
+                         ? sector * kSectorBytes
+                         : block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes,
+                     run.data.mutable_data() + (i - slot) * kBlockBytes});
+  }
+  std::ranges::sort(spots, {}, [](Spot spot) { return std::tuple(spot.in_log, spot.position); });
+  std::vector<Task<>> reads;
+  for (size_t first = 0, next = 1; first < spots.size(); ++next) {
+    if (next < spots.size() && spots[next].in_log == spots[first].in_log &&
+        spots[next].position <= spots[next - 1].position + kBlockBytes + kLongestGap &&
+        spots[next].position < spots[first].position + kLongestGather) {
+      continue;
+    }
+    reads.push_back(read_spots(spots[first].in_log ? files.log : &files.pool,
+                               std::span(spots).subspan(first, next - first)));
+    first = next;
+  }
+  co_await run_all(env, std::move(reads), kGathersAtOnce);
+  co_return run;
+}
+
+Task<pool::SealedRun> read_unchecked(Env& env, Files files, const Location& location, uint32_t slot,
+                                     uint32_t count) {
+  if (location.form == Form::kScattered) return read_scattered(env, files, location, slot, count);
+  if (location.form == Form::kInterleaved && location.blocks > 1) {
+    return read_interleaved(files.pool, location, slot, count);
+  }
+  return read_aligned(env, files.pool, location, slot, count);
+}
+
+}  // namespace
+
+Task<Bytes> read_table(File& pool, const Location& location) {
+  return read_stored(pool, location.runs, 0, table_blocks(location.form, location.blocks));
+}
+
+Task<BlocksRead> read_blocks(Env& env, Files files, const Location& location, pool::Address address,
+                             uint32_t count) {
+  CHECK(address.slot + count <= location.blocks);
+  BlocksRead read;
+  try {
+    read.run = co_await read_unchecked(env, files, location, address.slot, count);
+  } catch (const Error&) {
+    probe("poolstore.read_error");
+    co_return {{Bytes::zeros(count * sizeof(pool::Seal)), Bytes::zeros(count * kBlockBytes)},
+               false};
+  }
+  for (uint32_t i = 0; i < count; ++i) {
+    if (is_intact(address + i, read.run.seal(i), read.run.block(i))) continue;
+    // The seals may be a part of the table, which other reads share.
+    if (std::exchange(read.intact, false)) read.run.seals = Bytes::copy(read.run.seals);
+    std::fill_n(read.run.seals.mutable_data() + i * sizeof(pool::Seal), sizeof(pool::Seal), 0);
+    std::fill_n(read.run.data.mutable_data() + i * kBlockBytes, kBlockBytes, 0);
+    location.table = {};
+  }
+  co_return read;
+}
+
+}  // namespace millpond::poolstore

@@ -1,0 +1,74 @@
+#include "node/pool/table.h"
+
+#include <algorithm>
+
+#include "runtime/base/checksum.h"
+
+namespace millpond::poolstore {
+namespace {
+
+struct PinsHeader {
+  uint32_t count = 0;
+  uint32_t checksum = 0;  // of the segment's name, all that comes before, and the pins
+};
+
+size_t pins_header_at(uint32_t blocks) { return blocks * (sizeof(pool::Seal) + sizeof(Sector)); }
+
+uint32_t table_checksum(pool::SegmentId id, ByteSpan slots, ByteSpan pins) {
+  return checksum(pins, checksum(slots, checksum(bytes_of(id))));
+}
+
+Bytes table_of(const NewSegment& segment) {
+  Bytes table = Bytes::allocate(table_blocks(segment.form(), segment.count()) * kBlockBytes);
+  if (table.empty()) return table;
+  uint8_t* at = table.mutable_data();
+  const auto append = [&](ByteSpan bytes) { at = std::ranges::copy(bytes, at).out; };
+  for (const pool::SealedBlock& block : segment.blocks) append(bytes_of(block.seal));
+  if (segment.form() == Form::kScattered) {
+    CHECK(segment.sectors.size() == segment.count() && segment.pins.size() <= segment.count());
+    for (const Sector& sector : segment.sectors) append(bytes_of(sector));
+    const ByteSpan pins(reinterpret_cast<const uint8_t*>(segment.pins.data()),
+                        std::span(segment.pins).size_bytes());
+    append(bytes_of(PinsHeader{static_cast<uint32_t>(segment.pins.size()),
+                               table_checksum(segment.name.segment, {table.data(), at}, pins)}));
+    append(pins);
+  }
+  std::fill(at, table.mutable_data() + table.size(), 0);
+  return table;
+}
+
+}  // namespace
+
+uint64_t NewSegment::stored() const {
+  return table_blocks(form(), count()) +
+         (sectors.empty() ? count() : std::ranges::count(sectors, kOwnBlock));
+}
+
+std::vector<Bytes> NewSegment::image() const {
+  std::vector<Bytes> pieces;
+  pieces.reserve(stored());
+  const Bytes table = table_of(*this);
+  for (size_t at = 0; at < table.size(); at += kBlockBytes) {
+    pieces.push_back(table.slice(at, kBlockBytes));
+  }
+  for (uint32_t slot = 0; slot < count(); ++slot) {
+    if (!sectors.empty() && sectors[slot] != kOwnBlock) continue;
+    pieces.push_back(blocks[slot].data.empty() ? Bytes::zeros(kBlockBytes) : blocks[slot].data);
+  }
+  return pieces;
+}
+
+Sector sector_in(ByteSpan table, uint32_t blocks, uint32_t slot) {
+  return load<Sector>(table, blocks * sizeof(pool::Seal) + slot * sizeof(Sector));
+}
+
+std::optional<Pins> pins_in(ByteSpan table, uint32_t blocks, pool::SegmentId id) {
+  const size_t at = pins_header_at(blocks);
+  const auto header = load<PinsHeader>(table, at);
+  if (header.count > blocks) return std::nullopt;
+  const ByteSpan pins = table.subspan(at + sizeof header, header.count * sizeof(Pins::value_type));
+  if (header.checksum != table_checksum(id, table.first(at), pins)) return std::nullopt;
+  return load_all<Pins::value_type>(pins);
+}
+
+}  // namespace millpond::poolstore

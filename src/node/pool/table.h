@@ -1,0 +1,51 @@
+// What a segment keeps before its blocks: their seals and, if it is scattered, where each lies.
+//
+//   aligned:   | a Seal for each slot | zeros |
+//   scattered: | a Seal for each slot | a Sector for each slot | count, checksum | pins | zeros |
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "node/pool/format.h"
+
+namespace millpond::poolstore {
+
+// Of the log. Its first holds no data, and so stands for "among the segment's own blocks".
+using Sector = uint32_t;
+inline constexpr Sector kOwnBlock = 0;
+
+// Each keeps one chunk of the log from being reused: see node/log/lender.h.
+using Pins = std::vector<uint64_t>;
+
+// A scattered segment has at most a pin for each slot.
+constexpr uint64_t table_blocks(Form form, uint32_t blocks) {
+  constexpr uint64_t kSlotBytes = sizeof(pool::Seal) + sizeof(Sector) + sizeof(Pins::value_type);
+  return form == Form::kScattered ? ceil_div(blocks * kSlotBytes + 8, kBlockBytes)
+                                  : seal_blocks(blocks);
+}
+
+struct NewSegment {
+  Name name;
+  uint32_t group_version = 0;
+  pool::SealedBlocks blocks;  // one with no data is stored as damaged, unless it has a sector
+  uint64_t fill_limit = UINT64_MAX;
+  bool replace = false;  // takes the place of a damaged or scattered copy
+  // Only if it is scattered.
+  std::vector<Sector> sectors = {};
+  Pins pins = {};
+
+  uint32_t count() const { return static_cast<uint32_t>(blocks.size()); }
+  Form form() const { return sectors.empty() ? Form::kAligned : Form::kScattered; }
+  // The size of its image.
+  uint64_t stored() const;
+  // What goes to the device, a block in each piece.
+  std::vector<Bytes> image() const;
+};
+
+// From the table of a scattered segment of `blocks` blocks.
+Sector sector_in(ByteSpan table, uint32_t blocks, uint32_t slot);
+// Nothing if the table is damaged.
+std::optional<Pins> pins_in(ByteSpan table, uint32_t blocks, pool::SegmentId id);
+
+}  // namespace millpond::poolstore
