@@ -1,1 +1,1 @@
-millpond_library(protocol_control runtime_rpc)
+millpond_library(protocol_control runtime_rpc protocol_meta)
