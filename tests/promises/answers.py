@@ -6,10 +6,13 @@ from .findings import Findings, Promise
 from .history import History
 from .record import DONE, ENDING, UNANSWERED, Shape
 
+BLOCK_SECTORS = 8
+
 
 def check_errors(history: History, findings: Findings) -> None:
     """The only errors are a write's ENOSPC, and any on a snapshot that is being removed.
 
+    Zeroing a part of a block stores the rest of it, and so counts as a write.
     EPERM on a disk is for `Ownership` to judge.
     """
     removals: dict[str, float] = {}
@@ -18,7 +21,8 @@ def check_errors(history: History, findings: Findings) -> None:
     for sent in history.requests:
         export = history.connections[sent.connection].export
         if sent.outcome == "ENOSPC":
-            if sent.kind != "write":
+            in_part = sent.first % BLOCK_SECTORS or sent.last % BLOCK_SECTORS
+            if sent.kind != "write" and not (sent.changes and in_part):
                 findings.broken(Promise.OVERLOAD, export, "refused", sent)
         elif sent.outcome != UNANSWERED and (sent.outcome != "EPERM" or "@" in export):
             excused = sent.outcome == DONE or removals.get(export, sent.end) < sent.end

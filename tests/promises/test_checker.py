@@ -246,7 +246,7 @@ def test_refused_write_appears(planted: bool) -> None:
 @both
 def test_trim_is_refused(planted: bool) -> None:
     story = Story()
-    story.write(story.vm, ZERO if planted else 1, "ENOSPC")
+    story.write(story.vm, ZERO, "ENOSPC").last = 8 if planted else 7
     story.expect(Promise.OVERLOAD, planted)
 
 

@@ -75,9 +75,17 @@ Task<> Disk::write(uint64_t offset, Bytes data) {
 
 Task<> Disk::zero(uint64_t offset, uint64_t length) {
   Meter::Request request = meter_.begin_write();
-  const Seq seq = co_await append(
-      {.header = {.offset = offset, .length = length, .kind = log::Kind::kZero}}, request);
-  co_await appender_->wait_for(seq);
+  const auto zeroing = [&](uint64_t from, uint64_t to) {
+    return append({.header = {.offset = from, .length = to - from, .kind = log::Kind::kZero}},
+                  request);
+  };
+  const Result<Seq> seq = co_await attempt(zeroing(offset, offset + length));
+  if (!seq && seq.error().code() == Code::kNoSpace && length > log::kMaxRecordBytes) {
+    // Only its ends need room, and the rest may be what makes some.
+    co_await appender_->wait_for(
+        co_await zeroing(round_up(offset, kBlockBytes), round_down(offset + length, kBlockBytes)));
+  }
+  co_await appender_->wait_for(unwrap(seq));
   request.finish(0);
 }
 

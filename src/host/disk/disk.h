@@ -39,6 +39,8 @@ class Disk {
   Task<> share_cut(SharedCut cut);
   // Throws kStale unless the order is for the layer that is filling.
   Task<pb::Cleaned> clean(pb::Cleaning order);
+  // Picks up the cleaner's changes to frozen layers.
+  Task<> catch_up(const std::map<LayerId, Revision>& layers) { return stack_.catch_up(layers); }
   // Picks up an operator's changes to the record, or learns of a takeover.
   Task<> refresh();
   // Commits a change to the record alone. Throws kStale if `era` is over.

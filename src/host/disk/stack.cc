@@ -15,6 +15,12 @@ Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   if (!stale || view_->loads == stale->loads) co_await load(lock);
 }
 
+Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
+  if (!view_->below.predates(layers)) co_return;
+  const Tenure::Lock lock = co_await tenure_.lock();
+  if (view_->below.predates(layers)) co_await load(lock);
+}
+
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
 // whatever the cleaner has dropped from it as hidden is hidden by the map that we hold.
 Task<> Stack::load(const Tenure::Lock& lock) {

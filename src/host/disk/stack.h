@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "host/disk/layer_view.h"
@@ -28,6 +29,8 @@ class Stack {
 
   // Loads the chain again, unless that has been done since `stale` was the view.
   Task<> reload(std::shared_ptr<const LayerView> stale);
+  // Loads it again if it has an earlier version of any of these frozen layers.
+  Task<> catch_up(const std::map<LayerId, Revision>& layers);
 
   // Makes `layer` the filling layer's record, if `transaction` commits.
   void put_filling(meta::Transaction& transaction, const pb::Layer& layer) const {

@@ -38,6 +38,7 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   handle(control::kDetach, &Orders::detach);
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
+  handle(cleaner::kLayersChanged, &Orders::catch_up);
   handle(control::kRefresh, &Orders::refresh);
   handle(control::kForgetName, &Orders::forget_name);
   router_.on(control::kCut,
@@ -89,6 +90,18 @@ Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
   const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
   if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
   co_return co_await attachment->disk->clean(std::move(order));
+}
+
+Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
+  const std::map<LayerId, Revision> layers(news.revisions().begin(), news.revisions().end());
+  const auto catch_up_one = [&](DiskId disk) -> Task<> {
+    const std::shared_ptr<Attachment> attachment = attachments_.find(disk);
+    if (attachment) co_await attempt(attachment->disk->catch_up(layers));
+  };
+  std::vector<Task<>> disks;
+  for (const auto& [disk, tenant] : context_.links.tenants()) disks.push_back(catch_up_one(disk));
+  co_await run_all(context_.env, std::move(disks));
+  co_return {};
 }
 
 Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {

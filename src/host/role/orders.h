@@ -17,6 +17,7 @@ class Orders {
   Task<pb::Done> detach(pb::DetachOrder order);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);
+  Task<pb::LayersLoaded> catch_up(pb::LayersChanged news);
   Task<pb::Done> refresh(pb::RefreshOrder order);
   Task<pb::Done> forget_name(pb::RenameOrder order);
 

@@ -69,13 +69,19 @@ bool PoolGuard::take_now(uint64_t pool_bytes) {
   const Time now = env_.now();
   if (now >= look_again_) look(now);
   if (unseen_bytes_ >= allowance_) return false;
+  count(now, pool_bytes);
+  return true;
+}
+
+void PoolGuard::overdraw(uint64_t pool_bytes) { count(env_.now(), pool_bytes); }
+
+void PoolGuard::count(Time now, uint64_t pool_bytes) {
   // While no manager answers, the last entry grows instead of the queue.
   if (unseen_.empty() || (now > unseen_.back().until && unseen_.size() < 64))
     unseen_.emplace_back();
   if (now > unseen_.back().until) unseen_.back().until = now + kLookEvery;
   unseen_.back().bytes += pool_bytes;
   unseen_bytes_ += pool_bytes;
-  return true;
 }
 
 bool PoolGuard::try_take(uint64_t pool_bytes) { return queue_.held() == 0 && take_now(pool_bytes); }

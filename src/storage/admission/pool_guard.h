@@ -25,6 +25,8 @@ class PoolGuard {
 
   // Takes the room if that needs no waiting.
   bool try_take(uint64_t pool_bytes);
+  // Takes the room even if there is none.
+  void overdraw(uint64_t pool_bytes);
   // Callers are served in order. Throws kNoSpace once the pool has been full for a few seconds.
   Task<> take(uint64_t pool_bytes);
 
@@ -35,6 +37,7 @@ class PoolGuard {
   };
 
   void look(Time now);
+  void count(Time now, uint64_t pool_bytes);
   bool take_now(uint64_t pool_bytes);
 
   Env& env_;

@@ -7,6 +7,13 @@ namespace {
 // writes that began together would go on finishing together, in waves.
 constexpr uint64_t kPaidAtOnce = 4 * log::kMaxRecordBytes;
 
+uint64_t room_for(const log::RecordHeader& header) {
+  return pool_bytes_for(header.offset, header.length, header.kind == log::Kind::kZero);
+}
+
+// Zeroing a part of a block stores the rest of it anew. Zeroing whole blocks is how space is freed.
+bool stores_blocks(const log::RecordHeader& header) { return room_for(header) >= kBlockBytes; }
+
 }  // namespace
 
 void Turnstile::set_limits(const pb::Limits& limits) {
@@ -22,8 +29,9 @@ void Turnstile::close() {
 
 bool Turnstile::try_admit_write(const log::RecordHeader& header) {
   if (!limiter_.is_free() || !pacer_.is_free() || !account_.is_free()) return false;
-  return header.kind == log::Kind::kZero ||
-         pool_.try_take(pool_bytes_for(header.offset, header.length, false));
+  if (stores_blocks(header)) return pool_.try_take(room_for(header));
+  pool_.overdraw(room_for(header));
+  return true;
 }
 
 Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
@@ -34,8 +42,10 @@ Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
         credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
   }
   // Last, so that the room is used as soon as it is taken.
-  if (header.kind == log::Kind::kWrite) {
-    co_await pool_.take(pool_bytes_for(header.offset, header.length, false));
+  if (stores_blocks(header)) {
+    co_await pool_.take(room_for(header));
+  } else {
+    pool_.overdraw(room_for(header));
   }
 }
 

@@ -33,7 +33,7 @@ class Turnstile {
 
   // One of these for each record, before it is numbered. The first is the usual way, and fails
   // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
-  // zeroing. A request counts as one operation, with its first record.
+  // zeroing of whole blocks. A request counts as one operation, with its first record.
   bool try_admit_write(const log::RecordHeader& header);
   Task<> admit_write(log::RecordHeader header, Position position);
 

@@ -36,6 +36,7 @@ struct Cleaner::State {
         const Options& options)
       : env(network.env()),
         directory(cluster),
+        is_mine(options.is_mine),
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
@@ -60,6 +61,7 @@ struct Cleaner::State {
     survey = std::min(env.now() - last_round, 2 * survey + 10ms);
     revision = census.revision;
     if (census.deletion_stopped) co_return false;
+    co_await executor.herald().begin_round(census, is_mine);
 
     // Reshaping changes records, after which this census would plan work that cannot be done.
     const bool collected = co_await collector.collect(inventory, census, kSlice.after(survey));
@@ -82,6 +84,7 @@ struct Cleaner::State {
 
   Env& env;
   cluster::Directory& directory;
+  std::function<bool(LayerId)> is_mine;
   pool::Client pool;
   map::PageCache pages;
   Tools tools;

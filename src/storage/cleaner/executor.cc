@@ -9,8 +9,6 @@
 namespace millpond::cleaner {
 namespace {
 
-// Apart from attaches and snapshots, which must not wait for the connection.
-constexpr int kOrderLane = 3;
 constexpr size_t kDropsPerCommit = 100;
 
 Error overtaken() { return {Code::kStale, "a record changed while it was being cleaned"}; }
@@ -22,8 +20,10 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   order.set_layer(layer.record.id());
   pb::Cleaned cleaned;
   if (layer.owner.empty()) {
-    cleaned = co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order));
+    Revision committed = 0;
+    cleaned = co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order, committed));
     cleaned_bytes_ += cleaned.written_blocks() * kBlockBytes;
+    if (!cleaned.emptied().empty()) co_await herald_.announce(order.layer(), committed);
   } else {
     cleaned = co_await network_.peer(layer.owner, kOrderLane).call(kClean, order, kWorkTimeout);
     probe("cleaner.by_owner");
@@ -56,7 +56,7 @@ Task<meta::Versioned<pb::Layer>> Executor::take_term(LayerId id) {
 }
 
 // An attach, or another manager, takes the next term, and so makes this commit fail.
-Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order) {
+Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order, Revision& committed) {
   const auto [record, revision] = co_await take_term(order.layer());
   pool::SegmentId next{record.id(), record.term(), record.floor()};
   pool::Writer writer(tools_.pool, next, pool::Purpose::kUpkeep);
@@ -65,7 +65,8 @@ Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order) {
   writer.prepare_commit(transaction, layer);
   transaction.expect(meta::layers() / layer.id(), revision);
   transaction.put(meta::layers() / layer.id(), layer);
-  if (!co_await transaction.commit()) {
+  committed = (co_await transaction.commit()).value_or(0);
+  if (committed == 0) {
     writer.discard();
     throw overtaken();
   }

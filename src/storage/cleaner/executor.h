@@ -1,7 +1,7 @@
 // Everything that a manager's cleaner changes: layers' records, and which segments exist.
 #pragma once
 
-#include "storage/cleaner/census.h"
+#include "storage/cleaner/herald.h"
 
 namespace millpond::cleaner {
 
@@ -10,7 +10,10 @@ inline constexpr Duration kWorkTimeout = 60s;
 
 class Executor {
  public:
-  Executor(Tools tools, rpc::Network& network) : tools_(tools), network_(network) {}
+  Executor(Tools tools, rpc::Network& network)
+      : tools_(tools), network_(network), herald_(network) {}
+
+  Herald& herald() { return herald_; }
 
   // Has the owner of `layer` carry out `order`, or does so here if it has none, and then deletes
   // the victims. Fills in which layer the order is for.
@@ -26,10 +29,11 @@ class Executor {
 
  private:
   Task<meta::Versioned<pb::Layer>> take_term(LayerId id);
-  Task<pb::Cleaned> carry_out_here(pb::Cleaning order);
+  Task<pb::Cleaned> carry_out_here(pb::Cleaning order, Revision& committed);
 
   Tools tools_;
   rpc::Network& network_;
+  Herald herald_;
   uint64_t cleaned_bytes_ = 0;
 };
 

@@ -12,6 +12,10 @@ namespace millpond::cleaner {
 // A manager's order to the owner of a disk, for its writable layer. The owner answers once it has
 // committed, and throws kStale if it does not have that disk and layer.
 inline constexpr rpc::Method<pb::Cleaning, pb::Cleaned> kClean{0x0701};
+// A manager's news for a host, which answers once no disk of its own uses an older version.
+inline constexpr rpc::Method<pb::LayersChanged, pb::LayersLoaded> kLayersChanged{0x0702};
+// Apart from attaches and snapshots, which must not wait for the connection.
+inline constexpr int kOrderLane = 3;
 
 // One thread's access to the cluster.
 struct Tools {

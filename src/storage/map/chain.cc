@@ -13,6 +13,14 @@ Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) con
   return Link::compare(top_, other.top_, range);
 }
 
+bool Chain::predates(const std::map<LayerId, Revision>& layers) const {
+  for (const Link* link = top_.get(); link != nullptr; link = link->parent()) {
+    const auto found = layers.find(link->id());
+    if (found != layers.end() && link->revision() < found->second) return true;
+  }
+  return false;
+}
+
 Chains::Chains(PageCache& pages)
     : registry_(std::make_shared<Registry>(Registry{.pages = pages})) {}
 

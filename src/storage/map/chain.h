@@ -1,6 +1,7 @@
 // Chains of frozen layers, and the views that make a read cost the same at any depth.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "protocol/meta/client.h"
@@ -22,6 +23,9 @@ class Chain {
   // The blocks that either chain has written, zeroed or trimmed since they parted. It reads no map
   // that they share. They may be of different revisions, at each of which its top layer was named.
   Task<Difference> compare(const Chain& other, BlockRange range) const;
+
+  // Whether it has an earlier version of any of these layers.
+  bool predates(const std::map<LayerId, Revision>& layers) const;
 
  private:
   friend class Chains;

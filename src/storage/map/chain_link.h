@@ -33,6 +33,8 @@ class Chain::Link {
   ~Link();
 
   LayerId id() const { return id_; }
+  Revision revision() const { return revision_; }
+  const Link* parent() const { return parent_.get(); }
 
   static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
   static Task<Difference> compare(std::shared_ptr<const Link> one,

@@ -125,8 +125,10 @@ class Checker {
         std::ranges::any_of(history_.full_file_systems, [&](const Interval& full) {
           return full.start < access.time.end && access.time.start < full.end;
         });
+    const bool stores_blocks =
+        access.stamp != kZeros || (access.first | access.count) % (kBlockBytes / kSectorBytes) != 0;
     const bool may_lack_space =
-        (history_.pool_may_fill || met_full_file_system) && write && access.stamp != kZeros;
+        (history_.pool_may_fill || met_full_file_system) && write && stores_blocks;
     if ((access.outcome == Outcome::kFailed && !withdrawn) ||
         (access.outcome == Outcome::kNoSpace && !may_lack_space)) {
       report(write ? Guarantee::kOverload : Guarantee::kFresh, access,

@@ -167,6 +167,7 @@ TEST_F(TurnstileTest, AtTheLineWritesAreRefusedAndZeroingsGoOn) {
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().code(), Code::kNoSpace);
   EXPECT_LT(time_of(admit({.length = kGiB, .kind = log::Kind::kZero})), 1ms);
+  EXPECT_FALSE(world.run(host, attempt(admit({.length = 512, .kind = log::Kind::kZero}))));
   show_pool(kGiB, 800 * kMiB, 100 * kMiB);
   world.run_for(200ms);
   EXPECT_LT(time_of(admit({.length = kBlockBytes})), 1ms);

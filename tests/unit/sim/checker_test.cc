@@ -319,6 +319,8 @@ TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
   EXPECT_EQ(verdict(), kAllowed);
   Story refused_trim = *this;
   refused_trim.answer(refused_trim.send(vm, kZeros), Outcome::kNoSpace);
+  EXPECT_EQ(refused_trim.verdict(), kAllowed);
+  refused_trim.history.accesses.back().count = kBlockBytes / kSectorBytes;
   EXPECT_EQ(refused_trim.verdict(), kOverload);
   answer(send(vm, 2), Outcome::kFailed);
   EXPECT_EQ(verdict(), kOverload);

@@ -1,0 +1,36 @@
+// Tells hosts that frozen layers under their disks have changed, before the segments of the older
+// versions are deleted. A host that found out only by missing a segment would need the metadata
+// store just then, and its guest would wait for that.
+//
+// It is a courtesy: a host that does not answer holds nothing up for long, and still reads right.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "storage/cleaner/census.h"
+
+namespace millpond::cleaner {
+
+class Herald {
+ public:
+  explicit Herald(rpc::Network& network) : network_(network) {}
+
+  // Announces whatever has changed since the last round. `census` must outlive the round.
+  Task<> begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine);
+  // Announces one change that was made during the round.
+  Task<> announce(LayerId layer, Revision revision);
+
+ private:
+  using ByHost = std::map<std::string, pb::LayersChanged>;
+
+  Task<> tell_all(ByHost news);
+  Task<> tell(std::string host, pb::LayersChanged news);
+
+  rpc::Network& network_;
+  const Census* census_ = nullptr;
+  Revision announced_ = 0;        // every host has heard of the changes up to here
+  std::set<std::string> silent_;  // in this round
+};
+
+}  // namespace millpond::cleaner
