@@ -8,6 +8,8 @@ namespace millpond::disk {
 namespace {
 
 constexpr size_t kReadsAtOnce = 64;
+// A longer read is unlikely to be cached, and its look-up should let the loop poll.
+constexpr uint64_t kMostBlocksAtOnce = 512;
 
 uint64_t blocks_in(const map::Extents& extents) {
   uint64_t count = 0;
@@ -19,6 +21,13 @@ void append_zeros(Rope& rope, uint64_t blocks) {
   for (uint64_t left = blocks * kBlockBytes; left > 0; left -= rope.back().size()) {
     rope.push_back(Bytes::zeros(std::min(left, kMiB)));
   }
+}
+
+// From the whole blocks that a range of bytes touches.
+void trim(Rope& rope, uint64_t offset, uint64_t length) {
+  const uint64_t excess = round_up(offset + length, kBlockBytes) - (offset + length);
+  if (excess > 0) rope.back() = rope.back().slice(0, rope.back().size() - excess);
+  if (offset % kBlockBytes > 0) rope.front() = rope.front().slice(offset % kBlockBytes);
 }
 
 }  // namespace
@@ -35,12 +44,12 @@ Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   co_return extents;
 }
 
-Task<Rope> LayerView::read(Env& env, pool::BlockSource& source, uint64_t offset, uint64_t length,
-                           pool::Purpose purpose) const {
+Task<Rope> LayerView::read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                           pool::Favour favour) const {
   const map::BlockRange range = blocks_of(offset, length);
   const map::Extents extents = co_await locate(range);
   const auto read_extent = [&](const map::Extent& extent) {
-    return source.read(*extent.address, extent.blocks.count, extent.blocks.first, purpose);
+    return pool.read_for_guest(*extent.address, extent.blocks.count, extent.blocks.first, favour);
   };
 
   Rope rope;
@@ -59,11 +68,32 @@ Task<Rope> LayerView::read(Env& env, pool::BlockSource& source, uint64_t offset,
     }
     append_zeros(rope, range.end() - block);
   }
-
-  const uint64_t excess = range.end() * kBlockBytes - (offset + length);
-  if (excess > 0) rope.back() = rope.back().slice(0, rope.back().size() - excess);
-  if (offset % kBlockBytes > 0) rope.front() = rope.front().slice(offset % kBlockBytes);
+  trim(rope, offset, length);
   co_return rope;
+}
+
+std::optional<Rope> LayerView::try_read(pool::Client& pool, uint64_t offset, uint64_t length,
+                                        map::Extents& scratch) const {
+  const map::BlockRange range = blocks_of(offset, length);
+  scratch.clear();
+  if (range.count > kMostBlocksAtOnce || (top && !top->try_lookup(range, scratch))) return {};
+  if (blocks_in(scratch) < range.count) {
+    map::Extents lower;
+    if (!below.try_lookup(range, scratch.empty() ? scratch : lower)) return {};
+    if (!lower.empty()) scratch = map::overlay(lower, scratch);
+  }
+  Rope rope;
+  uint64_t block = range.first;
+  for (const auto& [blocks, address] : scratch) {
+    if (!address) continue;
+    append_zeros(rope, blocks.first - block);
+    if (!pool.try_read(*address, blocks.count, blocks.first, rope)) return {};
+    block = blocks.end();
+  }
+  append_zeros(rope, range.end() - block);
+  trim(rope, offset, length);
+  pool.counts().all += map::count_data(scratch);
+  return rope;
 }
 
 }  // namespace millpond::disk

@@ -5,6 +5,7 @@
 
 #include "runtime/io/env.h"
 #include "storage/map/chain.h"
+#include "storage/pool/client.h"
 
 namespace millpond::disk {
 
@@ -18,8 +19,12 @@ struct LayerView {
   // Where the data in `range` is. Everything else reads as zeros.
   Task<map::Extents> locate(map::BlockRange range) const;
 
-  Task<Rope> read(Env& env, pool::BlockSource& source, uint64_t offset, uint64_t length,
-                  pool::Purpose purpose) const;
+  // Both read for a guest.
+  Task<Rope> read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                  pool::Favour favour = pool::Favour::kNo) const;
+  // At once, if all that it needs is cached. It allocates nothing once `scratch` has grown.
+  std::optional<Rope> try_read(pool::Client& pool, uint64_t offset, uint64_t length,
+                               map::Extents& scratch) const;
 };
 
 // The blocks that a range of bytes touches.

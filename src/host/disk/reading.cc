@@ -27,8 +27,8 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
   Bytes result = Bytes::allocate(length);
   if (const Piece rest = uncovered(pieces, offset, length); rest.length > 0) {
     uint8_t* at = result.mutable_data() + (rest.offset - offset);
-    for (const Bytes& part : co_await view.read(reading.context.env, reading.blocks, rest.offset,
-                                                rest.length, pool::Purpose::kGuest)) {
+    for (const Bytes& part :
+         co_await view.read(reading.context.env, reading.context.pool, rest.offset, rest.length)) {
       at = std::copy_n(part.data(), part.size(), at);
     }
   }
@@ -46,11 +46,16 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
 }  // namespace
 
 Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
-  return with_fresh_view(context.env, stack, [this, offset, length](const LayerView& view) {
-    Pieces pieces = tail.find(offset, length);
-    return pieces.empty() ? view.read(context.env, blocks, offset, length, pool::Purpose::kGuest)
-                          : read_mixed(*this, view, std::move(pieces), offset, length);
-  });
+  if (tail.find(offset, length).empty()) {
+    std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
+    if (cached) co_return std::move(*cached);
+  }
+  co_return co_await with_fresh_view(
+      context.env, stack, [this, offset, length](const LayerView& view) {
+        Pieces pieces = tail.find(offset, length);
+        return pieces.empty() ? view.read(context.env, context.pool, offset, length)
+                              : read_mixed(*this, view, std::move(pieces), offset, length);
+      });
 }
 
 Task<std::vector<nbd::Run>> Reading::allocation(uint64_t offset, uint64_t length) const {

@@ -4,7 +4,6 @@
 #include "host/disk/allocation.h"
 #include "host/disk/stack.h"
 #include "host/disk/tail.h"
-#include "storage/pool/prefetcher.h"
 
 namespace millpond::disk {
 
@@ -15,7 +14,7 @@ struct Reading {
   Tenure& tenure;
   Stack& stack;
   const Tail& tail;
-  mutable pool::Prefetcher blocks{context.pool, stack.next_segment()};
+  mutable map::Extents scratch{};
 
   Task<Rope> read(uint64_t offset, uint64_t length) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;

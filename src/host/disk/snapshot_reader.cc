@@ -23,7 +23,7 @@ Task<> SnapshotReader::reload(std::shared_ptr<const LayerView> stale) {
 
 Task<Rope> SnapshotReader::read(uint64_t offset, uint64_t length) {
   return with_fresh_view(context_.env, *this, [this, offset, length](const LayerView& view) {
-    return view.read(context_.env, context_.pool, offset, length, pool::Purpose::kGuest);
+    return view.read(context_.env, context_.pool, offset, length);
   });
 }
 

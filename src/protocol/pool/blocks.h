@@ -65,7 +65,7 @@ class BlockSource {
  public:
   virtual ~BlockSource() = default;
 
-  // `count` blocks of one segment, one piece each, checked against their checksums and against the
+  // `count` blocks of one segment, in any pieces, checked against their checksums and against the
   // tags from `tag` upward. Waits while a copy that may be good is out of reach. Throws kStale if
   // no copy has the segment, as after cleaning, and kDamaged if every copy is bad.
   virtual Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) = 0;

@@ -45,15 +45,19 @@ void append_blocks(Rope& message, const SealedBlocks& blocks) {
 }
 
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count) {
+  const SealedRun run = decode_run(bytes, count);
+  SealedBlocks blocks(count);
+  for (uint32_t i = 0; i < count; ++i) {
+    blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
+  }
+  return blocks;
+}
+
+SealedRun decode_run(const Bytes& bytes, uint32_t count) {
   if (bytes.size() != count * (sizeof(Seal) + kBlockBytes)) {
     throw Error(Code::kDamaged, "{} bytes are not {} sealed blocks", bytes.size(), count);
   }
-  SealedBlocks blocks(count);
-  for (size_t i = 0; i < count; ++i) {
-    blocks[i] = {load<Seal>(bytes, i * sizeof(Seal)),
-                 bytes.slice(count * sizeof(Seal) + i * kBlockBytes, kBlockBytes)};
-  }
-  return blocks;
+  return {bytes.slice(0, count * sizeof(Seal)), bytes.slice(count * sizeof(Seal))};
 }
 
 std::string encode_segments(std::span<const StoredSegment> segments) {

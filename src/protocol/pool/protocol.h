@@ -72,6 +72,7 @@ Transfer decode_transfer(const Bytes& message);
 // Blocks travel as all their seals, then all their data. Decoding does not check the seals.
 void append_blocks(Rope& message, const SealedBlocks& blocks);
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count);
+SealedRun decode_run(const Bytes& bytes, uint32_t count);
 
 std::string encode_segments(std::span<const StoredSegment> segments);
 std::vector<StoredSegment> decode_segments(const std::string& bytes);

@@ -33,6 +33,13 @@ bool is_intact(Address address, Seal seal, ByteSpan data) {
   return data.size() == kBlockBytes && seal_of(address, seal.tag(), data).checksum == seal.checksum;
 }
 
+bool is_intact(Address address, const SealedRun& run) {
+  for (uint32_t i = 0; i < run.count(); ++i) {
+    if (!is_intact(address + i, run.seal(i), run.block(i))) return false;
+  }
+  return true;
+}
+
 uint64_t hash_of(Address address) {
   const auto mix = [](uint64_t value) {
     const __uint128_t product = __uint128_t{value} * 0x9e3779b97f4a7c15;

@@ -46,6 +46,7 @@ bool is_intact(Address address, Seal seal, ByteSpan data);
 inline bool is_intact(Address address, const SealedBlock& block) {
   return is_intact(address, block.seal, block.data);
 }
+bool is_intact(Address address, const SealedRun& run);
 
 // Of the segment and slot, and the same in every process.
 uint64_t hash_of(Address address);

@@ -9,6 +9,10 @@ namespace millpond::map {
 
 Task<Extents> Chain::lookup(BlockRange range) const { return Link::lookup(top_, range); }
 
+bool Chain::try_lookup(BlockRange range, Extents& found) const {
+  return !top_ || top_->try_lookup(range, found);
+}
+
 Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) const {
   return Link::compare(top_, other.top_, range);
 }

@@ -15,6 +15,8 @@ class Chain {
  public:
   // As LayerMap::lookup, over the whole chain. Gaps read as zeros. A call keeps its chain alive.
   Task<Extents> lookup(BlockRange range) const;
+  // The same at once, into `found`, which must be empty. False if a page or a view is not cached.
+  bool try_lookup(BlockRange range, Extents& found) const;
 
   struct Difference {
     uint64_t end = 0;  // of what was compared: a start of the range that is not empty

@@ -133,6 +133,21 @@ Task<Extents> Chain::Link::lookup(std::shared_ptr<const Link> top, BlockRange ra
   co_return found;
 }
 
+bool Chain::Link::try_lookup(BlockRange range, Extents& found) const {
+  if (depth_ == 0) return map_.try_lookup(range, found);
+  for (uint64_t block = range.first; block < range.end();) {
+    const PageCache::Item* item = registry_->pages.find(view_key(View::window_of(block)));
+    if (item == nullptr) return false;
+    const View::Run run = static_cast<const View&>(**item).run_from(block);
+    const BlockRange part = intersect(run.blocks, range);
+    Extents more;
+    if (!at_depth(run.owner).map_.try_lookup(part, found.empty() ? found : more)) return false;
+    for (const Extent& extent : more) append(found, extent);
+    block = part.end();
+  }
+  return true;
+}
+
 std::vector<const Chain::Link*> Chain::Link::apart(const Link* top, const Link* other) {
   absl::flat_hash_set<LayerId> shared;
   for (; other != nullptr; other = other->parent_.get()) shared.insert(other->id_);

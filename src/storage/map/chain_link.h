@@ -37,6 +37,7 @@ class Chain::Link {
   const Link* parent() const { return parent_.get(); }
 
   static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
+  bool try_lookup(BlockRange range, Extents& found) const;
   static Task<Difference> compare(std::shared_ptr<const Link> one,
                                   std::shared_ptr<const Link> other, BlockRange range);
 

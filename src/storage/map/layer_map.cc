@@ -70,16 +70,21 @@ void LayerMap::store_in(pb::Layer& layer) const {
 }
 
 std::optional<Extents> LayerMap::try_lookup(BlockRange range) const {
-  if (range.count > kMaxBlocksAtOnce) return std::nullopt;
   Extents found;
+  if (!try_lookup(range, found)) return std::nullopt;
+  return found;
+}
+
+bool LayerMap::try_lookup(BlockRange range, Extents& found) const {
+  if (range.count > kMaxBlocksAtOnce) return false;
   for (const Level& level : version_->levels) {
     Extents lower;
-    if (!level.tree.try_lookup(range, lower)) return std::nullopt;
+    if (!level.tree.try_lookup(range, found.empty() ? found : lower)) return false;
     add_below(found, std::move(lower));
     if (!found.empty() && found.front().blocks == range) break;
   }
   if (!version_->has_parent) drop_zeros(found);
-  return found;
+  return true;
 }
 
 Task<Extents> LayerMap::lookup(BlockRange range) const { return lookup(*this, range); }

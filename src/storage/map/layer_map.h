@@ -26,6 +26,8 @@ class LayerMap {
   Task<Extents> lookup(BlockRange range) const;
   // The same at once, or nothing if a page must be read or the range is long.
   std::optional<Extents> try_lookup(BlockRange range) const;
+  // As that, into `found`, which must be empty and whose memory it reuses.
+  bool try_lookup(BlockRange range, Extents& found) const;
 
   // A range from `first` that is not empty and holds a few thousand extents at most, for walking a
   // map of any size in bounded memory. The last one ends with kAllBlocks.

@@ -62,7 +62,7 @@ Task<SealedRuns> CachedReader::read(Address address, uint32_t count, Favour favo
     if (next != loads_.end() && (*next)->first() <= at) {
       const uint32_t skip = at.slot - (*next)->first().slot;
       const SealedRun run = co_await (*next)->join();
-      if (run.count() == 0) continue;
+      if (run.count() <= skip) continue;
       runs.push_back(part_of(run, skip, std::min(count - done, run.count() - skip)));
     } else {
       if (next != loads_.end() && (*next)->first() < at + wanted) {
@@ -76,7 +76,7 @@ Task<SealedRuns> CachedReader::read(Address address, uint32_t count, Favour favo
         if (load.promise()) load.promise()->fail(error);
         throw;
       }
-      CHECK(runs.back().count() == wanted);
+      CHECK(runs.back().count() > 0 && runs.back().count() <= wanted);
       if (load.promise()) load.promise()->set(runs.back());
       if (load.promise() || favour == Favour::kYes || !starts_scan(at, wanted)) {
         cache_.insert(at, runs.back(), favour);

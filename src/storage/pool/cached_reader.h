@@ -15,7 +15,8 @@ namespace millpond::pool {
 
 class CachedReader {
  public:
-  // Gives `count` checked blocks. One with a seal of zeros is passed on, and not cached.
+  // Gives checked blocks: at least the first, and at most `count`. One with a seal of zeros is
+  // passed on, and not cached.
   using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
 
   CachedReader(Env& env, uint64_t capacity_bytes, Loader loader);

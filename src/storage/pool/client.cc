@@ -38,24 +38,60 @@ Task<> greet(Peers& peers, NodeId node) {
   if (!co_await attempt(peers.ping(node, 2s))) probe("pool.greeting_lost");
 }
 
+void check_range(Address address, uint32_t count) {
+  if (!address.can_start(count)) {
+    throw Error(Code::kDamaged, "{} cannot have {} blocks from slot {}", describe(address.segment),
+                count, address.slot);
+  }
+}
+
+void append_data(Rope& data, SealedRuns& runs) {
+  for (SealedRun& run : runs) data.push_back(std::move(run.data));
+}
+
 }  // namespace
+
+void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
+  for (const SealedRun& run : runs) {
+    for (uint32_t i = 0; i < run.count(); ++i, ++tag) {
+      if (run.seal(i).tag() != tag) {
+        throw Error(Code::kDamaged, "{} holds block {} where the map expects block {}",
+                    describe(address.segment), run.seal(i).tag(), tag);
+      }
+    }
+  }
+}
 
 Client::State::State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
                      uint64_t cache_bytes)
     : peers(network, directory),
       groups(directory, meta),
       copies(peers, groups),
-      cached(network.env(), cache_bytes,
-             [this](Address address, uint32_t count) {
-               return copies.read(address, count, Purpose::kGuest);
-             }),
+      cached(network.env(), cache_bytes, std::bind_front(&State::load, this)),
       tidying(network.env()) {}
+
+Task<SealedRun> Client::State::load(Address address, uint32_t count) {
+  SealedRun run;
+  if (local != nullptr && local->holds(address)) run = co_await local->read(address, count);
+  counts.from_local_copies += run.count();
+  if (run.count() == 0) {
+    run = co_await copies.read(address, count, Purpose::kGuest);
+    counts.from_nodes += count;
+  }
+  co_return run;
+}
 
 Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
                uint64_t cache_bytes)
     : state_(std::make_unique<State>(network, directory, meta, cache_bytes)) {}
 
 Client::~Client() = default;
+
+ExtentCache& Client::cache() { return state_->cached.cache(); }
+
+ReadCounts& Client::counts() { return state_->counts; }
+
+void Client::set_local_copies(LocalCopies* local) { state_->local = local; }
 
 void Client::pace_writes(uint64_t bytes_per_second) {
   state_->peers.pace_background(bytes_per_second);
@@ -69,30 +105,41 @@ void Client::connect_ahead() {
 }
 
 Task<Rope> Client::read(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
-  if (!address.can_start(count)) {
-    throw Error(Code::kDamaged, "{} cannot have {} blocks from slot {}", describe(address.segment),
-                count, address.slot);
-  }
-  SealedBlocks blocks =
-      co_await (purpose == Purpose::kGuest ? state_->cached.read(address, count)
-                                           : state_->copies.read(address, count, purpose));
-  Rope pieces;
-  pieces.reserve(count);
-  for (SealedBlock& block : blocks) {
-    if (block.seal.tag() != tag + pieces.size()) {
-      throw Error(Code::kDamaged, "{} holds block {} where the map expects block {}",
-                  describe(address.segment), block.seal.tag(), tag + pieces.size());
-    }
-    pieces.push_back(std::move(block.data));
-  }
-  co_return pieces;
+  return purpose == Purpose::kGuest ? read_for_guest(address, count, tag, Favour::kNo)
+                                    : read_past_cache(address, count, tag, purpose);
+}
+
+Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour) {
+  check_range(address, count);
+  state_->counts.all += count;
+  SealedRuns runs = co_await state_->cached.read(address, count, favour);
+  check_tags(address, runs, tag);
+  Rope data;
+  append_data(data, runs);
+  co_return data;
+}
+
+bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {
+  SealedRuns runs;
+  if (cache().find(address, count, runs) < count) return false;
+  check_tags(address, runs, tag);
+  append_data(data, runs);
+  return true;
+}
+
+Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
+  check_range(address, count);
+  SealedRun run = co_await state_->copies.read(address, count, purpose);
+  check_tags(address, {run}, tag);
+  co_return Rope{std::move(run.data)};
 }
 
 Task<std::vector<Block>> Client::read_blocks(Address address, uint32_t count) {
+  const SealedRun run = co_await state_->copies.read(address, count, Purpose::kUpkeep);
   std::vector<Block> blocks;
   blocks.reserve(count);
-  for (SealedBlock& block : co_await state_->copies.read(address, count, Purpose::kUpkeep)) {
-    blocks.push_back({block.seal.tag(), std::move(block.data)});
+  for (uint32_t i = 0; i < count; ++i) {
+    blocks.push_back({run.seal(i).tag(), run.data.slice(i * kBlockBytes, kBlockBytes)});
   }
   co_return blocks;
 }
@@ -130,9 +177,10 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
 }
 
 void Client::remember(Address address, const Block& block) {
-  // Nothing checks the seal of a block that is in this cache.
-  const Seal seal{.tag_halves = std::bit_cast<decltype(Seal::tag_halves)>(block.tag)};
-  state_->cached.cache().insert(address, {seal, Bytes::copy(block.data)});
+  // Nothing checks the seal of a block that is served from this cache.
+  const Seal seal{.tag_halves = std::bit_cast<decltype(Seal::tag_halves)>(block.tag),
+                  .checksum = 1};
+  cache().insert(address, bytes_of(seal), block.data);
 }
 
 }  // namespace millpond::pool

@@ -5,10 +5,28 @@
 
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
-#include "protocol/pool/blocks.h"
+#include "protocol/pool/protocol.h"
 #include "runtime/rpc/network.h"
+#include "storage/pool/extent_cache.h"
 
 namespace millpond::pool {
+
+// Blocks that are kept nearer than the nodes, outside the cache.
+class LocalCopies {
+ public:
+  virtual ~LocalCopies() = default;
+
+  virtual bool holds(Address address) const = 0;
+  // The first of these blocks, checked, or none if they cannot be had soon. Throws nothing.
+  virtual Task<SealedRun> read(Address address, uint32_t count) = 0;
+};
+
+// Blocks that guests have read, and how many of them had to be brought from where.
+struct ReadCounts {
+  uint64_t all = 0;
+  uint64_t from_local_copies = 0;
+  uint64_t from_nodes = 0;
+};
 
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
 class Client : public BlockSource {
@@ -18,6 +36,18 @@ class Client : public BlockSource {
   ~Client() override;
 
   Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
+  Task<Rope> read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour);
+  // The same at once, appended to `data`, if the cache has them all. The caller counts them.
+  bool try_read(Address address, uint32_t count, uint64_t tag, Rope& data);
+
+  // Checked blocks from the nodes, with one request to each for many steps. For kUpkeep it throws
+  // kUnavailable if a node is slow to answer.
+  Task<std::vector<SealedRun>> fetch(std::vector<Step> steps, Purpose purpose);
+
+  ExtentCache& cache();
+  ReadCounts& counts();
+  // Guests' reads look there before they ask a node. Null for nowhere.
+  void set_local_copies(LocalCopies* local);
 
   // A few blocks of one segment, with the tag of the first.
   struct Short {
@@ -26,7 +56,7 @@ class Client : public BlockSource {
     uint64_t tag = 0;
   };
   // As read, for each of up to a few hundred, with one request to a node for many. It takes what
-  // the cache has, and adds nothing to it. Gives all their blocks, in order.
+  // the cache has, and adds nothing to it. Gives all their blocks, in order, a piece each.
   Task<Rope> read_scattered(std::vector<Short> reads);
 
   // As read, past the cache and with whatever tags the blocks have: for moving scattered blocks
@@ -47,12 +77,12 @@ class Client : public BlockSource {
   // The fastest that segments are sent to any one node, or 0 for no limit. Set it before any use.
   void pace_writes(uint64_t bytes_per_second);
 
-  // Offers the cache a block that was just written. It keeps a copy, made on this thread: malloc
-  // has a heap for each thread, and a cache that moved among them would leave each at its largest.
+  // Offers the cache a block that was just written. It keeps a copy.
   void remember(Address address, const Block& block);
 
  private:
-  friend class Prefetcher;
+  Task<Rope> read_past_cache(Address address, uint32_t count, uint64_t tag, Purpose purpose);
+
   friend class Writer;
   struct State;
   std::unique_ptr<State> state_;

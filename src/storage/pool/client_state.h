@@ -1,12 +1,12 @@
-// What a Client, its Writers and its Prefetchers share. Private to src/storage/pool.
+// What a Client and its Writers share. Private to src/storage/pool.
 #pragma once
 
 #include <set>
 
 #include "runtime/io/sync.h"
+#include "storage/pool/cached_reader.h"
 #include "storage/pool/client.h"
 #include "storage/pool/copy_reader.h"
-#include "storage/pool/read_through.h"
 
 namespace millpond::pool {
 
@@ -14,13 +14,20 @@ struct Client::State {
   State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
         uint64_t cache_bytes);
 
+  Task<SealedRun> load(Address address, uint32_t count);
+
   Peers peers;
   GroupRecords groups;
   CopyReader copies;
-  ReadThrough cached;
+  CachedReader cached;
+  LocalCopies* local = nullptr;
+  ReadCounts counts;
   Semaphore write_window{32 * kMiB};
   std::set<NodeId> greeted;
   TaskGroup tidying;  // greets nodes, and deletes what failed writes left behind
 };
+
+// Throws kDamaged unless the blocks have the tags from `tag` upward.
+void check_tags(Address address, const SealedRuns& runs, uint64_t tag);
 
 }  // namespace millpond::pool

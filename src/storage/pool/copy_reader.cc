@@ -17,15 +17,22 @@ constexpr Duration kUpkeepPatience = 1s;
 constexpr uint32_t kLateReadsToAvoid = 3;
 constexpr uint32_t kMaxHints = 16;
 
+SealedRun join_blocks(const SealedBlocks& blocks) {
+  Rope message;
+  append_blocks(message, blocks);
+  return decode_run(flatten(message), static_cast<uint32_t>(blocks.size()));
+}
+
 }  // namespace
 
 struct CopyReader::Round {
   Lane lane() const {
     if (purpose == Purpose::kUpkeep) return Lane::kBackground;
-    return blocks.size() <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
+    return count <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
   }
 
   Address address;
+  uint32_t count;
   SealedBlocks& blocks;
   Purpose purpose;
   Answers answers;
@@ -35,8 +42,8 @@ struct CopyReader::Round {
   Condition progress;
 };
 
-Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose purpose) {
-  SealedBlocks blocks(count);
+Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpose) {
+  SealedBlocks blocks;
   if (groups_.find(address.group) == nullptr) co_await groups_.refresh(address.group);
   for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 250ms)) {
     const pb::GroupView* view = groups_.find(address.group);
@@ -49,10 +56,11 @@ Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose pur
           nodes, [this](NodeId node) { return peers_.directory().node(node) == nullptr; });
       nodes.erase(gone.begin(), gone.end());
     }
-    const Answers answers = co_await ask(nodes, address, blocks, purpose);
-    if (is_complete(blocks)) {
+    Answers answers = co_await ask(nodes, address, count, blocks, purpose);
+    if (!blocks.empty() && is_complete(blocks)) answers.whole = join_blocks(blocks);
+    if (answers.whole.count() == count) {
       request_mending(answers, address);
-      co_return blocks;
+      co_return std::move(answers.whole);
     }
     if (!answers.proved_absent && !answers.all_answered) {
       probe("pool.no_copy_in_reach");
@@ -72,13 +80,13 @@ Task<SealedBlocks> CopyReader::read(Address address, uint32_t count, Purpose pur
   }
 }
 
-Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, SealedBlocks& blocks,
-                                          Purpose purpose) {
+Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t count,
+                                          SealedBlocks& blocks, Purpose purpose) {
   Env& env = peers_.env();
   rank(nodes, address);
   hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
-  Round round{.address = address, .blocks = blocks, .purpose = purpose};
-  const int64_t long_blocks = round.lane() == Lane::kLongRead ? std::ssize(blocks) : 0;
+  Round round{.address = address, .count = count, .blocks = blocks, .purpose = purpose};
+  const int64_t long_blocks = round.lane() == Lane::kLongRead ? count : 0;
   long_blocks_asked_ += long_blocks;
   const absl::Cleanup answered = [&] { long_blocks_asked_ -= long_blocks; };
   TaskGroup calls(env);
@@ -128,11 +136,10 @@ void CopyReader::rank(Nodes& nodes, Address address) {
 // How long to wait before also asking `next`: several times what it would be expected to take.
 Duration CopyReader::patience(const Round& round, NodeId next) {
   if (round.purpose == Purpose::kUpkeep) return kUpkeepPatience;
-  const Duration transfer = kPatiencePerBlock * static_cast<int64_t>(round.blocks.size());
+  const Duration transfer = kPatiencePerBlock * round.count;
   if (hedge_credit_ < kHedgeCost) return kMaxPatience + transfer;
   // A stream's reads wait for each other, and a second copy would only lengthen that queue.
-  const int64_t others =
-      round.lane() == Lane::kLongRead ? long_blocks_asked_ - std::ssize(round.blocks) : 0;
+  const int64_t others = round.lane() == Lane::kLongRead ? long_blocks_asked_ - round.count : 0;
   const Duration expected = 4 * peers_.health(next).read_latency + kPatiencePerBlock * others;
   return std::clamp(expected, kMinPatience, kMaxPatience) + transfer;
 }
@@ -141,10 +148,8 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
   const Time start = peers_.env().now();
   Health& health = peers_.health(node);
   try {
-    Rope request{encode_transfer({.node = node,
-                                  .address = round.address,
-                                  .count = static_cast<uint32_t>(round.blocks.size()),
-                                  .purpose = round.purpose})};
+    Rope request{encode_transfer(
+        {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
     rpc::Caller& caller = peers_.caller(node, round.lane());
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
@@ -171,7 +176,17 @@ void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
     }
     return;
   }
-  SealedBlocks received = decode_blocks(answer, static_cast<uint32_t>(round.blocks.size()));
+  if (round.complete) return;
+  if (round.blocks.empty()) {
+    SealedRun run = decode_run(answer, round.count);
+    round.complete = is_intact(round.address, run);
+    if (round.complete) {
+      round.answers.whole = std::move(run);
+      return;
+    }
+    round.blocks.resize(round.count);
+  }
+  SealedBlocks received = decode_blocks(answer, round.count);
   bool complete = true;
   for (size_t i = 0; i < received.size(); ++i) {
     if (!round.blocks[i].data.empty()) continue;

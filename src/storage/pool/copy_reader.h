@@ -14,7 +14,8 @@ class CopyReader {
  public:
   // What one round of asking found out about the blocks that it could not get.
   struct Answers {
-    Nodes missing;  // they do not have the segment
+    SealedRun whole;  // set instead of the blocks, if one copy gave them all
+    Nodes missing;    // they do not have the segment
     Nodes damaged;
     bool all_answered = false;
     bool proved_absent = false;  // it is missing from a node that has every committed segment
@@ -24,10 +25,12 @@ class CopyReader {
       : peers_(peers), groups_(groups), hints_(peers.env()) {}
 
   // Checked blocks, with the waits and errors of BlockSource::read.
-  Task<SealedBlocks> read(Address address, uint32_t count, Purpose purpose);
+  Task<SealedRun> read(Address address, uint32_t count, Purpose purpose);
 
   // Asks each of `nodes` at most once, until no block in `blocks` is empty.
-  Task<Answers> ask(Nodes nodes, Address address, SealedBlocks& blocks, Purpose purpose);
+  Task<Answers> ask(Nodes nodes, Address address, SealedBlocks& blocks, Purpose purpose) {
+    return ask(std::move(nodes), address, static_cast<uint32_t>(blocks.size()), blocks, purpose);
+  }
 
   // The node that read would ask first, if the group is known.
   std::optional<NodeId> first_choice(Address address);
@@ -35,6 +38,9 @@ class CopyReader {
  private:
   struct Round;
 
+  // If `blocks` has no elements, it is given them only once some copy proves to be damaged.
+  Task<Answers> ask(Nodes nodes, Address address, uint32_t count, SealedBlocks& blocks,
+                    Purpose purpose);
   void rank(Nodes& nodes, Address address);
   Duration patience(const Round& round, NodeId next);
   Task<> ask_one(Round& round, NodeId node);

@@ -69,20 +69,19 @@ ExtentCache::Gap ExtentCache::gap(Address address, uint32_t count) const {
   return {first - address.slot, (held_to >= end ? held_from : end) - first};
 }
 
-void ExtentCache::insert(Address address, const SealedRun& run, Favour favour) {
-  for (uint32_t from = 0; from < run.count();) {
+void ExtentCache::insert(Address address, ByteSpan seals, ByteSpan data, Favour favour) {
+  const auto count = static_cast<uint32_t>(seals.size() / sizeof(Seal));
+  for (uint32_t from = 0; from < count;) {
     const std::span<const Entry> next = entries_from(address + from);
     if (!next.empty() && next.front().slot <= address.slot + from) {
       from = next.front().end() - address.slot;
       continue;
     }
-    const uint32_t limit =
-        next.empty() ? run.count() : std::min(run.count(), next.front().slot - address.slot);
+    const uint32_t limit = next.empty() ? count : std::min(count, next.front().slot - address.slot);
     uint32_t to = from;
-    while (to < limit && !is_blank(run.seal(to))) ++to;
-    add(address + from,
-        ByteSpan(run.seals).subspan(from * sizeof(Seal), (to - from) * sizeof(Seal)),
-        ByteSpan(run.data).subspan(from * kBlockBytes, (to - from) * kBlockBytes), favour);
+    while (to < limit && !is_blank(load<Seal>(seals, to * sizeof(Seal)))) ++to;
+    add(address + from, seals.subspan(from * sizeof(Seal), (to - from) * sizeof(Seal)),
+        data.subspan(from * kBlockBytes, (to - from) * kBlockBytes), favour);
     from = std::max(to, from + 1);
   }
 }
@@ -114,11 +113,20 @@ void ExtentCache::add(Address address, ByteSpan seals, ByteSpan data, Favour fav
 void ExtentCache::append(Slab& slab, Slab::Extent extent, ByteSpan seals, ByteSpan data) {
   slab.put(extent.at, seals, data);
   Entries& entries = segments_[extent.segment];
-  entries.insert(entry_of(entries, extent),
-                 {&slab, extent.slot, extent.count, static_cast<uint8_t>(slab.extents.size())});
-  slab.extents.push_back(extent);
   held_blocks_ += extent.count;
   if (extent.favoured) favoured_blocks_ += extent.count;
+  const auto next = entry_of(entries, extent);
+  if (next != entries.begin() && next[-1].end() == extent.slot && next[-1].slab == &slab) {
+    Slab::Extent& last = next[-1].extent();
+    if (&last == &slab.extents.back() && last.favoured == extent.favoured) {
+      next[-1].count = last.count += extent.count;
+      last.used_at = extent.used_at;
+      return;
+    }
+  }
+  entries.insert(next,
+                 {&slab, extent.slot, extent.count, static_cast<uint8_t>(slab.extents.size())});
+  slab.extents.push_back(extent);
 }
 
 Slab* ExtentCache::place_for(const Claim& claim) {
@@ -234,6 +242,13 @@ void ExtentCache::favour(Address address, uint32_t count) {
     if (entry.slot >= address.slot + count) break;
     if (!std::exchange(entry.extent().favoured, true)) favoured_blocks_ += entry.count;
   }
+}
+
+void ExtentCache::favour_none() {
+  for (const std::unique_ptr<Slab>& slab : arena_.slabs()) {
+    for (Slab::Extent& extent : slab->extents) extent.favoured = false;
+  }
+  favoured_blocks_ = 0;
 }
 
 void ExtentCache::forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted) {

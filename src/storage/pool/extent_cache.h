@@ -41,10 +41,14 @@ class ExtentCache {
   Gap gap(Address address, uint32_t count) const;
 
   // Copies the blocks that it lacks, apart from those with a seal of zeros.
-  void insert(Address address, const SealedRun& run, Favour favour = Favour::kNo);
+  void insert(Address address, ByteSpan seals, ByteSpan data, Favour favour = Favour::kNo);
+  void insert(Address address, const SealedRun& run, Favour favour = Favour::kNo) {
+    insert(address, run.seals, run.data, favour);
+  }
   // Favours those of these blocks that it holds.
   void favour(Address address, uint32_t count);
-  // It looks at every segment.
+  // These two look at all that it holds.
+  void favour_none();
   void forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted);
 
   uint64_t held_bytes() const { return held_blocks_ * kBlockBytes; }

@@ -1,11 +1,10 @@
-// How a Client makes many short reads at once. The cache and one request to each node give nearly
-// every block. Whatever goes wrong with those is left to ordinary reads, which know what to do.
+// How a Client makes many short reads at once. One request to each node gives nearly every block.
+// Whatever goes wrong with those is left to ordinary reads, which know what to do.
 #include <algorithm>
 
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
-#include "storage/pool/steps.h"
 
 namespace millpond::pool {
 namespace {
@@ -14,74 +13,92 @@ constexpr size_t kRereadsAtOnce = 16;
 
 // A read, and where its blocks go.
 struct Errand {
-  Client::Short read;
-  std::span<Bytes> blocks;
-
-  Step step() const { return {read.address, read.count}; }
-  bool is_done() const { return std::ranges::none_of(blocks, &Bytes::empty); }
-  void offer(uint32_t index, const SealedBlock& block) const {
-    if (!block.data.empty() && block.seal.tag() == read.tag + index) blocks[index] = block.data;
-  }
+  Step step;
+  SealedRun* blocks;
 };
 
-Task<> run_errands(Peers& peers, NodeId node, std::span<const Errand> errands) {
+Task<> run_errands(Peers& peers, NodeId node, std::span<const Errand> errands, Purpose purpose) {
   std::vector<Step> steps;
   steps.reserve(errands.size());
-  for (const Errand& errand : errands) steps.push_back(errand.step());
-  const Result<SealedBlocks> blocks = co_await attempt(read_steps(peers, node, steps));
-  if (!blocks) co_return;
-  auto block = blocks->begin();
-  for (const Errand& errand : errands) {
-    for (uint32_t i = 0; i < errand.read.count; ++i) errand.offer(i, *block++);
+  uint32_t total = 0;
+  for (const Errand& errand : errands) total += steps.emplace_back(errand.step).count;
+  pb::ReadStepsRequest request;
+  request.set_node(node);
+  request.set_steps(encode_steps(steps));
+  const bool awaited = purpose == Purpose::kDestage;
+  try {
+    const SealedRun all =
+        decode_run(co_await peers.caller(node, awaited ? Lane::kLongRead : Lane::kBackground)
+                       .call(kReadSteps, std::move(request), awaited ? 500ms : 2s),
+                   total);
+    uint32_t first = 0;
+    for (const auto& [step, blocks] : errands) {
+      SealedRun run = part_of(all, std::exchange(first, first + step.count), step.count);
+      if (is_intact(step.address, run)) *blocks = std::move(run);
+    }
+  } catch (const Error&) {
+    // Nobody waits, and a node that is this busy should not be asked for each block instead.
+    if (awaited) co_return;
+    peers.health(node).reads.failed(peers.env().now());
+    throw;
   }
 }
 
-Task<> reread(Client& client, Errand errand) {
+Task<> reread(CopyReader& copies, Errand errand, Purpose purpose) {
   probe("pool.scattered_reread");
-  const auto [address, count, tag] = errand.read;
-  Rope blocks = co_await client.read(address, count, tag, Purpose::kDestage);
-  std::ranges::move(blocks, errand.blocks.begin());
+  *errand.blocks = co_await copies.read(errand.step.address, errand.step.count, purpose);
 }
 
 }  // namespace
 
-Task<Rope> Client::read_scattered(std::vector<Short> reads) {
-  size_t total = 0;
-  for (const Short& read : reads) total += read.count;
-  Rope blocks(total);
-
-  std::vector<Errand> open;
+Task<std::vector<SealedRun>> Client::fetch(std::vector<Step> steps, Purpose purpose) {
+  std::vector<SealedRun> runs(steps.size());
   std::map<NodeId, std::vector<Errand>> by_node;
-  std::span<Bytes> rest(blocks);
-  for (const Short& read : reads) {
-    const Errand errand{read, rest.first(read.count)};
-    rest = rest.subspan(read.count);
-    for (uint32_t i = 0; i < read.count; ++i) {
-      if (const auto* cached = state_->cached.cache().find(read.address + i)) {
-        errand.offer(i, *cached);
-      }
-    }
-    if (errand.is_done()) continue;
-    open.push_back(errand);
-    if (!errand.step().is_valid()) continue;
-    if (const auto node = state_->copies.first_choice(read.address)) {
-      by_node[*node].push_back(errand);
+  for (size_t i = 0; i < steps.size(); ++i) {
+    if (!steps[i].is_valid()) continue;
+    if (const auto node = state_->copies.first_choice(steps[i].address)) {
+      by_node[*node].push_back({steps[i], &runs[i]});
     }
   }
-
   std::vector<Task<>> requests;
   for (const auto& [node, errands] : by_node) {
     for (const auto piece : in_pieces(errands, kMostStepsAtOnce)) {
-      requests.push_back(run_errands(state_->peers, node, piece));
+      requests.push_back(run_errands(state_->peers, node, piece, purpose));
     }
   }
   co_await run_all(state_->peers.env(), std::move(requests));
 
   std::vector<Task<>> rereads;
-  for (const Errand& errand : open) {
-    if (!errand.is_done()) rereads.push_back(reread(*this, errand));
+  for (size_t i = 0; i < steps.size(); ++i) {
+    if (runs[i].count() == 0)
+      rereads.push_back(reread(state_->copies, {steps[i], &runs[i]}, purpose));
   }
   co_await run_all(state_->peers.env(), std::move(rereads), kRereadsAtOnce);
+  co_return runs;
+}
+
+Task<Rope> Client::read_scattered(std::vector<Short> reads) {
+  std::vector<SealedRuns> cached(reads.size());
+  std::vector<Step> steps;
+  for (size_t i = 0; i < reads.size(); ++i) {
+    const auto [address, count, tag] = reads[i];
+    if (cache().find(address, count, cached[i]) == count) continue;
+    cached[i].clear();
+    steps.push_back({address, count});
+  }
+  std::vector<SealedRun> fetched = co_await fetch(std::move(steps), Purpose::kDestage);
+
+  Rope blocks;
+  auto next = fetched.begin();
+  for (size_t i = 0; i < reads.size(); ++i) {
+    if (cached[i].empty()) cached[i].push_back(std::move(*next++));
+    check_tags(reads[i].address, cached[i], reads[i].tag);
+    for (const SealedRun& run : cached[i]) {
+      for (uint32_t block = 0; block < run.count(); ++block) {
+        blocks.push_back(run.data.slice(block * kBlockBytes, kBlockBytes));
+      }
+    }
+  }
   co_return blocks;
 }
 

@@ -139,10 +139,10 @@ Task<Contents> Site::read(map::Chain chain) {
   Contents contents;
   for (const auto& [blocks, address] : co_await chain.lookup({0, 4096})) {
     if (!address) continue;
-    uint64_t block = blocks.first;
-    for (const Bytes& data :
-         co_await client.read(*address, blocks.count, blocks.first, pool::Purpose::kPage)) {
-      contents[block++] = load<uint64_t>(data);
+    const Bytes data =
+        flatten(co_await client.read(*address, blocks.count, blocks.first, pool::Purpose::kPage));
+    for (uint64_t i = 0; i < blocks.count; ++i) {
+      contents[blocks.first + i] = load<uint64_t>(data, i * kBlockBytes);
     }
   }
   co_return contents;

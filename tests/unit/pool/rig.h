@@ -111,9 +111,11 @@ class Rig {
   }
 
   Task<> read_and_compare(Written written, uint32_t slot, uint32_t count, Purpose purpose) {
-    const Rope pieces = co_await client.read(written.address + slot, count, slot, purpose);
-    EXPECT_EQ(pieces.size(), count);
-    for (const Bytes& piece : pieces) EXPECT_TRUE(piece == content_of(written.seed, slot++));
+    const Bytes data = flatten(co_await client.read(written.address + slot, count, slot, purpose));
+    EXPECT_EQ(data.size(), count * kBlockBytes);
+    for (size_t at = 0; at < data.size(); at += kBlockBytes) {
+      EXPECT_TRUE(data.slice(at, kBlockBytes) == content_of(written.seed, slot++));
+    }
   }
   // Past the host's cache.
   Result<> read(const Written& written) {
