@@ -59,6 +59,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} is down.
+      - alert: MillpondNodeUseless
+        expr: min by (job, node) (millpond_cluster_node_useless) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} runs, but hosts cannot use it. Run `millpond status`.
+      - alert: MillpondNodeSlow
+        expr: min by (job, node) (millpond_cluster_node_slow) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is slow, or loses packets. Run `millpond status`.
+      - alert: MillpondNoRoomToRebuild
+        expr: min by (job, node) (millpond_cluster_node_indispensable) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: If node {{ $labels.node }} were lost, its copies would not fit on the others.
       - alert: MillpondHostDown
         expr: max by (job, host) (millpond_cluster_host_up) == 0
         for: 5m

@@ -11,6 +11,15 @@
 #include "runtime/base/mix.h"
 
 namespace millpond::appender {
+namespace {
+
+// It serves only to keep writes going, never as the spare. A log may answer though its node's pool
+// has failed, and that node is about to be stopped.
+bool is_last_resort(const pb::NodeView& view) {
+  return view.node().draining() || view.ailment() == pb::STALLED;
+}
+
+}  // namespace
 
 bool same_members(const LogSet& a, const LogSet& b) {
   return std::ranges::equal(a, b, [](const pb::Member& x, const pb::Member& y) {
@@ -66,7 +75,7 @@ std::vector<const pb::NodeView*> Links::ranked_nodes() const {
     const pb::Node& node = view->node();
     const auto& dealt = directory().view().logs();
     const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
-    return std::tuple(node.draining(), place, mix(rank_seed_, node.id()));
+    return std::tuple(is_last_resort(*view), place, mix(rank_seed_, node.id()));
   });
   return nodes;
 }
@@ -79,8 +88,7 @@ void Links::choose() {
   bool settled = true;
   for (const pb::NodeView* view : ranked_nodes()) {
     const pb::Node& node = view->node();
-    // A draining node serves only to keep writes going, never as the spare.
-    if (std::ssize(domains) >= copies() + (node.draining() ? 0 : 1)) break;
+    if (std::ssize(domains) >= copies() + (is_last_resort(*view) ? 0 : 1)) break;
     if (domains.contains(node.domain()) || (!view->up() && !links_.contains(node.id()))) continue;
     const NodeLink& link = *candidates.emplace_back(to(node.id()));
     if (link.alive()) {

@@ -5,6 +5,7 @@
 #include "host/nbd/server.h"
 #include "host/role/orders.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/lookout.h"
 
 namespace millpond::host {
 namespace {
@@ -20,6 +21,7 @@ class Host {
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
         context_(network, uplink_.directory(), uplink_.meta(), options_.name,
                  network.env().random() | 1, options_.memory_bytes),
+        lookout_(network, uplink_.directory(), options_.name),
         attachments_(network, uplink_, context_),
         exports_(network, context_, attachments_),
         orders_(context_, attachments_, exports_),
@@ -76,6 +78,9 @@ class Host {
     report.set_written_bytes(context_.totals.written_bytes);
     report.set_destaged_bytes(context_.totals.destaged_bytes);
     report.set_cleaned_bytes(context_.totals.cleaned_bytes);
+    for (const auto& [node, sighting] : context_.links.directory().sightings()) {
+      *report.add_sightings() = sighting;
+    }
     report.set_clock_ns(network_.env().now().time_since_epoch().count());
     return heartbeat;
   }
@@ -93,6 +98,7 @@ class Host {
   const Options options_;
   cluster::Uplink uplink_;
   disk::Context context_;
+  cluster::Lookout lookout_;
   Attachments attachments_;
   Exports exports_;
   Orders orders_;

@@ -46,6 +46,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
 
 // members.cc
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request);

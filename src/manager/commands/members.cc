@@ -22,13 +22,15 @@ Task<Record> resolve_member(Context& context, const pb::MemberRequest& request,
   co_return member->record;
 }
 
-Task<bool> try_drain(Context& context, const pb::Node& seen, bool draining) {
+Task<bool> try_change_node(Context& context, const pb::Node& seen,
+                           std::function<void(pb::Node&)> change) {
   const meta::Key<pb::Node> key = meta::nodes() / seen.name();
   meta::Reader reader(context.meta);
   auto node = co_await reader.get(key);
   if (!node || node->record.id() != seen.id()) throw no_such_member("node", seen.name());
-  if (node->record.draining() == draining) co_return true;
-  node->record.set_draining(draining);
+  const std::string before = node->record.SerializeAsString();
+  change(node->record);
+  if (node->record.SerializeAsString() == before) co_return true;
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.put(key, node->record);
@@ -162,7 +164,19 @@ Task<bool> try_resume_deletion(Context& context, Revision seen) {
 
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
   pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
-  co_await converge(context, [&] { return try_drain(context, seen, !request.cancel()); });
+  const auto change = [&](pb::Node& node) { node.set_draining(!request.cancel()); };
+  co_await converge(context, [&] { return try_change_node(context, seen, change); });
+  co_return {};
+}
+
+// A node registers with a new record when it starts, which ends the excuse.
+Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
+  pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  const int64_t until = request.cancel() ? 0 : context.env().unix_seconds() + request.seconds();
+  const auto change = [&](pb::Node& node) {
+    if (node.boot() == seen.boot()) node.set_away_until(until);
+  };
+  co_await converge(context, [&] { return try_change_node(context, seen, change); });
   co_return {};
 }
 

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "manager/health/node_status.h"
+#include "manager/health/problems.h"
 #include "manager/repair/assessment.h"
+#include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/pool_guard.h"
@@ -14,28 +17,10 @@ namespace {
 
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kWarnBelowPercent = 20;
-constexpr size_t kNamesShown = 5;
 constexpr const char* kNoMembers =
     "etcd does not answer, and has not since this manager started, so it knows no node or host";
 
 using pb::Problem;
-
-void add(pb::ClusterStatus& status, Problem::Severity severity, std::string what, std::string why,
-         std::string action) {
-  Problem& problem = *status.add_problems();
-  problem.set_severity(severity);
-  problem.set_what(std::move(what));
-  problem.set_why(std::move(why));
-  problem.set_action(std::move(action));
-}
-
-template <class Report>
-void add_space(pb::Space& own, pb::Space& total, const Report& report) {
-  own.set_used_bytes(report.used_bytes());
-  own.set_capacity_bytes(report.capacity_bytes());
-  total.set_used_bytes(total.used_bytes() + report.used_bytes());
-  total.set_capacity_bytes(total.capacity_bytes() + report.capacity_bytes());
-}
 
 template <class Counts>
 void add_totals(pb::ClusterStatus& status, const Counts& counts) {
@@ -54,22 +39,44 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
   size_t up = 0;
   std::map<std::string, size_t> domains;
   for (const pb::NodeView& node : view.nodes()) {
-    up += node.up() ? 1 : 0;
-    if (node.up() && !node.node().draining()) ++domains[node.node().domain()];
+    if (!cluster::is_usable(node)) continue;
+    ++up;
+    if (!node.node().draining()) ++domains[node.node().domain()];
   }
   const bool any_alone = std::ranges::any_of(domains, [](auto& each) { return each.second == 1; });
+  const bool any_useless = std::ranges::any_of(status.nodes(), &pb::NodeStatus::useless);
   if (up < view.copies()) {
     add(status, Problem::UNAVAILABLE, "writes are waiting",
-        fmt::format("every write needs {} nodes, and {} up", view.copies(),
-                    up == 1 ? "1 is" : fmt::format("{} are", up)),
-        "start nodes with `millpond node`");
+        fmt::format("every write needs {} nodes, and {} up{}", view.copies(),
+                    up == 1 ? "1 is" : fmt::format("{} are", up),
+                    any_useless ? " and working" : ""),
+        any_useless ? "mend the nodes named below" : "start nodes with `millpond node`");
   } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
     add(status, Problem::DEGRADED, "no further node may stop",
-        fmt::format("{} copies need as many failure domains, and the nodes that are up and not "
-                    "draining span {}",
+        fmt::format("{} copies need as many failure domains, and the nodes that take writes and "
+                    "are not draining span {}",
                     view.copies(), domains.size()),
-        "start the nodes that are down, or add one in another failure domain");
+        "bring back the nodes named below, or add one in another failure domain");
   }
+}
+
+void warn_of_shortfalls(pb::ClusterStatus& status, const pb::ClusterView& view,
+                        const std::map<NodeId, uint64_t>& shortfalls) {
+  std::vector<std::string> names;
+  uint64_t most = 0;
+  for (int i = 0; i < view.nodes_size(); ++i) {
+    const auto shortfall = shortfalls.find(view.nodes(i).node().id());
+    if (shortfall == shortfalls.end()) continue;
+    status.mutable_nodes(i)->set_indispensable(true);
+    names.push_back(view.nodes(i).node().name());
+    most = std::max(most, shortfall->second);
+  }
+  if (names.empty()) return;
+  add(status, Problem::WARNING,
+      fmt::format("if {}{} were lost, its copies could not all be rebuilt",
+                  names.size() == 1 ? "" : "one of ", names_text("node", names)),
+      fmt::format("the other nodes lack up to {} of room for them", human_size(most)),
+      "add a node, or remove disks or snapshots");
 }
 
 void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
@@ -82,6 +89,7 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
   if (severity != Problem::WARNING && assessment.problems.empty()) {
     add(status, severity, "some data lacks a copy", "", "repair is under way");
   }
+  if (assessment.whole) warn_of_shortfalls(status, view, assessment.shortfalls);
 
   const std::optional<int64_t> slack = admission::pool_slack(view);
   if (slack) status.set_writable_bytes(std::max<int64_t>(*slack, 0));
@@ -164,7 +172,8 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   } catch (const Error& error) {
     outage = error.what();
   }
-  const pb::ClusterView view = context_.overview.plain_view();
+  const Diagnoses diagnoses = diagnose(context_.roster.records(), context_.liveness);
+  const pb::ClusterView view = context_.overview.plain_view(diagnoses);
   if (outage) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
@@ -176,7 +185,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   status.set_copies(view.copies());
   status.set_etcd_up(!outage);
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
-  add_nodes(status, view, count);
+  add_nodes(status, context_, view, diagnoses, count);
   add_hosts(status);
   add_managers(status);
   if (view.copies() != 0) {
@@ -226,62 +235,6 @@ Task<> Status::await_heartbeats(Time asked) {
   }
 }
 
-void Status::add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
-                       const std::optional<Census::Count>& count) const {
-  const repair::Reports& reports = context_.liveness.last_pool_reports();
-  std::map<NodeId, uint32_t> groups;
-  for (const pb::GroupView& each : view.groups()) {
-    for (const NodeId node : each.group().nodes()) ++groups[node];
-    for (const NodeId node : each.group().joining()) ++groups[node];
-  }
-  uint64_t share = UINT64_MAX;
-  for (const pb::NodeView& each : view.nodes()) {
-    const pb::Node& record = each.node();
-    pb::NodeStatus& node = *status.add_nodes();
-    node.set_name(record.name());
-    node.set_up(each.up());
-    node.set_domain(record.domain());
-    node.set_draining(record.draining());
-    node.set_log_address(record.log_address());
-    node.set_pool_address(record.pool_address());
-    node.set_groups(groups[record.id()]);
-    if (count && count->log_disks.contains(record.id())) {
-      node.set_log_disks(count->log_disks.at(record.id()));
-    }
-
-    std::string failure;
-    if (const auto* log = context_.liveness.log(record.boot())) {
-      add_space(*node.mutable_log(), *status.mutable_log(), log->report);
-      node.set_log_device_written_bytes(log->report.device_written_bytes());
-      failure = log->report.failure();
-      if (each.up() && log->report.damaged()) {
-        add(status, Problem::DEGRADED, fmt::format("the log of node {} is damaged", record.name()),
-            "some of its records cannot be read",
-            "wait while hosts destage them; check its device");
-      }
-      if (each.up() && log->report.share() != 0) share = std::min(share, log->report.share());
-    }
-    if (const auto pool = reports.find(record.id()); pool != reports.end()) {
-      add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
-      node.set_pool_device_written_bytes(pool->second.device_written_bytes());
-      if (failure.empty()) failure = pool->second.failure();
-    }
-    if (!each.up()) {
-      add(status, Problem::WARNING, fmt::format("node {} is down", record.name()),
-          failure.empty() ? "it sends no heartbeats" : failure,
-          fmt::format("{} it, or `millpond node remove {}`",
-                      failure.empty() ? "start" : "mend its device and restart", record.name()));
-    } else if (record.draining() && node.groups() == 0 && count && node.log_disks() == 0) {
-      add(status, Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
-          fmt::format("`millpond node remove {}`, then stop it", record.name()));
-    }
-  }
-  if (share != UINT64_MAX) {
-    add(status, Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),
-        "writes arrive faster than they are destaged", "if it lasts, add nodes or faster pools");
-  }
-}
-
 void Status::add_hosts(pb::ClusterStatus& status) const {
   std::vector<std::string> down;
   for (const auto& [name, record] : context_.roster.records().hosts) {
@@ -306,13 +259,8 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
     }
   }
   if (down.empty()) return;
-  const size_t more = down.size() - std::min(down.size(), kNamesShown);
-  down.resize(down.size() - more);
   add(status, Problem::WARNING,
-      fmt::format("{} {}{} down", down.size() == 1 ? "host" : "hosts", fmt::join(down, ", "),
-                  more != 0          ? fmt::format(" and {} more are", more)
-                  : down.size() == 1 ? " is"
-                                     : " are"),
+      fmt::format("{} {} down", names_text("host", down), down.size() == 1 ? "is" : "are"),
       "no heartbeats arrive", "start what is down, or forget it with `millpond host remove`");
 }
 

@@ -21,8 +21,6 @@ class Status {
   // Waits only if a heartbeat is overdue.
   Task<pb::ClusterStatus> report_hosts();
   Task<> await_heartbeats(Time asked);
-  void add_nodes(pb::ClusterStatus& status, const pb::ClusterView& view,
-                 const std::optional<Census::Count>& count) const;
   void add_hosts(pb::ClusterStatus& status) const;
   void add_managers(pb::ClusterStatus& status) const;
 

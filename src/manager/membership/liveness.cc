@@ -55,6 +55,8 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
     last_pool_reports_[pool.node()] = pool;
     note(pools_, boot, std::move(pool), now);
   }
+  for (const pb::StoppedDrive& drive : heartbeat.stopped_drives())
+    note(stopped_, drive.name(), drive, now);
   if (heartbeat.has_host()) note(hosts_, heartbeat.host().session(), heartbeat.host(), now);
 }
 
@@ -63,6 +65,7 @@ void Liveness::forget_others(const std::set<BootId>& boots, const std::set<Sessi
   const auto old_boot = [&](const auto& each) {
     return each.second.last < horizon && !boots.contains(each.first);
   };
+  std::erase_if(stopped_, [&](const auto& each) { return each.second.last < horizon; });
   std::erase_if(logs_, old_boot);
   std::erase_if(pools_, old_boot);
   std::erase_if(last_pool_reports_,
@@ -84,6 +87,14 @@ const Heard<pb::PoolReport>* Liveness::pool(const BootId& boot) const {
 
 const Heard<pb::HostReport>* Liveness::host(SessionId session) const {
   return find_in(hosts_, session);
+}
+
+std::map<std::string, pb::StoppedDrive> Liveness::stopped_drives() const {
+  std::map<std::string, pb::StoppedDrive> drives;
+  for (const auto& [name, heard] : stopped_) {
+    if (fresh(&heard)) drives[name] = heard.report;
+  }
+  return drives;
 }
 
 bool Liveness::node_up(const BootId& boot) const {

@@ -43,6 +43,8 @@ class Liveness {
   const Heard<pb::PoolReport>* pool(const BootId& boot) const;
   const Heard<pb::HostReport>* host(SessionId session) const;
   const std::map<NodeId, pb::PoolReport>& last_pool_reports() const { return last_pool_reports_; }
+  // Those that a running node process says that it cannot use, by name.
+  std::map<std::string, pb::StoppedDrive> stopped_drives() const;
 
   // Its log and its pool both report, and neither has failed.
   bool node_up(const BootId& boot) const;
@@ -83,6 +85,7 @@ class Liveness {
   std::map<BootId, Heard<pb::LogReport>> logs_;
   std::map<BootId, Heard<pb::PoolReport>> pools_;
   std::map<SessionId, Heard<pb::HostReport>> hosts_;
+  std::map<std::string, Heard<pb::StoppedDrive>> stopped_;
   std::map<NodeId, pb::PoolReport> last_pool_reports_;
   std::map<SessionId, Renewals> renewals_;
 };

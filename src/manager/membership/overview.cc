@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/cluster/ailment.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kForgetInterval = 1min;
 // at this interval.
 constexpr uint64_t kNotableShare = 256;
 constexpr Duration kUsageInterval = 2s;
+// A diagnosis goes through every host's report, so a large site has one less often.
+constexpr Duration kDiagnosisPerHost = 250us;
 constexpr size_t kEditionsKept = 64;
 
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
@@ -29,7 +32,8 @@ uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, 
 bool differs_notably(const pb::NodeView& a, const pb::NodeView& b) {
   const uint64_t moved = distance(a.pool_used_bytes(), b.pool_used_bytes()) +
                          distance(a.log_debt_bytes(), b.log_debt_bytes());
-  return a.up() != b.up() || a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
+  return a.up() != b.up() || a.ailment() != b.ailment() ||
+         a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
          moved > a.pool_capacity_bytes() / kNotableShare ||
          a.node().SerializeAsString() != b.node().SerializeAsString();
 }
@@ -40,6 +44,9 @@ void log_changes(const cluster::Directory& before, const pb::ClusterView& after,
     const bool was_up = known != nullptr && known->up();
     if (node.up() && !was_up) spdlog::info("node {} is up", node.node().name());
     if (!node.up() && was_up && informed) spdlog::warn("node {} is down", node.node().name());
+    if (!node.up() || node.ailment() == (was_up ? known->ailment() : pb::SOUND)) continue;
+    spdlog::log(node.ailment() == pb::SOUND ? spdlog::level::info : spdlog::level::warn,
+                "node {} is {}", node.node().name(), cluster::word_for(node.ailment()));
   }
 }
 
@@ -50,8 +57,8 @@ Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedSt
   tasks_.spawn(keep_current());
 }
 
-pb::ClusterView Overview::plain_view() const {
-  pb::ClusterView view = nodes_part();
+pb::ClusterView Overview::plain_view(const Diagnoses& diagnoses) const {
+  pb::ClusterView view = nodes_part(diagnoses);
   add_groups(view);
   view.set_revision(roster_.records().revision);
   return view;
@@ -132,7 +139,11 @@ Task<> Overview::keep_current() {
 }
 
 void Overview::update() {
-  pb::ClusterView next = nodes_part();
+  if (env_.now() >= diagnosed_ + kDiagnosisPerHost * std::ssize(roster_.records().hosts)) {
+    diagnoses_ = diagnose(roster_.records(), liveness_);
+    diagnosed_ = env_.now();
+  }
+  pb::ClusterView next = nodes_part(diagnoses_);
   const size_t registered = next.nodes().size();
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed = nodes_heard_ == registered || liveness_.witnessed_for(std::min<size_t>(
@@ -171,7 +182,7 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
-pb::ClusterView Overview::nodes_part() const {
+pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
   view.set_copies(roster_.records().cluster.copies());
@@ -182,6 +193,9 @@ pb::ClusterView Overview::nodes_part() const {
     pb::NodeView& node = *view.add_nodes();
     *node.mutable_node() = record;
     node.set_up(liveness_.node_up(record.boot()));
+    if (const auto found = diagnoses.find(record.id()); found != diagnoses.end()) {
+      node.set_ailment(found->second.ailment);
+    }
     if (const auto* log = liveness_.log(record.boot())) {
       node.set_log_used_bytes(log->report.used_bytes());
       node.set_log_debt_bytes(log->report.debt_bytes());

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "manager/membership/diagnosis.h"
 #include "manager/membership/liveness.h"
 #include "manager/membership/log_deal.h"
 #include "manager/membership/roster.h"
@@ -25,7 +26,8 @@ class Overview {
   // See pb::HelloReply.
   uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
-  pb::ClusterView plain_view() const;
+  pb::ClusterView plain_view() const { return plain_view(diagnose(roster_.records(), liveness_)); }
+  pb::ClusterView plain_view(const Diagnoses& diagnoses) const;
 
   pb::PulseReply answer(const pb::Pulse& pulse);
 
@@ -40,7 +42,7 @@ class Overview {
   void note_edition();
   bool add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const;
   void update();
-  pb::ClusterView nodes_part() const;
+  pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
   void add_groups(pb::ClusterView& view) const;
   uint64_t tag_of_nodes(const pb::ClusterView& part) const;
   bool worth_sending(const pb::ClusterView& next) const;
@@ -50,6 +52,8 @@ class Overview {
   Liveness& liveness_;
   const WatchedStore& store_;
 
+  Diagnoses diagnoses_;
+  Time diagnosed_ = Time::min();
   bool informed_ = false;
   uint32_t nodes_heard_ = 0;
   Revision revision_ = 0;

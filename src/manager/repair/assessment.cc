@@ -37,8 +37,44 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
     return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
   }
   return lost + (node.presence == Presence::kAway
-                     ? ": start it, or they are rebuilt after the repair delay"
+                     ? ": bring it back, or they are rebuilt after the repair delay"
                      : ", and are being rebuilt");
+}
+
+// A copy may go to any failure domain but its partners'. So the copies that share partners must fit
+// outside those partners' domains, and all of them outside the node itself.
+std::map<NodeId, uint64_t> shortfalls_in(const Picture& picture) {
+  std::map<std::string_view, uint64_t> room_in;
+  uint64_t all_room = 0;
+  for (const auto& [id, node] : picture.nodes) {
+    if (!node.takes_groups()) continue;
+    room_in[node.domain] += node.room;
+    all_room += node.room;
+  }
+  std::map<NodeId, std::map<std::string_view, uint64_t>> bytes_by_partner;
+  for (const GroupState& group : picture.groups) {
+    const std::vector<NodeId> members = group.final_nodes();
+    for (const NodeId id : members) {
+      for (const NodeId partner : without(members, id)) {
+        bytes_by_partner[id][picture.node(partner).domain] += group.bytes;
+      }
+    }
+  }
+  std::map<NodeId, uint64_t> shortfalls;
+  for (const auto& [id, node] : picture.nodes) {
+    // With no failure domain to spare nothing is ever rebuilt, however much room there is.
+    if (!node.takes_groups() || room_in.size() <= picture.copies) continue;
+    const auto lack = [](uint64_t bytes, uint64_t room) { return bytes - std::min(bytes, room); };
+    const uint64_t elsewhere = all_room - node.room;
+    uint64_t shortfall = lack(node.load, elsewhere);
+    for (const auto& [domain, bytes] : bytes_by_partner[id]) {
+      const auto barred = room_in.find(domain);
+      const uint64_t room = lack(elsewhere, barred == room_in.end() ? 0 : barred->second);
+      shortfall = std::max(shortfall, lack(bytes, room));
+    }
+    if (shortfall != 0) shortfalls[id] = shortfall;
+  }
+  return shortfalls;
 }
 
 }  // namespace
@@ -75,6 +111,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
                     view.copies()));
   }
   assessment.whole = assessment.problems.empty();
+  assessment.shortfalls = shortfalls_in(picture);
   return assessment;
 }
 

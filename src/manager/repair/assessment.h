@@ -19,6 +19,8 @@ struct Assessment {
   bool available = true;              // every group that holds data has a copy within reach
   uint64_t degraded_bytes = 0;        // of the copies that are missing, away or not yet compared
   std::vector<std::string> problems;  // what is wrong and what to do, a sentence or two each
+  // For each node whose copies could not all be rebuilt if it were lost: the room that is lacking.
+  std::map<NodeId, uint64_t> shortfalls;
 };
 
 Assessment assess(const pb::ClusterView& view, const Reports& reports);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/ailment.h"
 #include "protocol/pool/space.h"
 #include "storage/pool/peers.h"
 
@@ -14,7 +15,7 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
   const auto report = reports.find(record.id());
   const bool failed = report != reports.end() && report->second.boot() == record.boot() &&
                       !report->second.failure().empty();
-  const bool up = view.up() && view.pool_capacity_bytes() > 0;
+  const bool up = cluster::is_readable(view) && view.pool_capacity_bytes() > 0;
   const uint64_t limit = pool::repair_limit(view.pool_capacity_bytes(), view.log_used_bytes());
   const Presence while_down = overdue ? Presence::kLost : Presence::kAway;
   return {.id = record.id(),

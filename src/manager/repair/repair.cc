@@ -4,6 +4,7 @@
 
 #include "manager/repair/plan.h"
 #include "manager/repair/settle.h"
+#include "protocol/cluster/ailment.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -59,10 +60,11 @@ class Maintainer {
     std::map<NodeId, Time> down_since;
     std::set<NodeId> overdue;
     for (const pb::NodeView& node : view().nodes()) {
-      if (node.up() && node.pool_capacity_bytes() > 0) continue;
+      if (cluster::is_readable(node) && node.pool_capacity_bytes() > 0) continue;
       const NodeId id = node.node().id();
       down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
-      if (env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
+      const bool excused = env_.unix_seconds() < node.node().away_until();
+      if (!excused && env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
     }
     down_since_ = std::move(down_since);
     return overdue;

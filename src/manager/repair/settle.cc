@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/cluster/ailment.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -21,7 +22,8 @@ std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
   bool verified = false;
   for (const NodeId id : group.nodes()) {
     if (!registered.contains(id)) continue;
-    if (!peers.is_up(id)) {
+    const pb::NodeView* node = peers.directory().node(id);
+    if (node == nullptr || !cluster::is_readable(*node)) {
       someone_is_away = true;
       continue;
     }

@@ -158,6 +158,7 @@ void Manager::add_routes() {
   on(admin::kCheck, check);
   on(admin::kResumeDeletion, resume_deletion);
   on(admin::kDrainNode, drain_node);
+  on(admin::kExcuseNode, excuse_node);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
   router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));

@@ -1,1 +1,1 @@
-millpond_library(node_log storage_admission absl::btree absl::flat_hash_map)
+millpond_library(node_log node_drive storage_admission absl::btree absl::flat_hash_map)

@@ -116,7 +116,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     if (front.slice(position, kBlockBytes) == block) continue;
     co_await file->write(position, block, File::Durability::kOnReturn);
   }
-  co_return Device(std::move(file), superblock.layout);
+  co_return Device(std::make_unique<drive::WatchedFile>(env, std::move(file)), superblock.layout);
 }
 
 Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {

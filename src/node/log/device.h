@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "node/drive/watched_file.h"
 #include "node/log/format.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
@@ -19,6 +20,7 @@ class Device {
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
 
   const Layout& layout() const { return layout_; }
+  drive::WatchedFile& drive() const { return *file_; }
   uint64_t written_bytes() const { return written_bytes_; }
 
   // Reads the blocks that cover the range. Tries a few times before it throws.
@@ -37,9 +39,10 @@ class Device {
   Task<> prepare(ChunkId chunk);
 
  private:
-  Device(std::unique_ptr<File> file, Layout layout) : file_(std::move(file)), layout_(layout) {}
+  Device(std::unique_ptr<drive::WatchedFile> file, Layout layout)
+      : file_(std::move(file)), layout_(layout) {}
 
-  std::unique_ptr<File> file_;
+  std::unique_ptr<drive::WatchedFile> file_;
   Layout layout_;
   uint64_t written_bytes_ = 0;
 };

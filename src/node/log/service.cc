@@ -9,6 +9,7 @@
 #include "node/log/sessions.h"
 #include "node/log/suspects.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/lookout.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
 
@@ -42,6 +43,8 @@ class Service::State {
   void append(const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   void answer(std::span<const Append> appends, Verdict verdict);
+  const std::string& failure() const;
+  pb::Vitals vitals() const;
   admission::Grant grant(Time now);
   Task<pb::RenewReply> renew(pb::RenewRequest request);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
@@ -85,6 +88,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
   router_.on(log::kFetch, std::bind_front(&Fetcher::fetch, &fetcher_));
+  cluster::answer_echoes(router_);
   router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_log() = report();
@@ -140,6 +144,20 @@ void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
   }
 }
 
+const std::string& Service::State::failure() const {
+  return writer_.failure().empty() ? storage_->device.drive().failure() : writer_.failure();
+}
+
+pb::Vitals Service::State::vitals() const {
+  const Space& space = storage_->space;
+  const Layout& layout = storage_->device.layout();
+  pb::Vitals vitals = storage_->device.drive().vitals();
+  vitals.set_file_system_full(space.capacity_bytes() <
+                              uint64_t{layout.chunks} * layout.chunk_bytes);
+  vitals.set_unwritable(vitals.file_system_full() && space.ordinary_bytes() <= layout.chunk_bytes);
+  return vitals;
+}
+
 admission::Grant Service::State::grant(Time now) {
   if (!writer_.failure().empty()) return {};
   if (governor_.is_due(now)) {
@@ -158,7 +176,8 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
-  reply.set_accepting(writer_.failure().empty());
+  reply.set_accepting(failure().empty() && !storage_->device.drive().is_stalled() &&
+                      !vitals().unwritable());
   reply.set_window(storage_->space.recovery_bytes() / 2);
   const admission::Grant granted = grant(now);
   reply.set_share(granted.share);
@@ -191,7 +210,8 @@ pb::LogReport Service::State::report() {
   report.set_used_bytes(storage_->space.live_bytes());
   report.set_capacity_bytes(storage_->space.capacity_bytes());
   report.set_device_written_bytes(storage_->device.written_bytes());
-  report.set_failure(writer_.failure());
+  report.set_failure(failure());
+  *report.mutable_drive() = vitals();
   report.set_damaged(writer_.damaged());
   const Time now = env_.now();
   report.set_debt_bytes(debt_.bytes_to_report(now));
@@ -207,6 +227,7 @@ Task<> Service::State::catch_up(meta::Client meta) {
 }
 
 Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+  storage_->device.drive().watch();
   TaskGroup upkeep(env_);
   upkeep.spawn(reclaimer_.ask_owners());
   upkeep.spawn(reclaimer_.audit_stragglers(meta));

@@ -11,26 +11,15 @@ constexpr uint64_t kBlocksInFlight = 128;
 // A batch ends with a few pages of its map, and its disk sends no more until they are written. So
 // they pass the large segments of other disks.
 constexpr uint64_t kSmallSegmentBlocks = 16;
-constexpr Duration kStall = 2s;
 
 }  // namespace
 
 Device::Device(Env& env, File& file, Pace pace)
     : env_(env), file_(file), throttle_(env, std::move(pace)), in_flight_(kBlocksInFlight) {}
 
-Task<> Device::watch(Task<> operation) {
-  if (watched_++ == 0) last_progress_ = env_.now();
-  Result<> result = co_await attempt(std::move(operation));
-  --watched_;
-  last_progress_ = env_.now();
-  unwrap(std::move(result));
-}
-
-bool Device::is_stalled() const { return watched_ > 0 && env_.now() > last_progress_ + kStall; }
-
 Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   bytes_written_ += bytes.size();
-  return watch(file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync));
+  return file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync);
 }
 
 Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image) {

@@ -33,25 +33,18 @@ class Device {
     return file_.read(run.first * kBlockBytes, run.count * kBlockBytes);
   }
   Task<> write_blocks(uint64_t first, Bytes bytes);
-  Task<> sync() { return watch(file_.sync()); }
+  Task<> sync() { return file_.sync(); }
   Duration sync_interval() { return throttle_.sync_interval(); }
-
-  // Whether seconds have passed in which writes or syncs were waiting, and none ended.
-  bool is_stalled() const;
 
   uint64_t bytes_written() const { return bytes_written_; }
 
  private:
-  Task<> watch(Task<> operation);
-
   Env& env_;
   File& file_;
   Throttle throttle_;
   Semaphore order_;  // held by the large segment whose pieces are going out
   Semaphore in_flight_;
   uint64_t bytes_written_ = 0;
-  uint32_t watched_ = 0;
-  Time last_progress_;
 };
 
 }  // namespace millpond::poolstore

@@ -5,6 +5,7 @@
 #include "node/pool/mender.h"
 #include "node/pool/routes.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/lookout.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/read_through.h"
@@ -156,7 +157,8 @@ class Handlers {
 
   Task<pb::PoolPingReply> ping(pb::PoolPingRequest request) {
     check_addressee(request.node());
-    if (store_.is_stalled()) throw Error(Code::kUnavailable, "the pool's device has stalled");
+    if (store_.drive().is_stalled())
+      throw Error(Code::kUnavailable, "the pool's device has stalled");
     pb::PoolPingReply reply;
     reply.set_backlogged(is_backlogged());
     co_return reply;
@@ -269,7 +271,8 @@ pb::PoolReport Service::report() const {
   report.set_used_bytes(store.used_bytes());
   report.set_capacity_bytes(store.capacity_bytes());
   report.set_device_written_bytes(store.bytes_written());
-  report.set_failure(store.failure());
+  report.set_failure(store.failure().empty() ? store.drive().failure() : store.failure());
+  *report.mutable_drive() = store.drive().vitals();
   for (const auto& [id, group] : store.groups()) {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
@@ -282,6 +285,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   while (directory.view().cluster() == 0) co_await directory.changed().wait();
   co_await state.store->join_cluster(directory.view().cluster());
   Handlers handlers(state.network, directory, meta, *state.store, state.options, state.boot);
+  state.store->drive().watch();
+  cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();

@@ -30,8 +30,13 @@ uint64_t Store::used_bytes() const {
 }
 
 uint64_t Store::capacity_bytes() const {
-  const uint64_t out_of_reach = env_.now() < file_system_full_until_ ? space_.cold.blocks() : 0;
-  return (data_blocks() - out_of_reach) * kBlockBytes;
+  uint64_t blocks = data_blocks() - (is_confined() ? space_.cold.blocks() : 0);
+  // After a start all free space passes for warm, holes included.
+  if (const std::optional<uint64_t> taken = file_->confined_to()) {
+    const uint64_t index = index_block(index_.size() / kEntriesPerPage, 0);
+    blocks = std::min(blocks, std::max(*taken / kBlockBytes, index) - index);
+  }
+  return blocks * kBlockBytes;
 }
 
 void Store::check_writable() const {
@@ -159,7 +164,7 @@ Task<> Store::put(NewSegment segment) {
        used_bytes() + growth * kBlockBytes > std::min(segment.fill_limit, capacity_bytes()))) {
     throw Error(Code::kNoSpace, "the pool in {} is full", path_);
   }
-  Runs runs = space_.allocate(needed, env_.now() < file_system_full_until_);
+  Runs runs = space_.allocate(needed, is_confined());
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
   queued_bytes_ += needed * kBlockBytes;
   reserved_blocks_ += stored_blocks(segment.count()) - needed;
@@ -189,6 +194,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
 }
 
 Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
+  const drive::Waits::Timing timing(file_->segments());
   const auto count = static_cast<uint16_t>(segment.count());
   try {
     Slots slots = co_await write_data(segment, runs);
@@ -319,7 +325,7 @@ Task<> Store::return_idle_space() {
     while (space_.warm.blocks() == 0) co_await space_freed_.wait();
     least_warm_blocks_ = space_.warm.blocks();
     co_await env_.sleep(kIdleSpacePeriod);
-    while (least_warm_blocks_ > 0 && failure_.empty() && env_.now() >= file_system_full_until_) {
+    while (least_warm_blocks_ > 0 && failure_.empty() && !is_confined()) {
       const Run run = space_.warm.take(std::min(least_warm_blocks_, kDiscardBlocks));
       least_warm_blocks_ -= run.count;
       discarding_blocks_ = run.count;

@@ -13,6 +13,7 @@
 
 #include <map>
 
+#include "node/drive/watched_file.h"
 #include "node/pool/device.h"
 #include "node/pool/free_space.h"
 #include "node/pool/index.h"
@@ -72,11 +73,11 @@ class Store {
   Task<Pins> take_spare_pins();
 
   uint64_t used_bytes() const;
-  // Shrinks for a while to what the file has already, if its file system is full.
+  // Shrinks to what the file has already, while its file system is full.
   uint64_t capacity_bytes() const;
   uint64_t queued_bytes() const { return queued_bytes_; }
   uint64_t bytes_written() const { return device_.bytes_written(); }
-  bool is_stalled() const { return device_.is_stalled(); }
+  drive::WatchedFile& drive() const { return *file_; }
   const std::string& failure() const { return failure_; }
 
  private:
@@ -104,10 +105,11 @@ class Store {
   Task<> return_idle_space();
 
   uint64_t data_blocks() const;
+  bool is_confined() const { return file_->confined_to() || env_.now() < file_system_full_until_; }
 
   Env& env_;
   std::string path_;
-  std::unique_ptr<File> file_;
+  std::unique_ptr<drive::WatchedFile> file_;
   std::unique_ptr<File> log_;
   Superblock superblock_;
   Device device_;

@@ -16,7 +16,7 @@ Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Super
              Pace pace)
     : env_(env),
       path_(std::move(path)),
-      file_(std::move(file)),
+      file_(std::make_unique<drive::WatchedFile>(env, std::move(file))),
       superblock_(superblock),
       device_(env, *file_, std::move(pace)),
       index_(env, device_, superblock),

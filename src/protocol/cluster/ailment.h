@@ -5,6 +5,11 @@
 
 namespace millpond::cluster {
 
+// It is up, and what it holds is within reach of hosts.
+inline bool is_readable(const pb::NodeView& node) {
+  return node.up() && node.ailment() < pb::STALLED;
+}
+
 // It is up, and hosts can write to it and read from it.
 inline bool is_usable(const pb::NodeView& node) {
   return node.up() && node.ailment() < pb::UNWRITABLE;
@@ -12,5 +17,24 @@ inline bool is_usable(const pb::NodeView& node) {
 
 // It is usable, and no slower than the others.
 inline bool is_sound(const pb::NodeView& node) { return node.up() && node.ailment() == pb::SOUND; }
+
+// As in "node a is ...".
+inline const char* word_for(pb::Ailment ailment) {
+  switch (ailment) {
+    case pb::SOUND:
+      return "sound";
+    case pb::LOSSY:
+      return "lossy";
+    case pb::SLOW_LINK:
+    case pb::SLOW_DRIVE:
+      return "slow";
+    case pb::UNWRITABLE:
+      return "full";
+    case pb::STALLED:
+      return "stalled";
+    default:
+      return "unreachable";
+  }
+}
 
 }  // namespace millpond::cluster

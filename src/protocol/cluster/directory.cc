@@ -12,6 +12,11 @@ const pb::GroupView* Directory::group(GroupId id) const {
   return found == groups_.end() ? nullptr : found->second;
 }
 
+const pb::Sighting* Directory::sighting(NodeId id) const {
+  const auto found = sightings_.find(id);
+  return found == sightings_.end() ? nullptr : &found->second;
+}
+
 void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
   if (view.revision() < view_.revision()) return;
   for (pb::NodeView& next : *view.mutable_nodes()) {

@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "protocol/cluster/cluster.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/scheduler.h"
@@ -30,10 +32,16 @@ class Directory {
   Time confirmed_at() const { return confirmed_at_; }
   void confirm(Time asked) { confirmed_at_ = asked; }
 
+  // What this thread's Lookout finds of the nodes that it watches. Null for any other.
+  const pb::Sighting* sighting(NodeId id) const;
+  const std::map<NodeId, pb::Sighting>& sightings() const { return sightings_; }
+  void set_sightings(std::map<NodeId, pb::Sighting> all) { sightings_ = std::move(all); }
+
  private:
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
   absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
+  std::map<NodeId, pb::Sighting> sightings_;
   Time confirmed_at_ = Time::min();
   Condition changed_;
 };

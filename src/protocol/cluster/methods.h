@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/cluster/cluster.pb.h"
+#include "protocol/cluster/echo.pb.h"
 #include "protocol/meta/store.pb.h"
 #include "runtime/base/units.h"
 #include "runtime/rpc/method.h"
@@ -17,5 +18,8 @@ inline constexpr rpc::Method<pb::CommitRequest, pb::CommitReply> kCommit{0x0102}
 inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201};
 inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202};
 inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203};
+
+// From a host to a log or a pool.
+inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211};
 
 }  // namespace millpond::cluster

@@ -49,6 +49,49 @@ void add_listing(CLI::App& family, Context& context, const std::string& key,
   });
 }
 
+void add_away_command(CLI::App& family, Context& context) {
+  struct Arguments {
+    std::vector<std::string> names;
+    std::optional<Duration> time;
+    bool cancel = false;
+  };
+  auto& arguments = context.make<Arguments>();
+  CLI::App& away =
+      add_command(family, "away", "Before a planned stop: rebuild nothing until the node is back",
+                  {"node away node3", "node away node3 --for 4h", "node away node3 --cancel"});
+  add_operands(away, "NAME", arguments.names, "Nodes, or machines for all their drives");
+  CLI::Option* time = add_duration(away, "--for", arguments.time,
+                                   "Rebuild after this long anyway; an hour by default");
+  away.add_flag("--cancel", arguments.cancel, "Rebuild after the usual delay")->excludes(time);
+  away.callback([&] {
+    constexpr Duration kLongest = 7 * 24h;
+    if (arguments.time > kLongest) {
+      throw Error(Code::kInvalid, "a node may be away for a week at most; drain it instead");
+    }
+    const pb::ClusterStatus status = context.call(admin::kStatus, {});
+    pb::MemberRequest request;
+    request.set_cancel(arguments.cancel);
+    request.set_seconds(arguments.time.value_or(1h) / 1s);
+    for (const std::string& name : arguments.names) {
+      std::vector<std::string> drives;
+      for (const pb::NodeStatus& node : status.nodes()) {
+        if (node.name() == name || (!node.drive().empty() && node.name().starts_with(name + "."))) {
+          drives.push_back(node.name());
+        }
+      }
+      if (drives.empty()) drives.push_back(name);
+      for (const std::string& drive : drives) {
+        request.set_name(drive);
+        context.call(admin::kExcuseNode, request);
+      }
+    }
+    if (!arguments.cancel && status.health() != "ok") {
+      fmt::print(stderr, "Health is {}: stop no node until `millpond status` says ok.\n",
+                 status.health());
+    }
+  });
+}
+
 void add_node_commands(CLI::App& app, Context& context) {
   CLI::App& family = add_command(
       app, "node", "List, drain or remove storage nodes; alone, run one in the foreground",
@@ -70,6 +113,8 @@ void add_node_commands(CLI::App& app, Context& context) {
                  request.name());
     }
   });
+
+  add_away_command(family, context);
 
   CLI::App& remove = add_command(
       family, "remove", "Forget a node that is drained, or down for good", {"node remove node3"});

@@ -28,6 +28,8 @@ std::string up_text(const Members& members) {
 
 std::string node_state(const pb::NodeStatus& node) {
   std::string state = node.up() ? "up" : "down";
+  if (!node.ailment().empty()) state += ", " + node.ailment();
+  if (node.away_until() != 0) state += ", away";
   if (!node.draining()) return state;
   return node.groups() == 0 && node.log_disks() == 0
              ? state + ", drained"
@@ -37,7 +39,10 @@ std::string node_state(const pb::NodeStatus& node) {
 Json node_json(const pb::NodeStatus& node) {
   return {{"name", node.name()},
           {"up", node.up()},
+          {"ailment", node.ailment().empty() ? Json() : Json(node.ailment())},
+          {"away_until", node.away_until() == 0 ? Json() : Json(node.away_until())},
           {"domain", node.domain()},
+          {"drive", node.drive()},
           {"draining", node.draining()},
           {"groups", node.groups()},
           {"log_disks", node.log_disks()},
@@ -88,10 +93,10 @@ void print_problems(std::FILE* to, const pb::ClusterStatus& status) {
 }
 
 void print_nodes(const pb::ClusterStatus& status) {
-  Table table({"NAME", "STATE", "DOMAIN", ">LOG", ">POOL", "ADDRESS"});
+  Table table({"NAME", "STATE", "DOMAIN", ">LOG", ">POOL", "ADDRESS", "DRIVE"});
   for (const pb::NodeStatus& node : status.nodes()) {
     table.add({node.name(), node_state(node), node.domain(), space_text(node.log()),
-               space_text(node.pool()), node.log_address()});
+               space_text(node.pool()), node.log_address(), node.drive()});
   }
   table.print();
 }

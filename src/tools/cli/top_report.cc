@@ -64,11 +64,12 @@ struct List {
 
 List nodes_of(std::vector<monitor::NodeActivity> nodes) {
   std::ranges::stable_sort(nodes, {}, [](const auto& node) { return node.state == "up"; });
-  List list{{"NODE", "STATE", ">LOG", ">LOG WRITES", ">POOL", ">POOL WRITES", ">REPAIR"}};
+  List list{
+      {"NODE", "STATE", ">PING MS", ">DRIVE MS", ">LOG", ">WRITES", ">POOL", ">WRITES", ">REPAIR"}};
   for (const auto& node : nodes) {
-    list.rows.push_back({node.name, node.state, percent(node.log), speed(node.log.device_bytes),
-                         percent(node.pool), speed(node.pool.device_bytes),
-                         speed(node.repaired_bytes)});
+    list.rows.push_back({node.name, node.state, ms(node.round_trip_ms), ms(node.drive_ms),
+                         percent(node.log), speed(node.log.device_bytes), percent(node.pool),
+                         speed(node.pool.device_bytes), speed(node.repaired_bytes)});
   }
   return list;
 }

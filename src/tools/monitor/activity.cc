@@ -115,7 +115,8 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
   for (const pb::NodeStatus& node : status.nodes()) {
     const Interval log(before, after, node.log_address());
     const Interval pool(before, after, node.pool_address());
-    const char* state_if_up = node.draining() ? "draining" : "up";
+    std::string state_if_up = node.draining() ? "draining" : "up";
+    if (!node.ailment().empty()) state_if_up = node.ailment();
     activity.nodes.push_back(
         {.name = node.name(),
          .state = node.up() ? state_if_up : "down",
@@ -123,7 +124,9 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
                          log.rate(&Figures::log, &pb::LogReport::device_written_bytes)),
          .pool = add_fill(activity.pool, node.pool(),
                           pool.rate(&Figures::pool, &pb::PoolReport::device_written_bytes)),
-         .repaired_bytes = pool.rate(&Figures::pool, &pb::PoolReport::repaired_bytes)});
+         .repaired_bytes = pool.rate(&Figures::pool, &pb::PoolReport::repaired_bytes),
+         .round_trip_ms = in_ms(node.round_trip_microseconds() * 1us),
+         .drive_ms = in_ms(node.drive_microseconds() * 1us)});
     activity.repaired_bytes += activity.nodes.back().repaired_bytes;
   }
 

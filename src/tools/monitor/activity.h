@@ -30,10 +30,12 @@ struct Fill {
 
 struct NodeActivity {
   std::string name;
-  std::string state;  // up, draining or down
+  std::string state;  // up, draining, down, or its ailment
   Fill log;
   Fill pool;
   double repaired_bytes = 0;
+  double round_trip_ms = 0;
+  double drive_ms = 0;
 };
 
 struct HostActivity {

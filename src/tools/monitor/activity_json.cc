@@ -28,6 +28,8 @@ Json json_of(const Fill& fill) {
 Json json_of(const NodeActivity& node) {
   return {{"name", node.name},
           {"state", node.state},
+          {"round_trip_ms", rounded(node.round_trip_ms)},
+          {"drive_ms", rounded(node.drive_ms)},
           {"log", json_of(node.log)},
           {"pool", json_of(node.pool)},
           {"repaired_bytes_per_second", std::llround(node.repaired_bytes)}};

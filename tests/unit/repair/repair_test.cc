@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 class RepairTest : public testing::Test, protected Rig {
  protected:
-  uint64_t written_to(const Node& node) { return node.drive().counts().bytes_written; }
+  uint64_t written_to(const Node& node) { return reports.at(node.id).device_written_bytes(); }
   uint32_t groups_on(const Node& node) {
     return holdings_of(node.id, directory.view(), reports).groups;
   }

@@ -152,6 +152,8 @@ function drawTables(now) {
   table("nodes", "No node has joined.", [...now.nodes].sort((a, b) => isUp(a) - isUp(b)), {
     Node: (node) => node.name,
     State: (node) => el("span", node.state, node.state),
+    Ping: (node) => ms(node.round_trip_ms),
+    Drive: (node) => ms(node.drive_ms),
     Log: (node) => gauge("fill", node.log),
     "Log writes": (node) => speed(node.log.written_bytes_per_second),
     Pool: (node) => gauge("destage", node.pool),

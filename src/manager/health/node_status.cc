@@ -1,0 +1,163 @@
+#include "manager/health/node_status.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "manager/health/problems.h"
+#include "protocol/cluster/ailment.h"
+#include "runtime/base/timing.h"
+
+namespace millpond::manager {
+namespace {
+
+template <class Report>
+void add_space(pb::Space& own, pb::Space& total, const Report& report) {
+  own.set_used_bytes(report.used_bytes());
+  own.set_capacity_bytes(report.capacity_bytes());
+  total.set_used_bytes(total.used_bytes() + report.used_bytes());
+  total.set_capacity_bytes(total.capacity_bytes() + report.capacity_bytes());
+}
+
+pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
+                        const pb::NodeView& view, const Diagnosis& diagnosis) {
+  const pb::Node& record = view.node();
+  pb::NodeStatus& node = *status.add_nodes();
+  node.set_name(record.name());
+  node.set_up(view.up());
+  node.set_domain(record.domain());
+  node.set_draining(record.draining());
+  node.set_drive(record.drive());
+  node.set_log_address(record.log_address());
+  node.set_pool_address(record.pool_address());
+  if (view.up() && view.ailment() != pb::SOUND) node.set_ailment(cluster::word_for(view.ailment()));
+  node.set_useless(view.up() && !cluster::is_usable(view));
+  node.set_slow(cluster::is_usable(view) && !cluster::is_sound(view));
+  if (diagnosis.round_trip)
+    node.set_round_trip_microseconds(in_microseconds(*diagnosis.round_trip));
+  node.set_drive_microseconds(in_microseconds(diagnosis.drive_write));
+  if (const auto* log = liveness.log(record.boot())) {
+    add_space(*node.mutable_log(), *status.mutable_log(), log->report);
+    node.set_log_device_written_bytes(log->report.device_written_bytes());
+  }
+  const auto pool = liveness.last_pool_reports().find(record.id());
+  if (pool != liveness.last_pool_reports().end()) {
+    add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
+    node.set_pool_device_written_bytes(pool->second.device_written_bytes());
+  }
+  return node;
+}
+
+std::string remedy_for(pb::Ailment ailment, const std::string& name) {
+  switch (ailment) {
+    case pb::UNREACHABLE:
+      return "check the firewall and the routes between it and the hosts";
+    case pb::STALLED:
+      return fmt::format("thaw or mend the drive, or stop the node and `millpond node remove {}`",
+                         name);
+    case pb::UNWRITABLE:
+      return "make room on its file system";
+    case pb::SLOW_DRIVE:
+      return fmt::format("check the drive and what else uses it, or `millpond node drain {}`",
+                         name);
+    default:
+      return "check its cable, its switch port and the load on its machine";
+  }
+}
+
+// A node that hosts cannot use counts as one that is down, so health follows from what is left.
+void judge_running(pb::ClusterStatus& status, const pb::NodeStatus& node,
+                   const Diagnosis& diagnosis) {
+  if (diagnosis.ailment != pb::SOUND) {
+    const bool full = diagnosis.ailment == pb::UNWRITABLE;
+    add(status, pb::Problem::WARNING, fmt::format("node {} is {}", node.name(), node.ailment()),
+        (full ? "its file system is full, and " : "") + diagnosis.evidence,
+        remedy_for(diagnosis.ailment, node.name()));
+  } else if (diagnosis.file_system_full) {
+    add(status, pb::Problem::WARNING,
+        fmt::format("the file system under node {} is full", node.name()),
+        "its log and its pool can use only the space that they have already",
+        remedy_for(pb::UNWRITABLE, node.name()));
+  }
+  if (diagnosis.ailment < pb::STALLED && !diagnosis.cut_hosts.empty()) {
+    add(status, pb::Problem::DEGRADED,
+        fmt::format("{} cannot reach node {}", names_text("host", diagnosis.cut_hosts),
+                    node.name()),
+        "guests there would wait if another node stopped",
+        remedy_for(pb::UNREACHABLE, node.name()));
+  }
+}
+
+void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
+                      const std::string& failure) {
+  add(status, pb::Problem::WARNING, fmt::format("node {} is down: its drive has failed", name),
+      failure,
+      fmt::format("replace the drive and restart the node, or `millpond node remove {}`", name));
+}
+
+void judge_stopped(pb::ClusterStatus& status, const pb::NodeStatus& node,
+                   const std::string& failure, int64_t now) {
+  if (!failure.empty()) return add_failed_drive(status, node.name(), failure);
+  const int64_t minutes = (node.away_until() - now + 59) / 60;
+  add(status, pb::Problem::WARNING, fmt::format("node {} is down", node.name()),
+      node.away_until() == 0
+          ? "it sends no heartbeats"
+          : fmt::format("it is away as planned, and nothing is rebuilt for {} min more", minutes),
+      fmt::format("start it, or `millpond node remove {}`", node.name()));
+}
+
+std::string failure_text(const pb::StoppedDrive& drive) {
+  return fmt::format("{}: {}", drive.path(), drive.failure());
+}
+
+}  // namespace
+
+void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::ClusterView& view,
+               const Diagnoses& diagnoses, const std::optional<Census::Count>& count) {
+  const int64_t now = context.env().unix_seconds();
+  std::map<std::string, pb::StoppedDrive> stopped = context.liveness.stopped_drives();
+  std::map<NodeId, uint32_t> groups;
+  for (const pb::GroupView& each : view.groups()) {
+    for (const NodeId node : each.group().nodes()) ++groups[node];
+    for (const NodeId node : each.group().joining()) ++groups[node];
+  }
+  uint64_t share = UINT64_MAX;
+  for (const pb::NodeView& each : view.nodes()) {
+    const pb::Node& record = each.node();
+    const Diagnosis& diagnosis = diagnoses.at(record.id());
+    pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis);
+    node.set_groups(groups[record.id()]);
+    if (now < record.away_until()) node.set_away_until(record.away_until());
+    if (count && count->log_disks.contains(record.id())) {
+      node.set_log_disks(count->log_disks.at(record.id()));
+    }
+    const auto drive = stopped.extract(record.name());
+    if (!each.up()) {
+      judge_stopped(status, node, drive ? failure_text(drive.mapped()) : diagnosis.evidence, now);
+      continue;
+    }
+    judge_running(status, node, diagnosis);
+    const pb::LogReport& log = context.liveness.log(record.boot())->report;
+    if (log.share() != 0) share = std::min(share, log.share());
+    if (log.damaged()) {
+      add(status, pb::Problem::DEGRADED,
+          fmt::format("the log of node {} is damaged", record.name()),
+          "some of its records cannot be read", "wait while hosts destage them; check its device");
+    }
+    if (record.draining() && node.groups() == 0 && count && node.log_disks() == 0) {
+      add(status, pb::Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
+          fmt::format("`millpond node remove {}`, then stop it", record.name()));
+    }
+  }
+  for (const auto& [name, drive] : stopped) {
+    add(status, pb::Problem::WARNING, fmt::format("the drive of node {} cannot be used", name),
+        failure_text(drive),
+        "replace it, or take it out of the configuration, and restart the node");
+  }
+  if (share != UINT64_MAX) {
+    add(status, pb::Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),
+        "writes arrive faster than they are destaged", "if it lasts, add nodes or faster pools");
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,154 @@
+#include "manager/membership/diagnosis.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/pool/space.h"
+#include "runtime/base/median.h"
+
+namespace millpond::manager {
+namespace {
+
+// Nodes are compared, so that a busy cluster is not a slow one. Below its least, a figure is noise.
+constexpr int kSlowDriveFactor = 8;
+struct Measure {
+  const char* what;
+  Duration least;
+};
+constexpr std::array<Measure, 3> kMeasures{{{"a write to its log", 20ms},
+                                            {"a write to its pool", 50ms},
+                                            {"storing a segment in its pool", 2s}}};
+using DriveTimes = std::array<Duration, kMeasures.size()>;
+
+// What the hosts that watch one node say.
+struct Testimony {
+  uint32_t watchers = 0;
+  std::array<uint32_t, pb::Ailment_ARRAYSIZE> votes{};
+  std::vector<Duration> round_trips;
+  uint32_t late_permille = 0;
+};
+
+void hear_host(const pb::HostReport& host, std::map<NodeId, Testimony>& testimonies,
+               Diagnoses& diagnoses) {
+  const auto cuts = std::ranges::count(host.sightings(), pb::UNREACHABLE, &pb::Sighting::ailment);
+  // One that misses most nodes has itself to blame.
+  const bool credible = 2 * cuts <= host.sightings_size();
+  for (const pb::Sighting& sighting : host.sightings()) {
+    const auto diagnosis = diagnoses.find(sighting.node());
+    if (diagnosis == diagnoses.end() || !pb::Ailment_IsValid(sighting.ailment())) continue;
+    const bool cut = sighting.ailment() == pb::UNREACHABLE;
+    if (cut) diagnosis->second.cut_hosts.push_back(host.name());
+    if (!credible) continue;
+    Testimony& testimony = testimonies[sighting.node()];
+    ++testimony.watchers;
+    ++testimony.votes[sighting.ailment()];
+    if (!cut) testimony.round_trips.emplace_back(sighting.round_trip_microseconds() * 1us);
+    testimony.late_permille = std::max(testimony.late_permille, sighting.late_permille());
+  }
+}
+
+void find(Diagnosis& diagnosis, pb::Ailment ailment, std::string evidence) {
+  if (ailment <= diagnosis.ailment) return;
+  diagnosis.ailment = ailment;
+  diagnosis.evidence = std::move(evidence);
+}
+
+void judge_link(Diagnosis& diagnosis, const Testimony& testimony) {
+  if (!testimony.round_trips.empty()) diagnosis.round_trip = median(testimony.round_trips);
+  const auto seen_by = [&](pb::Ailment ailment) {
+    return fmt::format("{} of the {} hosts that watch it", testimony.votes[ailment],
+                       testimony.watchers);
+  };
+  const auto most_say = [&](pb::Ailment ailment) {
+    return 2 * testimony.votes[ailment] > testimony.watchers;
+  };
+  if (most_say(pb::UNREACHABLE)) {
+    find(diagnosis, pb::UNREACHABLE,
+         fmt::format("its heartbeats arrive, but {} get no answer", seen_by(pb::UNREACHABLE)));
+  } else if (most_say(pb::SLOW_LINK)) {
+    find(diagnosis, pb::SLOW_LINK,
+         fmt::format("it takes {:.0f} ms to answer a host, many times what other nodes take",
+                     in_ms(diagnosis.round_trip.value_or(0ns))));
+  } else if (testimony.votes[pb::LOSSY] * 4 >= testimony.watchers) {
+    // Loss is a matter of chance, so hosts notice it one by one.
+    find(diagnosis, pb::LOSSY,
+         fmt::format("{} get up to {:.1f}% of its answers very late", seen_by(pb::LOSSY),
+                     testimony.late_permille / 10.0));
+  }
+}
+
+void judge_drives(Diagnosis& diagnosis, const pb::LogReport& log, const pb::PoolReport& pool) {
+  constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
+  diagnosis.file_system_full = log.drive().file_system_full() || pool.drive().file_system_full();
+  if (log.drive().stalled() || pool.drive().stalled()) {
+    find(diagnosis, pb::STALLED,
+         fmt::format("the drive of its {} has not answered for seconds",
+                     log.drive().stalled() ? "log" : "pool"));
+  }
+  if (log.drive().unwritable()) {
+    find(diagnosis, pb::UNWRITABLE, "its log has no room to take writes");
+  }
+  const uint64_t limit = pool::fill_limit(pool.capacity_bytes(), pool::Purpose::kDestage);
+  if (pool.drive().file_system_full() && pool.used_bytes() + kSegmentBytes > limit) {
+    find(diagnosis, pb::UNWRITABLE, "its pool cannot grow");
+  }
+}
+
+void compare_drives(const std::map<NodeId, DriveTimes>& times, Diagnoses& diagnoses) {
+  for (size_t i = 0; i < kMeasures.size(); ++i) {
+    std::vector<Duration> all;
+    all.reserve(times.size());
+    for (const auto& [node, own] : times) all.push_back(own[i]);
+    // A figure is zero until its node has been measured for a while. Segments go where they are
+    // taken, so there zero means that a pool is not behind.
+    if (i + 1 != kMeasures.size()) std::erase(all, 0ns);
+    const Duration usual = median(std::move(all));
+    for (const auto& [node, own] : times) {
+      if (own[i] < std::max(kMeasures[i].least, kSlowDriveFactor * usual)) continue;
+      find(diagnoses.at(node), pb::SLOW_DRIVE,
+           fmt::format("{} takes {:.0f} ms, against {:.1f} ms on other nodes", kMeasures[i].what,
+                       in_ms(own[i]), in_ms(usual)));
+    }
+  }
+}
+
+}  // namespace
+
+Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness) {
+  Diagnoses running;
+  Diagnoses down;
+  std::map<NodeId, DriveTimes> times;
+  for (const pb::Node& node : records.nodes) {
+    const auto* log = liveness.log(node.boot());
+    const auto* pool = liveness.pool(node.boot());
+    if (!liveness.node_up(node.boot())) {
+      Diagnosis& diagnosis = down[node.id()];
+      if (log != nullptr) diagnosis.evidence = log->report.failure();
+      if (pool != nullptr && diagnosis.evidence.empty())
+        diagnosis.evidence = pool->report.failure();
+      if (!diagnosis.evidence.empty()) diagnosis.ailment = pb::STALLED;
+      continue;
+    }
+    const DriveTimes& own = times[node.id()] = {log->report.drive().write_microseconds() * 1us,
+                                                pool->report.drive().write_microseconds() * 1us,
+                                                pool->report.drive().segment_microseconds() * 1us};
+    Diagnosis& diagnosis = running[node.id()];
+    diagnosis.drive_write = std::max(own[0], own[1]);
+    judge_drives(diagnosis, log->report, pool->report);
+  }
+  compare_drives(times, running);
+
+  std::map<NodeId, Testimony> testimonies;
+  for (const auto& [name, host] : records.hosts) {
+    if (liveness.host_up(host.session())) {
+      hear_host(liveness.host(host.session())->report, testimonies, running);
+    }
+  }
+  for (const auto& [node, testimony] : testimonies) judge_link(running.at(node), testimony);
+  running.merge(down);
+  return running;
+}
+
+}  // namespace millpond::manager

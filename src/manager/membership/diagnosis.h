@@ -1,0 +1,29 @@
+// What is wrong with nodes that run, from what they find of their drives and what hosts find of
+// them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "manager/membership/liveness.h"
+#include "manager/membership/roster.h"
+
+namespace millpond::manager {
+
+struct Diagnosis {
+  pb::Ailment ailment = pb::SOUND;
+  std::string evidence;                // for an operator
+  std::vector<std::string> cut_hosts;  // that get no answer from it
+  std::optional<Duration> round_trip;  // the median of the hosts that watch it
+  Duration drive_write{};              // of its slower drive
+  bool file_system_full = false;
+};
+
+using Diagnoses = std::map<NodeId, Diagnosis>;
+
+// It has every node on record. Of those that are down, one whose drive has failed is STALLED.
+Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness);
+
+}  // namespace millpond::manager

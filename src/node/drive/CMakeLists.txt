@@ -1,0 +1,1 @@
+millpond_library(node_drive protocol_cluster)

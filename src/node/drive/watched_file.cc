@@ -1,0 +1,82 @@
+#include "node/drive/watched_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+#include "runtime/base/timing.h"
+
+namespace millpond::drive {
+namespace {
+
+constexpr Duration kTrialInterval = 1s;
+constexpr Duration kStalledAfter = 3s;
+constexpr uint32_t kFailedReadsAllowed = 3;
+
+}  // namespace
+
+void WatchedFile::watch() {
+  tasks_.spawn(keep_trying_writes());
+  tasks_.spawn(keep_trying_reads());
+  tasks_.spawn(keep_time());
+}
+
+bool WatchedFile::is_stalled() const {
+  return std::max(writes_.stuck_for(), reads_.stuck_for()) > kStalledAfter ||
+         failed_reads_ > kFailedReadsAllowed;
+}
+
+pb::Vitals WatchedFile::vitals() const {
+  pb::Vitals vitals;
+  vitals.set_stalled(is_stalled());
+  vitals.set_file_system_full(confined_to_.has_value());
+  vitals.set_write_microseconds(in_microseconds(writes_.typical()));
+  vitals.set_segment_microseconds(in_microseconds(segments_.typical()));
+  return vitals;
+}
+
+Task<> WatchedFile::timed(Task<> operation) {
+  if (failure_.empty()) {
+    const Waits::Timing timing(writes_);
+    written_ = true;
+    Result<> result = co_await attempt(std::move(operation));
+    refused_ = !result && result.error().code() != Code::kNoSpace;
+    unwrap(std::move(result));
+    while (trying_) co_await tried_.wait();
+  }
+  if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
+}
+
+Task<> WatchedFile::keep_trying_writes() {
+  while (failure_.empty()) {
+    co_await env_.sleep(kTrialInterval);
+    if (std::exchange(written_, false) || refused_ || !writes_.is_idle()) continue;
+    const Waits::Timing timing(writes_);
+    trying_ = true;
+    const Result<> result = co_await attempt(
+        file_->write(kTrialBlock * kBlockBytes, Bytes::zeros(kBlockBytes), Durability::kOnReturn));
+    trying_ = false;
+    tried_.notify_all();
+    if (result || result.error().code() == Code::kNoSpace) continue;
+    probe("drive.trial_write_failed");
+    failure_ = result.error().what();
+    spdlog::error("a drive takes no more writes until this node restarts: {}", failure_);
+  }
+}
+
+Task<> WatchedFile::keep_trying_reads() {
+  for (;; co_await env_.sleep(kTrialInterval)) {
+    const Waits::Timing timing(reads_);
+    const Result<Bytes> block = co_await attempt(file_->read(0, kBlockBytes));
+    failed_reads_ = block ? 0 : failed_reads_ + 1;
+  }
+}
+
+Task<> WatchedFile::keep_time() {
+  for (;;) {
+    co_await env_.sleep(kTrialInterval);
+    writes_.close_period();
+    segments_.close_period();
+  }
+}
+
+}  // namespace millpond::drive

@@ -1,0 +1,71 @@
+// The file under a log or a pool, with a watch on whether it still works. Belongs to one thread.
+//
+// A drive that hangs gives no error, and an idle one gives no sign at all. So every write and sync
+// is timed, and in a second that has none the watch writes a block itself. It also reads one.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "node/drive/waits.h"
+#include "protocol/cluster/cluster.pb.h"
+#include "runtime/io/env.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::drive {
+
+// The watch writes zeros here. Neither a log nor a pool keeps anything in this block.
+inline constexpr uint64_t kTrialBlock = 1;
+
+class WatchedFile final : public File {
+ public:
+  WatchedFile(Env& env, std::unique_ptr<File> file)
+      : env_(env), file_(std::move(file)), writes_(env), reads_(env), segments_(env), tasks_(env) {}
+
+  // Begins the trials. The file must be known to hold a log or a pool.
+  void watch();
+
+  bool is_stalled() const;
+  // Why a trial write failed. It may have taken the error of an earlier write, so from then on
+  // every write and sync fails too.
+  const std::string& failure() const { return failure_; }
+  // While the file system is full: the bytes that the file has there, which are all it can use.
+  std::optional<uint64_t> confined_to() const { return confined_to_; }
+  // For a pool to time whole segments by, with the queue that they wait in.
+  Waits& segments() { return segments_; }
+  pb::Vitals vitals() const;
+
+  uint64_t size() const override { return file_->size(); }
+  Task<Bytes> read(uint64_t offset, size_t size) override { return file_->read(offset, size); }
+  Task<> read_into(uint64_t offset, Bytes buffer) override {
+    return file_->read_into(offset, std::move(buffer));
+  }
+  Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
+    return timed(file_->write(offset, std::move(bytes), durability));
+  }
+  Bytes write_buffer(size_t size) override { return file_->write_buffer(size); }
+  Task<> sync() override { return timed(file_->sync()); }
+  Task<> discard(uint64_t offset, uint64_t size) override { return file_->discard(offset, size); }
+
+ private:
+  Task<> timed(Task<> operation);
+  Task<> keep_trying_writes();
+  Task<> keep_trying_reads();
+  Task<> keep_time();
+
+  Env& env_;
+  std::unique_ptr<File> file_;
+  Waits writes_;
+  Waits reads_;
+  Waits segments_;
+  bool written_ = false;  // by its owner, since the last trial was due
+  bool refused_ = false;  // the owner's last write failed, and the owner decides what that means
+  bool trying_ = false;
+  Condition tried_;
+  uint32_t failed_reads_ = 0;  // in a row
+  std::string failure_;
+  std::optional<uint64_t> confined_to_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::drive

@@ -1,0 +1,166 @@
+#include "protocol/cluster/lookout.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "protocol/cluster/methods.h"
+#include "runtime/base/checksum.h"
+#include "runtime/base/median.h"
+#include "runtime/base/mix.h"
+#include "runtime/base/timing.h"
+
+namespace millpond::cluster {
+namespace {
+
+constexpr Duration kLookInterval = 400ms;
+constexpr size_t kWatchersWanted = 8;  // of each node; a cluster of no more nodes is watched whole
+constexpr int kEchoLane = 15;          // behind no data
+
+constexpr Duration kEchoTimeout = 1s;
+constexpr Duration kOutOfReachAfter = 2500ms;
+
+constexpr Duration kLookBack = 10s;
+constexpr size_t kAnswersNeeded = 5;
+constexpr Duration kLeastSlow = 10ms;
+constexpr int kSlowFactor = 8;
+// TCP sends a lost packet again after 200 ms. After one such answer the node is called more often,
+// since a loss of one packet in a hundred would otherwise take minutes to tell from chance.
+constexpr Duration kLateAnswer = 150ms;
+constexpr Duration kHurriedInterval = 20ms;
+constexpr uint32_t kLateAnswersNeeded = 4;
+constexpr uint32_t kLateFactor = 4;
+
+struct Tally {
+  NodeId node = 0;
+  Duration round_trip{};
+  uint32_t late = 0;
+};
+
+template <class T>
+T usual_among_others(const std::vector<Tally>& all, NodeId node, T Tally::* figure) {
+  std::vector<T> others;
+  for (const Tally& each : all) {
+    if (each.node != node) others.push_back(each.*figure);
+  }
+  return median(std::move(others));
+}
+
+pb::Ailment ailment_of(const Tally& own, const std::vector<Tally>& all, bool was_lossy) {
+  if (all.size() < 2) return pb::SOUND;
+  const Duration usual = usual_among_others(all, own.node, &Tally::round_trip);
+  if (own.round_trip >= std::max(kLeastSlow, kSlowFactor * usual)) return pb::SLOW_LINK;
+  const uint32_t usually_late = usual_among_others(all, own.node, &Tally::late);
+  const uint32_t needed = was_lossy ? kLateAnswersNeeded / 2 : kLateAnswersNeeded;
+  return own.late >= std::max(needed, kLateFactor * usually_late) ? pb::LOSSY : pb::SOUND;
+}
+
+Task<pb::Echo> echo(pb::Echo message) { co_return message; }
+
+}  // namespace
+
+void answer_echoes(rpc::Router& router) { router.on(kEcho, echo); }
+
+Lookout::Lookout(rpc::Network& network, Directory& directory, const std::string& host)
+    : network_(network),
+      env_(network.env()),
+      directory_(directory),
+      rank_seed_(checksum(bytes_in(host))),
+      tasks_(env_) {
+  tasks_.spawn(run());
+}
+
+Task<> Lookout::run() {
+  for (;; co_await env_.sleep_until(next_multiple(env_.now(), kLookInterval))) {
+    choose();
+    judge();
+  }
+}
+
+void Lookout::choose() {
+  const pb::ClusterView& view = directory_.view();
+  std::vector<std::pair<uint64_t, NodeId>> ranked;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (node.up()) ranked.emplace_back(mix(rank_seed_, node.node().id()), node.node().id());
+  }
+  if (ranked.size() > kWatchersWanted) {
+    const size_t share = ceil_div(kWatchersWanted * ranked.size(), std::max(view.hosts(), 1U));
+    const size_t count = std::min(share, ranked.size() - 1);
+    std::ranges::nth_element(ranked, ranked.begin() + static_cast<ptrdiff_t>(count));
+    ranked.resize(std::min(share, ranked.size()));
+  }
+  std::set<NodeId> chosen(view.logs().begin(), view.logs().end());
+  for (const auto& [rank, node] : ranked) chosen.insert(node);
+
+  std::erase_if(watches_, [&](const auto& each) {
+    const pb::NodeView* node = directory_.node(each.first);
+    return !chosen.contains(each.first) || node == nullptr || !node->up() ||
+           node->node().boot() != each.second.boot;
+  });
+  for (const NodeId id : chosen) {
+    const pb::NodeView* node = directory_.node(id);
+    if (node == nullptr || !node->up()) continue;
+    const auto [place, is_new] = watches_.try_emplace(id, env_, node->node().boot());
+    if (is_new) place->second.task.spawn(keep_calling(id, place->second));
+  }
+}
+
+void Lookout::judge() {
+  const Time now = env_.now();
+  std::map<NodeId, pb::Sighting> sightings;
+  std::vector<Tally> tallies;
+  for (auto& [node, watch] : watches_) {
+    std::erase_if(watch.answers, [&](const Answer& each) { return each.time + kLookBack < now; });
+    if (watch.failures >= 2 && now - watch.failing_since >= kOutOfReachAfter) {
+      sightings[node].set_ailment(pb::UNREACHABLE);
+      watch.answers.clear();
+    } else if (!watch.answers.empty()) {
+      std::vector<Duration> times;
+      times.reserve(watch.answers.size());
+      for (const Answer& answer : watch.answers) times.push_back(answer.took);
+      const auto late =
+          std::ranges::count_if(times, [](Duration took) { return took >= kLateAnswer; });
+      tallies.push_back({node, median(std::move(times)), static_cast<uint32_t>(late)});
+    }
+  }
+  for (const Tally& tally : tallies) {
+    const size_t answers = watches_.at(tally.node).answers.size();
+    const pb::Sighting* last = directory_.sighting(tally.node);
+    pb::Sighting& sighting = sightings[tally.node];
+    sighting.set_round_trip_microseconds(in_microseconds(tally.round_trip));
+    sighting.set_late_permille(ceil_div(uint64_t{1000} * tally.late, answers));
+    if (answers < kAnswersNeeded) continue;
+    sighting.set_ailment(
+        ailment_of(tally, tallies, last != nullptr && last->ailment() == pb::LOSSY));
+  }
+  for (auto& [node, sighting] : sightings) sighting.set_node(node);
+  directory_.set_sightings(std::move(sightings));
+}
+
+Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
+  while (const pb::NodeView* node = directory_.node(id)) {
+    const Time asked = env_.now();
+    std::vector<Task<>> calls;
+    calls.push_back(call(node->node().log_address()));
+    calls.push_back(call(node->node().pool_address()));
+    const Result<> answered = co_await attempt(run_all(env_, std::move(calls)));
+    const Time now = env_.now();
+    watch.failures = answered ? 0 : watch.failures + 1;
+    watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
+    if (answered) watch.answers.push_back({now, now - asked});
+    if (answered && now - asked >= kLateAnswer) watch.hurried_until = now + kLookBack;
+    co_await env_.sleep_until(
+        next_multiple(now, now < watch.hurried_until ? kHurriedInterval : kLookInterval));
+  }
+  // The node may come back to the directory before this watch is dropped.
+  watch.boot.clear();
+}
+
+Task<> Lookout::call(std::string address) {
+  const Result<pb::Echo> reply =
+      co_await attempt(network_.peer(address, kEchoLane).call(kEcho, {}, kEchoTimeout));
+  // To say that it knows no such call is an answer too.
+  if (!reply && reply.error().code() != Code::kInvalid) throw Error(reply.error());
+}
+
+}  // namespace millpond::cluster

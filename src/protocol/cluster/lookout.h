@@ -1,0 +1,55 @@
+// A host's watch on whether nodes answer it, and how quickly. It works on an idle cluster too.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "protocol/cluster/directory.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::cluster {
+
+// For a log's and a pool's server.
+void answer_echoes(rpc::Router& router);
+
+// Calls the log and the pool of each node that it watches, a few times a second, and keeps what it
+// finds in the directory. In a small cluster it watches every node. In a large one it watches its
+// own logs and a few more, so that each node has several hosts on it at a cost that does not grow.
+// A node is slow only by comparison with the others, so that a slow host blames nobody.
+class Lookout {
+ public:
+  Lookout(rpc::Network& network, Directory& directory, const std::string& host);
+
+ private:
+  struct Answer {
+    Time time;
+    Duration took;
+  };
+  struct Watch {
+    Watch(Env& env, BootId node_boot) : boot(std::move(node_boot)), task(env) {}
+
+    BootId boot;
+    std::deque<Answer> answers;  // the recent ones, oldest first
+    Time failing_since = kNever;
+    uint32_t failures = 0;  // in a row
+    Time hurried_until = Time::min();
+    TaskGroup task;
+  };
+
+  Task<> run();
+  void choose();
+  void judge();
+  Task<> keep_calling(NodeId node, Watch& watch);
+  Task<> call(std::string address);
+
+  rpc::Network& network_;
+  Env& env_;
+  Directory& directory_;
+  uint64_t rank_seed_;
+  std::map<NodeId, Watch> watches_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::cluster

@@ -1,0 +1,118 @@
+"""Nodes that run and are of no use, or of little. Tests make their own volumes and networks."""
+
+import ctypes
+import os
+import shutil
+import urllib.request
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
+from cluster import MIB, Cluster, run, wait_until
+
+CLONE_NEWNET = 0x40000000
+
+
+@pytest.fixture
+def volume(tmp_path: Path) -> Iterator[Path]:
+    """A small file system on a loop device."""
+    image, mount = tmp_path / "volume.img", tmp_path / "volume"
+    if os.geteuid() != 0 or run("losetup", "--find", status=None).returncode != 0:
+        pytest.skip("needs root and a loop device")
+    mount.mkdir()
+    run("truncate", "--size=128M", image)
+    run("mkfs.ext4", "-q", "-b4096", "-m0", image)
+    if run("mount", "-o", "loop", image, mount, status=None).returncode != 0:
+        pytest.skip("may not mount")
+    yield mount
+    run("umount", "--lazy", mount)
+
+
+@pytest.fixture
+def own_network() -> Iterator[None]:
+    """Takes this thread, and whatever it starts, into an empty network."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as outer:
+        if not shutil.which("nft") or libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("needs root, nft and a network namespace")
+        try:
+            run("ip", "link", "set", "lo", "up")
+            run("nft", "add table ip t; add chain ip t in { type filter hook input priority 0; }")
+            yield
+        finally:
+            assert libc.setns(outer.fileno(), CLONE_NEWNET) == 0
+
+
+def move_onto(cluster: Cluster, name: str, volume: Path) -> None:
+    """Leaves the node stopped."""
+    cluster.kill(name)
+    run("cp", "-a", "--sparse=always", cluster.dir / name, volume / name)
+    cluster.wipe(name)
+    (cluster.dir / name).symlink_to(volume / name)
+
+
+def node(status: Any, name: str) -> Any:
+    return next(each for each in status["nodes"] if each["name"] == name)
+
+
+def wait_for_ailment(cluster: Cluster, name: str, ailment: str) -> Any:
+    def shown() -> Any:
+        status = cluster.status()
+        return node(status, name)["ailment"] == ailment and status
+
+    return wait_until(shown, lambda: f"{name} being {ailment}: {cluster.status()['problems']}")
+
+
+def lose_answers(cluster: Cluster, name: str, percent: int) -> None:
+    """Its heartbeats leave from other ports, and still arrive."""
+    record = node(cluster.status(), name)
+    ports = ",".join(record[key].rsplit(":")[-1] for key in ("log_address", "pool_address"))
+    chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+    run("nft", f"add rule ip t in tcp sport {{ {ports} }} {chance} drop")
+
+
+def test_a_frozen_or_full_file_system_is_not_ok(
+    volume: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(log_size="16M")
+    move_onto(cluster, "node1", volume)
+    cluster.start("node1")
+    cluster.wait_for_health()
+
+    run("fsfreeze", "--freeze", volume)
+    try:
+        status = wait_for_ailment(cluster, "node1", "stalled")
+        assert status["health"] == "degraded" and node(status, "node1")["up"]
+        wait_until(lambda: "node node1 is stalled" in cluster.log("manager0"), "a line in the log")
+        cluster.create("d")
+        cluster.write("d", 0, b"x" * MIB)
+    finally:
+        run("fsfreeze", "--unfreeze", volume)
+    cluster.wait_for_health()
+
+
+def test_a_node_that_loses_packets_to_hosts_is_named(
+    own_network: None, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster()
+    lose_answers(cluster, "node2", 2)
+    assert wait_for_ailment(cluster, "node2", "lossy")["health"] == "ok"
+    assert "node node2 is lossy" in cluster.cli("top").stdout
+    address = cluster.settings()["manager"]["manager0"]["metrics_address"]
+    with urllib.request.urlopen(f"http://{address}/metrics") as metrics:
+        assert 'millpond_cluster_node_slow{node="node2"} 1' in metrics.read().decode()
+
+    lose_answers(cluster, "node2", 100)
+    assert wait_for_ailment(cluster, "node2", "unreachable")["health"] == "degraded"
+    run("nft", "flush chain ip t in")
+    cluster.wait_for_health()
+
+
+def test_a_planned_stop_is_shown_until_the_node_is_back(cluster: Cluster) -> None:
+    assert "no node" in cluster.refused("node", "away", "nobody")
+    cluster.cli("node", "away", "node0", "--for", "10m")
+    cluster.kill("node0")
+    wait_until(lambda: "away as planned" in str(cluster.status()["problems"]), "the plan")
+    cluster.start("node0")
+    cluster.wait_for_health()
+    assert node(cluster.status(), "node0")["away_until"] is None

@@ -1,0 +1,166 @@
+// What `status` says of nodes that run and are of no use, or of little. No guest is busy.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class Health : public Site {
+ protected:
+  std::string health() { return command(admin::kStatus, {}).health(); }
+  std::string problems() {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    std::string text;
+    for (const pb::Problem& problem : status.problems()) {
+      text += fmt::format("{}; {}; {}\n", problem.what(), problem.why(), problem.action());
+    }
+    return text;
+  }
+  static std::string is(const sim::Member* node, std::string_view what) {
+    return fmt::format("node {} is {}", node->name(), what);
+  }
+  void add_node() {
+    cluster.add(sim::Role::kNode);
+    world.run_for(5s);
+  }
+  void excuse(const sim::Member* node, Duration time) {
+    pb::MemberRequest request;
+    request.set_name(node->name());
+    request.set_seconds(time / 1s);
+    command(admin::kExcuseNode, request);
+  }
+  void expect_recovery(Duration time) {
+    world.run_for(time);
+    EXPECT_EQ(problems(), "");
+    EXPECT_EQ(health(), "ok");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Health, kSeeds);
+
+TEST_P(Health, IsNotOkWhileALogsOrAPoolsDriveHangs) {
+  for (sim::Drive* drive : {&spare->log(), &spare->pool()}) {
+    const sim::Latency usual = drive->write_latency;
+    delay_writes(*drive, 8s);
+    world.run_for(6s);
+    EXPECT_EQ(health(), "degraded");
+    EXPECT_THAT(problems(), HasSubstr(is(spare, "stalled")));
+    drive->write_latency = usual;
+    expect_recovery(15s);
+  }
+}
+
+TEST_P(Health, IsNotOkWhileADriveCannotBeRead) {
+  spare->pool().read_error_rate = 1;
+  world.run_for(5s);
+  EXPECT_EQ(health(), "degraded");
+  spare->pool().read_error_rate = 0;
+  expect_recovery(5s);
+}
+
+TEST_P(Health, IsNotOkOnceAnIdleDriveHasFailed) {
+  spare->log().write_error_rate = 1;
+  world.run_for(3s);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(problems(), HasSubstr(is(spare, "down: its drive has failed")));
+}
+
+TEST_P(Health, IsNotOkWhileANodesPacketsToHostsAreLost) {
+  for (size_t i = 0; i < 3; ++i) wires.cut_one_way(spare->process, host(i));
+  world.run_for(4s);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(problems(), HasSubstr(is(spare, "unreachable")));
+  wires.heal_all();
+  expect_recovery(10s);
+}
+
+TEST_P(Health, IsNotOkWhileOneHostMissesOneNode) {
+  wires.cut(spare->process, host(2));
+  world.run_for(4s);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(problems(), HasSubstr(fmt::format("host {} cannot reach node {}", host(2).name(),
+                                                spare->name())));
+  wires.heal_all();
+  expect_recovery(10s);
+}
+
+TEST_P(Health, ReturnsOnceTheCopiesOfAFailedOrHangingPoolAreRebuilt) {
+  add_node();
+  client->write(0, 1);
+  if (GetParam() % 2 == 0) {
+    delay_writes(first->pool(), 1h);
+  } else {
+    first->pool().write_error_rate = 1;
+  }
+  world.run_for(plan.repair_delay + 20s);
+  EXPECT_EQ(health(), "ok") << problems();
+  EXPECT_THAT(problems(), HasSubstr("node " + first->name()));
+  second->process.kill();
+  client->write(1, 2);
+  EXPECT_EQ(client->read(0), 1);
+}
+
+TEST_P(Health, NamesASlowDriveButNotAHiccup) {
+  world.run_for(10s);
+  const sim::Latency usual = spare->log().write_latency;
+  delay_writes(spare->log(), 900ms);
+  world.run_for(1500ms);
+  spare->log().write_latency = usual;
+  for (int second = 0; second < 10; ++second, world.run_for(1s)) EXPECT_EQ(problems(), "");
+
+  delay_writes(spare->log(), 35ms);
+  world.run_for(10s);
+  EXPECT_THAT(problems(), HasSubstr(is(spare, "slow; a write to its log takes 35 ms")));
+  EXPECT_EQ(health(), "ok");
+  spare->log().write_latency = usual;
+  expect_recovery(10s);
+}
+
+TEST_P(Health, NamesANodeThatIsFrozenMostOfTheTimeAndNoneForAHostThatIs) {
+  const auto stutter = [&](sim::Process& process) {
+    for (int round = 0; round < 50; ++round) {
+      process.pause();
+      world.run_for(211ms);
+      process.resume();
+      world.run_for(23ms);
+    }
+  };
+  stutter(host(1));
+  EXPECT_EQ(problems(), "");
+  stutter(spare->process);
+  EXPECT_THAT(problems(),
+              testing::AnyOf(HasSubstr(is(spare, "slow")), HasSubstr(is(spare, "lossy"))));
+  EXPECT_THAT(problems(), Not(HasSubstr(first->name())));
+  expect_recovery(15s);
+}
+
+TEST_P(Health, RebuildsNothingForAPlannedStopUntilItsTimeIsUp) {
+  add_node();
+  const ProbeCount moves("repair.move_started");
+  excuse(spare, plan.repair_delay + 1min);
+  spare->process.kill();
+  world.run_for(plan.repair_delay + 40s);
+  EXPECT_EQ(moves(), 0);
+  EXPECT_THAT(problems(), HasSubstr("away as planned"));
+  world.run_for(30s);
+  EXPECT_GT(moves(), 0);
+}
+
+TEST_P(Health, ForgetsAPlannedStopOnceTheNodeIsBack) {
+  add_node();
+  excuse(spare, 1h);
+  restart(*spare);
+  world.run_for(5s);
+  const ProbeCount moves("repair.move_started");
+  spare->process.kill();
+  world.run_for(plan.repair_delay + 5s);
+  EXPECT_GT(moves(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
