@@ -38,8 +38,7 @@ struct OneNode {
   explicit OneNode(Env& from) : env(from), tasks(from) {}
 
   Task<> start() {
-    service = co_await poolstore::Service::open(
-        network, {.path = scratch / "pool", .cache_bytes = 128 * kMiB}, "boot");
+    service = co_await poolstore::Service::open(network, {.path = scratch / "pool"}, "boot");
     std::unique_ptr<Listener> listener = env.listen("127.0.0.1:0");
     pb::ClusterView view;
     view.set_cluster(1);

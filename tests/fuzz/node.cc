@@ -51,7 +51,7 @@ class Rig {
   Task<> serve_pool() {
     rpc::Network network(node_.env(), handshake_);
     const auto pool = co_await poolstore::Service::open(
-        network, {.path = "pool", .size_if_new = 8 * kMiB, .cache_bytes = kMiB}, boot_);
+        network, {.path = "pool", .size_if_new = 8 * kMiB}, boot_);
     pool_id_ = pool->id();
     ++started_;
     co_await pool->serve(node_.env().listen("pool:1"), directory_, {node_.env(), store_});

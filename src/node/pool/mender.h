@@ -25,7 +25,7 @@ class Mender {
   uint64_t repaired_bytes() const { return repaired_bytes_; }
 
   // Upkeep slows down while guests keep the node busy.
-  void count_guest_request() { ++guest_requests_; }
+  void count_guest_request(uint64_t count = 1) { guest_requests_ += count; }
 
  private:
   enum class Outcome : uint8_t { kWhole, kRestored, kGone, kDamaged };

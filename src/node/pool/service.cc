@@ -3,12 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "node/pool/mender.h"
-#include "node/pool/routes.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
-#include "storage/pool/read_through.h"
 
 namespace millpond::poolstore {
 
@@ -16,9 +14,6 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
-constexpr size_t kStepsReadAtOnce = 8;
-// Routes may take 4% as much memory as the cache.
-constexpr uint64_t kCacheBytesPerStep = 2 * kKiB;
 
 // The requests of one run of Service::serve.
 class Handlers {
@@ -32,12 +27,9 @@ class Handlers {
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
         mender_(store, peers_, meta),
-        cache_(env_, options.cache_bytes,
-               [this](pool::Address address, uint32_t count) { return load(address, count); }),
-        routes_(options.cache_bytes / kCacheBytesPerStep) {
-    route(pool::kRead, &Handlers::read);
-    route(pool::kReadSteps, &Handlers::read_steps);
-    route(pool::kFollow, &Handlers::follow);
+        reads_(env_, store, mender_, boot_, options.shards),
+        reads_home_(options.reads, env_, reads_) {
+    reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
@@ -57,83 +49,10 @@ class Handlers {
   }
 
   void check_addressee(NodeId node) const {
-    if (node != store_.id()) {
-      throw Error(Code::kUnavailable, "node {:016x} is no longer at this address", node);
-    }
+    if (node != store_.id()) refuse_addressee(node);
   }
 
   bool is_backlogged() const { return store_.queued_bytes() >= queue_limit_; }
-
-  // Throws kNotFound.
-  Task<pool::SealedBlocks> load(pool::Address address, uint32_t count) {
-    std::optional<pool::SealedBlocks> blocks = co_await store_.read(address, count);
-    if (!blocks) throw Error(Code::kNotFound, "the segment has just been deleted");
-    if (!is_complete(*blocks)) mender_.suspect({address.group, address.segment});
-    co_return std::move(*blocks);
-  }
-
-  // Past the cache, and in pieces, so that guests' reads and the log get their turns.
-  Task<pool::SealedBlocks> scan(pool::Address address, uint32_t count) {
-    const Semaphore::Permit turn = co_await scans_.acquire();
-    pool::SealedBlocks blocks;
-    for (uint32_t done = 0; done < count; done += kPieceBlocks) {
-      pool::SealedBlocks piece =
-          co_await load(address + done, std::min(kPieceBlocks, count - done));
-      std::ranges::move(piece, std::back_inserter(blocks));
-    }
-    co_return blocks;
-  }
-
-  Task<Rope> read(Bytes request) {
-    const pool::Transfer transfer = pool::decode_transfer(request);
-    const pool::Address address = transfer.address;
-    check_addressee(transfer.node);
-    if (address.slot + transfer.count <= store_.blocks_in({address.group, address.segment})) {
-      const bool upkeep = transfer.purpose == pool::Purpose::kUpkeep;
-      if (!upkeep) mender_.count_guest_request();
-      try {
-        Rope reply;
-        append_blocks(reply, co_await (upkeep ? scan(address, transfer.count)
-                                              : cache_.read(address, transfer.count)));
-        co_return reply;
-      } catch (const Error& error) {
-        if (error.code() != Code::kNotFound) throw;
-      }
-    }
-    co_return Rope{Bytes::copy(boot_)};
-  }
-
-  Task<pool::SealedBlocks> read_step(pool::Step step) {
-    const pool::Address address = step.address;
-    if (address.slot + step.count <= store_.blocks_in({address.group, address.segment})) {
-      Result<pool::SealedBlocks> blocks = co_await attempt(cache_.read(address, step.count));
-      if (blocks) co_return std::move(*blocks);
-    }
-    co_return pool::SealedBlocks(step.count);
-  }
-
-  Task<Rope> read_steps(pb::ReadStepsRequest request) {
-    check_addressee(request.node());
-    std::vector<Task<pool::SealedBlocks>> reads;
-    for (const pool::Step& step : pool::decode_steps(request.steps())) {
-      mender_.count_guest_request();
-      cache_.cache().anticipate(step.address, step.count);
-      reads.push_back(read_step(step));
-    }
-    pool::SealedBlocks blocks;
-    for (pool::SealedBlocks& part : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
-      std::ranges::move(part, std::back_inserter(blocks));
-    }
-    Rope reply;
-    append_blocks(reply, blocks);
-    co_return reply;
-  }
-
-  Task<pb::Steps> follow(pb::Steps taken) {
-    pb::Steps ahead;
-    ahead.set_steps(pool::encode_steps(routes_.follow(pool::decode_steps(taken.steps()))));
-    co_return ahead;
-  }
 
   Task<pb::PoolDone> write(Bytes request) {
     const pool::Transfer transfer = pool::decode_transfer(request);
@@ -204,9 +123,8 @@ class Handlers {
   uint64_t queue_limit_;
   pool::Peers peers_;
   Mender mender_;
-  pool::ReadThrough cache_;
-  Routes routes_;
-  Semaphore scans_{2};
+  Reads reads_;
+  Remote<Reads>::Home reads_home_;
   rpc::Router router_;
 };
 

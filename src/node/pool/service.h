@@ -4,10 +4,12 @@
 #include <memory>
 #include <string>
 
+#include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/throttle.h"
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
+#include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::poolstore {
@@ -15,10 +17,11 @@ namespace millpond::poolstore {
 struct Options {
   std::string path;  // a file or a block device
   uint64_t size_if_new = 16 * kGiB;
-  uint64_t cache_bytes = kGiB;
   Pace pace = {};
   Duration scrub_period = 7 * 24h;  // in which every block is read once
   IdSource id_if_new = {};
+  ShardReader shards = {};
+  Remote<Reads> reads = {};  // which the pool answers while it serves
 };
 
 class Service {

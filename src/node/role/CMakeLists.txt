@@ -1,1 +1,1 @@
-millpond_library(node_role node_log node_pool)
+millpond_library(node_role node_log node_shard)

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "node/log/device.h"
-#include "protocol/cluster/uplink.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -56,15 +55,13 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
 
 }  // namespace
 
-Task<NodeId> inherit_id(rpc::Network& network, Options options) {
+Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options) {
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
   if (id == 0) co_return 0;
-  cluster::Uplink uplink(network, options.managers, [] { return pb::Heartbeat(); });
   for (bool told = false;; co_await env.sleep(kRetryPause)) {
     const Verdict verdict =
-        (co_await attempt(ask_partners(network, uplink.meta(), options.name, id)))
-            .value_or(Verdict::kWaits);
+        (co_await attempt(ask_partners(network, meta, options.name, id))).value_or(Verdict::kWaits);
     if (verdict == Verdict::kIsNew) co_return 0;
     if (verdict == Verdict::kInherits) break;
     if (std::exchange(told, true)) continue;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "node/role/node.h"
+#include "protocol/meta/client.h"
 #include "runtime/base/ids.h"
 
 namespace millpond::node {
@@ -12,6 +13,6 @@ namespace millpond::node {
 // The id for a blank pool, or zero if it is to be a new node's. Waits until each of the node's
 // groups has another member with a pool: two blank ones would agree that the group is empty, though
 // their devices might only have failed to mount.
-Task<NodeId> inherit_id(rpc::Network& network, Options options);
+Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options);
 
 }  // namespace millpond::node

@@ -2,95 +2,146 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/log/service.h"
-#include "node/pool/service.h"
-#include "node/role/inheritance.h"
-#include "protocol/cluster/uplink.h"
-#include "protocol/log/protocol.h"
-#include "runtime/io/task_group.h"
+#include <deque>
+#include <map>
+
+#include "node/role/bay.h"
+#include "node/role/ports.h"
+#include "protocol/cluster/methods.h"
 
 namespace millpond::node {
 namespace {
 
-// What the log's thread needs to know of the pool's. It has a copy of its own.
-struct Identity {
-  pb::Node node;
-  Options options;
-  const rpc::Handshake* handshake = nullptr;
-  admission::ByteCount small_records;
-};
+// A thread that answers later is heard in the next heartbeat.
+constexpr Duration kPollPatience = 50ms;
 
-BootId draw_boot(Env& env) {
-  BootId boot(log::kBootIdBytes, '\0');
-  for (char& byte : boot) byte = static_cast<char>(env.random());
-  return boot;
+Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::string& first_port,
+                   Workplace place) {
+  return shards.serve(index, place.network, listen_in_run(place.network.env(), first_port, index));
 }
 
-Task<> announce(logstore::Service& log, cluster::Uplink& uplink, pb::Node node) {
-  co_await log.catch_up(uplink.meta());
-  co_await uplink.register_node(node);
-  spdlog::info("node {} serves its log at {} and its pool at {}", node.name(), node.log_address(),
-               node.pool_address());
-}
+class Process final : public Controls {
+ public:
+  Process(rpc::Network& network, Options options)
+      : network_(network),
+        env_(network.env()),
+        options_(std::move(options)),
+        shards_(options_.shards, options_.cache_bytes),
+        uplink_(network, options_.managers, [this] { return heartbeat(); }),
+        uplink_home_(remote_uplink_, env_, uplink_) {}
 
-Task<> serve_log(Env& env, Identity identity) {
-  const Options& options = identity.options;
-  pb::Node& node = identity.node;
-  rpc::Network network(env, *identity.handshake);
-  const auto log =
-      co_await logstore::Service::open(network, {.path = options.log_path,
-                                                 .size_if_new = options.log_bytes,
-                                                 .node = node.id(),
-                                                 .boot = node.boot(),
-                                                 .small_records = identity.small_records});
-  std::unique_ptr<Listener> listener = env.listen(options.log_address);
-  node.set_log_address(listener->address());
-  cluster::Uplink uplink(network, options.managers, [&log] {
+  Task<> run(Remote<Controls> controls) {
+    tasks_.spawn(relay(supervise(std::move(controls)), failure_));
+    co_await failure_.get();
+  }
+
+  void set_drives(const std::vector<DriveOptions>& drives) override {
+    std::erase_if(bays_, [&](const auto& each) {
+      const Bay& bay = each.second;
+      if (std::ranges::count(drives, bay.options()) != 0 && !bay.has_failed()) return false;
+      spdlog::info("stopping drive {}", bay.options().name);
+      return true;
+    });
+    for (const DriveOptions& drive : drives) {
+      const auto runs_it = [&](const auto& each) { return each.second.options() == drive; };
+      if (std::ranges::any_of(bays_, runs_it)) continue;
+      // A drive that starts again has the same ports and threads.
+      const uint32_t number = numbers_.try_emplace(drive.name, numbers_.size()).first->second;
+      bays_.try_emplace(number, surroundings_, drive, number, threads_for(number), drive_stopped_);
+    }
+  }
+
+  std::vector<pb::Node> records() const override {
+    std::vector<pb::Node> records;
+    for (const auto& [number, bay] : bays_) {
+      const Drive* drive = bay.drive();
+      if (drive != nullptr && !drive->record().log_address().empty()) {
+        records.push_back(drive->record());
+      }
+    }
+    return records;
+  }
+
+ private:
+  DataThread& add_thread(std::string name) {
+    return threads_.emplace_back(network_, std::move(name), remote_uplink_, failure_);
+  }
+
+  Bay::Threads threads_for(uint32_t number) {
+    const uint32_t pair = number % options_.thread_pairs;
+    if (pair == pairs_.size()) {
+      pairs_.push_back(
+          {add_thread(fmt::format("log{}", pair)), add_thread(fmt::format("pool{}", pair))});
+      tasks_.spawn(relay(pairs_.back().pool.show(uplink_.directory()), failure_));
+    }
+    return pairs_[pair];
+  }
+
+  Task<> start_shards() {
+    for (uint32_t i = 0; i < shards_.size(); ++i) {
+      DataThread& thread = add_thread(fmt::format("shard{}", i));
+      tasks_.spawn(
+          relay(thread.run(std::bind_front(serve_shard, shards_, i, options_.address)), failure_));
+    }
+    for (uint32_t i = 0; i < shards_.size(); ++i) {
+      shard_addresses_.push_back(co_await shards_[i].call_once_served(
+          env_, [](shard::Shard& shard) { return shard.address(); }));
+      shard_polls_.emplace_back(env_);
+    }
+  }
+
+  Task<> supervise(Remote<Controls> controls) {
+    co_await start_shards();
+    set_drives(options_.drives);
+    const Remote<Controls>::Home home(controls, env_, *this);
+    const auto has_stopped = [](const auto& each) { return each.second.stopped_by() != nullptr; };
+    while (!std::ranges::all_of(bays_, has_stopped)) co_await drive_stopped_.wait();
+    if (bays_.empty()) throw Error(Code::kInvalid, "node {} has no drive", options_.name);
+    throw Error(*bays_.begin()->second.stopped_by());
+  }
+
+  // Every pool is read through every shard, so none is reported while a shard is stuck.
+  Task<pb::Heartbeat> heartbeat() {
+    const auto round = std::make_shared<Round>();
+    for (auto& [number, bay] : bays_) bay.ask(round);
+    for (size_t i = 0; i < shard_polls_.size(); ++i) {
+      shard_polls_[i].ask(shards_[i].call(env_, [](shard::Shard&) { return true; }), round);
+    }
+    if (round->open > 0) co_await round->closed.wait_until(env_.now() + kPollPatience);
+
+    const bool shards_answer = std::ranges::all_of(shard_polls_, [](const Poll<bool>& poll) {
+      return poll.unanswered_for() < cluster::kPulseInterval;
+    });
     pb::Heartbeat heartbeat;
-    *heartbeat.mutable_log() = log->report();
-    return heartbeat;
-  });
-  std::vector<Task<>> tasks;
-  tasks.push_back(log->serve(std::move(listener), uplink.meta()));
-  tasks.push_back(announce(*log, uplink, node));
-  co_await run_all(env, std::move(tasks));
-}
+    for (auto& [number, bay] : bays_) bay.report(heartbeat, shards_answer);
+    co_return heartbeat;
+  }
+
+  rpc::Network& network_;
+  Env& env_;
+  Options options_;
+  shard::Shards shards_;
+  std::vector<std::string> shard_addresses_;
+  cluster::Uplink uplink_;
+  Remote<cluster::Uplink> remote_uplink_;
+  Remote<cluster::Uplink>::Home uplink_home_;
+  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
+  Promise<> failure_;
+
+  std::deque<DataThread> threads_;
+  std::vector<Bay::Threads> pairs_;
+  std::deque<Poll<bool>> shard_polls_;
+  std::map<std::string, uint32_t> numbers_;  // by name, of every drive that it has run
+  Condition drive_stopped_;
+  std::map<uint32_t, Bay> bays_;
+  TaskGroup tasks_{env_};
+};
 
 }  // namespace
 
-// The pool stays on the caller's thread. It is opened first, because it holds the node's id.
-Task<> serve(rpc::Network& network, Options options) {
-  Env& env = network.env();
-  const BootId boot = draw_boot(env);
-  const admission::ByteCount small_records;
-  const auto pool = co_await poolstore::Service::open(
-      network,
-      {.path = options.pool_path,
-       .size_if_new = options.pool_bytes,
-       .cache_bytes = options.cache_bytes,
-       .pace = {.limit = options.destage_limit, .small_records = small_records},
-       .id_if_new = std::bind_front(inherit_id, std::ref(network), options)},
-      boot);
-  std::unique_ptr<Listener> listener = env.listen(options.pool_address);
-  cluster::Uplink uplink(network, options.managers, [&pool] {
-    pb::Heartbeat heartbeat;
-    *heartbeat.mutable_pool() = pool->report();
-    return heartbeat;
-  });
-
-  Identity identity{
-      .options = options, .handshake = &network.handshake(), .small_records = small_records};
-  identity.node.set_name(options.name);
-  identity.node.set_id(pool->id());
-  identity.node.set_boot(boot);
-  identity.node.set_pool_address(listener->address());
-  identity.node.set_domain(options.domain);
-
-  std::vector<Task<>> tasks;
-  tasks.push_back(pool->serve(std::move(listener), uplink.directory(), uplink.meta()));
-  tasks.push_back(env.run_on_new_thread(
-      "log", [identity](Env& log_env) { return serve_log(log_env, identity); }));
-  co_await run_all(env, std::move(tasks));
+Task<> serve(rpc::Network& network, Options options, Remote<Controls> controls) {
+  Process process(network, std::move(options));
+  co_await process.run(std::move(controls));
 }
 
 }  // namespace millpond::node

@@ -1,1 +1,1 @@
-millpond_library(runtime_io runtime_base absl::btree)
+millpond_library(runtime_io runtime_base absl::btree absl::strings)

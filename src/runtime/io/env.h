@@ -102,7 +102,8 @@ class Env : public Scheduler {
                                            const std::string& group = {}) = 0;
 
   // Opens `path` for this process alone (else kBusy). If nothing is there, first creates a private,
-  // sparse file of `size_if_new` bytes, durably.
+  // sparse file of `size_if_new` bytes, durably. Each Part (see part.h) of what the process has
+  // open may be opened too.
   virtual Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) = 0;
   // A further handle, for reading only, on what some thread of this process has open.
   virtual Task<std::unique_ptr<File>> open_to_read(std::string path) = 0;

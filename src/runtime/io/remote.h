@@ -10,6 +10,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "runtime/io/env.h"
 #include "runtime/io/mailbox.h"
@@ -32,6 +33,7 @@ struct Awaited<Task<T>> {
 
 template <class Object>
 class Remote {
+  struct Errand;
   struct Shared;
 
  public:
@@ -45,6 +47,7 @@ class Remote {
       CHECK(shared_->home == nullptr);
       shared_->home = this;
       shared_->mailbox = env.mailbox();
+      for (const auto& errand : std::exchange(shared_->waiting, {})) send(*shared_, errand);
     }
     ~Home() {
       const std::lock_guard lock(shared_->mutex);
@@ -68,36 +71,63 @@ class Remote {
   // result must be safe to destroy on either thread.
   template <class Work, class T = detail::Awaited<std::invoke_result_t<Work&, Object&>>::Type>
   Task<T> call(Env& env, Work work) const {
-    return await_answer(std::make_shared<Call<Work, T>>(shared_, env.mailbox(), std::move(work)));
+    return await_answer<T>(env, shared_, std::move(work), false);
+  }
+
+  // As call, but it first waits until there is a Home.
+  template <class Work, class T = detail::Awaited<std::invoke_result_t<Work&, Object&>>::Type>
+  Task<T> call_once_served(Env& env, Work work) const {
+    return await_answer<T>(env, shared_, std::move(work), true);
+  }
+
+  // A call that nobody waits for.
+  template <class Work>
+  void tell(Work work) const {
+    const auto call = std::make_shared<Call<Work, void>>(shared_, nullptr, std::move(work));
+    const std::lock_guard lock(shared_->mutex);
+    send(*shared_, call);
   }
 
  private:
+  struct Errand : Mailbox::Letter {
+    std::shared_ptr<Mailbox> to;
+  };
+
   struct Shared {
     std::mutex mutex;
     Home* home = nullptr;
     std::shared_ptr<Mailbox> mailbox;
+    std::vector<std::shared_ptr<Errand>> waiting;  // for a Home
   };
+
+  // Needs the mutex. False if there is no Home.
+  static bool send(Shared& shared, const std::shared_ptr<Errand>& errand) {
+    errand->to = shared.mailbox;
+    return shared.mailbox != nullptr && shared.mailbox->post(errand);
+  }
 
   // One letter, which goes to the Home and then back.
   template <class Work, class T>
-  struct Call final : Mailbox::Letter {
+  struct Call final : Errand {
     // Posts the call back, however its task ends.
     struct Return {
-      void operator()(Call* call) const { call->from->post(self); }
-      std::shared_ptr<Letter> self;
+      void operator()(Call* call) const {
+        if (call->from != nullptr) call->from->post(self);
+      }
+      std::shared_ptr<Mailbox::Letter> self;
     };
 
     Call(std::shared_ptr<Shared> remote, std::shared_ptr<Mailbox> caller, Work job)
         : shared(std::move(remote)), from(std::move(caller)), work(std::move(job)) {}
 
-    void open(std::shared_ptr<Letter> self) override {
+    void open(std::shared_ptr<Mailbox::Letter> self) override {
       if (std::exchange(has_been_there, true)) {
         if (caller_waits != nullptr) caller_waits->notify_all();
         return;
       }
       std::unique_ptr<Call, Return> call(this, Return{std::move(self)});
       const std::lock_guard lock(shared->mutex);
-      if (shared->mailbox != to) return;
+      if (shared->mailbox != this->to) return;
       shared->home->calls_.spawn(run(std::move(call), shared->home->object_));
     }
 
@@ -119,23 +149,28 @@ class Remote {
 
     std::shared_ptr<Shared> shared;
     std::shared_ptr<Mailbox> from;
-    std::shared_ptr<Mailbox> to;
     Work work;
     bool has_been_there = false;
     std::optional<Result<T>> result;
     Condition* caller_waits = nullptr;  // only the caller's thread touches it
   };
 
-  template <class Work, class T>
-  static Task<T> await_answer(std::shared_ptr<Call<Work, T>> call) {
-    {
-      const std::lock_guard lock(call->shared->mutex);
-      call->to = call->shared->mailbox;
-    }
+  template <class T, class Work>
+  static Task<T> await_answer(Env& env, std::shared_ptr<Shared> shared, Work work, bool patient) {
+    const auto call = std::make_shared<Call<Work, T>>(shared, env.mailbox(), std::move(work));
     Condition answered;
     call->caller_waits = &answered;
-    const absl::Cleanup withdraw = [&call] { call->caller_waits = nullptr; };
-    if (call->to != nullptr && call->to->post(call)) co_await answered.wait();
+    const absl::Cleanup withdraw = [&] {
+      call->caller_waits = nullptr;
+      if (!patient) return;
+      const std::lock_guard lock(shared->mutex);
+      std::erase(shared->waiting, call);
+    };
+    std::unique_lock lock(shared->mutex);
+    const bool sent = send(*shared, call);
+    if (!sent && patient) shared->waiting.push_back(call);
+    lock.unlock();
+    if (sent || patient) co_await answered.wait();
     if (!call->result) throw Error(Code::kUnavailable, "the thread that was called is not serving");
     co_return unwrap(std::move(*call->result));
   }

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "runtime/io/part.h"
 #include "runtime/os/files.h"
 #include "runtime/os/write_buffers.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kLockPatience = 2s;
 struct Opened {
   Descriptor fd;
   uint64_t size = 0;
+  uint64_t start = 0;
 };
 
 Opened measure(Descriptor fd, const std::string& path) {
@@ -63,11 +65,32 @@ Opened open_alone(const std::string& path, uint64_t size_if_new) {
   return measure(std::move(fd), path);
 }
 
-Opened open_again(const std::string& path) {
-  Descriptor fd(must(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open", path));
+// What the process has open already, or a part of it.
+Opened open_again(const std::string& name, int access) {
+  const auto [path, part] = split_part(name);
+  Descriptor fd(must(::open(path.c_str(), access | O_CLOEXEC), "open", path));
   // If this fails, it did for the first handle too, and both go through the page cache.
   fcntl(fd.get(), F_SETFL, O_DIRECT);
-  return measure(std::move(fd), path);
+  Opened whole = measure(std::move(fd), path);
+  if (!part) return whole;
+  if (part->offset > whole.size || part->size > whole.size - part->offset) {
+    throw Error(Code::kInvalid, "{} is shorter than it was", path);
+  }
+  return {std::move(whole.fd), part->size, part->offset};
+}
+
+// The lock lasts until the last write of an earlier handle has landed.
+Opened open_part_alone(const std::string& name) {
+  Opened part = open_again(name, O_RDWR);
+  const struct flock range{.l_type = F_WRLCK,
+                           .l_start = static_cast<off_t>(part.start),
+                           .l_len = static_cast<off_t>(part.size)};
+  if (fcntl(part.fd.get(), F_OFD_SETLK, &range) != 0) {
+    if (errno != EAGAIN && errno != EACCES) throw failure(errno, "lock", name);
+    throw Error(Code::kBusy, "{} is in use", name);
+  }
+  must(fdatasync(part.fd.get()), "sync", name);
+  return part;
 }
 
 class DirectFile final : public File {
@@ -76,7 +99,8 @@ class DirectFile final : public File {
       : loop_(loop),
         path_(std::move(path)),
         fd_(std::make_shared<Descriptor>(std::move(opened.fd))),
-        size_(opened.size) {}
+        size_(opened.size),
+        start_(opened.start) {}
 
   uint64_t size() const override { return size_; }
 
@@ -115,7 +139,7 @@ class DirectFile final : public File {
     check_range("discard", offset, size);
     if (size == 0) co_return;
     const auto error = std::make_shared<int>(0);
-    co_await loop_.blocking().run([fd = fd_, offset, size, error] {
+    co_await loop_.blocking().run([fd = fd_, offset = start_ + offset, size, error] {
       if (fallocate(fd->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                     static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
         *error = errno;
@@ -133,6 +157,7 @@ class DirectFile final : public File {
   }
 
   Task<> transfer(std::string_view action, FileCall call) {
+    call.offset += start_;
     while (!call.buffer.empty()) {
       const ssize_t result = co_await loop_.driver().perform(call);
       // io_uring passes on the EAGAIN of a busy device, where a system call would have waited.
@@ -157,6 +182,7 @@ class DirectFile final : public File {
   // Shared with the calls in flight, so the lock is held until the last write has landed.
   std::shared_ptr<const Descriptor> fd_;
   uint64_t size_;
+  uint64_t start_;  // of a Part
   WriteBuffers buffers_;
 };
 
@@ -166,8 +192,9 @@ Task<std::unique_ptr<File>> open_direct(Loop& loop, std::string path, uint64_t s
   const Time deadline = loop.now() + kLockPatience;
   const auto opened = std::make_shared<Opened>();
   while (true) {
-    const Result<> result = co_await attempt(loop.blocking().run(
-        [opened, path, size_if_new] { *opened = open_alone(path, size_if_new); }));
+    const Result<> result = co_await attempt(loop.blocking().run([opened, path, size_if_new] {
+      *opened = split_part(path).second ? open_part_alone(path) : open_alone(path, size_if_new);
+    }));
     if (result) co_return std::make_unique<DirectFile>(loop, std::move(path), std::move(*opened));
     if (result.error().code() != Code::kBusy || loop.now() >= deadline) throw Error(result.error());
     co_await loop.sleep(20ms);
@@ -176,7 +203,7 @@ Task<std::unique_ptr<File>> open_direct(Loop& loop, std::string path, uint64_t s
 
 Task<std::unique_ptr<File>> open_direct_to_read(Loop& loop, std::string path) {
   const auto opened = std::make_shared<Opened>();
-  co_await loop.blocking().run([opened, path] { *opened = open_again(path); });
+  co_await loop.blocking().run([opened, path] { *opened = open_again(path, O_RDONLY); });
   co_return std::make_unique<DirectFile>(loop, std::move(path), std::move(*opened));
 }
 

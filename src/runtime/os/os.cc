@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
@@ -46,16 +47,27 @@ void enlarge_file_table() {
 std::atomic<int> caught_signal = 0;
 
 // Never destroyed, since a handler may still be running on another thread.
-const Doorbell& signal_doorbell() {
-  static const auto* const doorbell = new Doorbell;
-  return *doorbell;
+const Doorbell& signal_doorbell(int number = SIGTERM) {
+  static const auto* const doorbells = new std::array<Doorbell, 2>;
+  return (*doorbells)[number == SIGHUP ? 1 : 0];
 }
 
-void on_stop_signal(int number) {
+void on_signal(int number) {
   const int saved = errno;
-  caught_signal = number;
-  signal_doorbell().ring();
+  if (number != SIGHUP) caught_signal = number;
+  signal_doorbell(number).ring();
   errno = saved;
+}
+
+// Returns how it was handled before.
+struct sigaction catch_signal(int number) {
+  signal_doorbell(number);
+  struct sigaction action{};
+  action.sa_handler = on_signal;
+  action.sa_flags = SA_RESTART;
+  struct sigaction before{};
+  sigaction(number, &action, &before);
+  return before;
 }
 
 }  // namespace
@@ -71,19 +83,20 @@ Backend backend_of(Env& env) { return Loop::of(env).backend(); }
 
 Task<int> stop_signal(Env& env) {
   signal_doorbell().clear();
-  struct sigaction action{};
-  action.sa_handler = on_stop_signal;
-  action.sa_flags = SA_RESTART;
-  struct sigaction on_terminate{};
-  struct sigaction on_interrupt{};
-  sigaction(SIGTERM, &action, &on_terminate);
-  sigaction(SIGINT, &action, &on_interrupt);
+  const struct sigaction on_terminate = catch_signal(SIGTERM);
+  const struct sigaction on_interrupt = catch_signal(SIGINT);
   const absl::Cleanup restore = [&] {
     sigaction(SIGTERM, &on_terminate, nullptr);
     sigaction(SIGINT, &on_interrupt, nullptr);
   };
   co_await wait_ready(env, signal_doorbell().fd(), POLLIN);
   co_return caught_signal;
+}
+
+Task<> reload_signal(Env& env) {
+  catch_signal(SIGHUP);
+  co_await wait_ready(env, signal_doorbell(SIGHUP).fd(), POLLIN);
+  signal_doorbell(SIGHUP).clear();
 }
 
 Task<int> wait_ready(Env& env, int fd, int events) {

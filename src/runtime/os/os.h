@@ -26,6 +26,8 @@ Backend backend_of(Env& env);
 // Waits for SIGTERM or SIGINT and returns its number. They are caught only while this waits, so a
 // second one ends the process. One waiter in a process.
 Task<int> stop_signal(Env& env);
+// Waits for SIGHUP, which from the first call on ends the process no more, and is never missed.
+Task<> reload_signal(Env& env);
 
 // Waits until a descriptor that a library owns has one of `events` (POLLIN, POLLOUT), and returns
 // those that it has at that moment, with POLLERR and POLLHUP. One waiter for a descriptor; cancel

@@ -53,7 +53,9 @@ bool CachedReader::starts_scan(Address address, uint32_t count) {
   return std::exchange(long_reads_[(hash >> 32) % long_reads_.size()], fingerprint) != fingerprint;
 }
 
-Task<SealedRuns> CachedReader::read(Address address, uint32_t count, Favour favour) {
+Task<SealedRuns> CachedReader::read_with(
+    absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader, Address address, uint32_t count,
+    Favour favour) {
   SealedRuns runs;
   for (uint32_t done = 0; (done += cache_.find(address + done, count - done, runs)) < count;) {
     const Address at = address + done;
@@ -71,7 +73,7 @@ Task<SealedRuns> CachedReader::read(Address address, uint32_t count, Favour favo
       Load load(  // NOLINT(misc-const-correctness): those who join change it
           *this, at, wanted);
       try {
-        runs.push_back(co_await loader_(at, wanted));
+        runs.push_back(co_await loader(at, wanted));
       } catch (const Error& error) {
         if (load.promise()) load.promise()->fail(error);
         throw;

@@ -19,10 +19,15 @@ class CachedReader {
   // passed on, and not cached.
   using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
 
-  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader);
+  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {});
 
   // Throws what the loader throws.
-  Task<SealedRuns> read(Address address, uint32_t count, Favour favour = Favour::kNo);
+  Task<SealedRuns> read(Address address, uint32_t count, Favour favour = Favour::kNo) {
+    return read_with(loader_, address, count, favour);
+  }
+  // With a loader of this call's own. It may still join, and fail with, the load of another.
+  Task<SealedRuns> read_with(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader,
+                             Address address, uint32_t count, Favour favour = Favour::kNo);
 
   // A hit needs no coroutine: try `cache().find` first.
   ExtentCache& cache() { return cache_; }

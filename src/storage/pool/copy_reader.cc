@@ -150,7 +150,7 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
   try {
     Rope request{encode_transfer(
         {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
-    rpc::Caller& caller = peers_.caller(node, round.lane());
+    rpc::Caller& caller = peers_.reader(node, round.address, round.lane());
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
     ++round.answered;

@@ -1,5 +1,7 @@
 #include "storage/pool/peers.h"
 
+#include "protocol/pool/shard_of.h"
+
 namespace millpond::pool {
 
 void Standing::failed(Time now) {
@@ -18,6 +20,16 @@ rpc::Caller& Peers::caller(NodeId node, Lane lane) {
   if (view == nullptr) throw Error(Code::kUnavailable, "node {:016x} is not registered", node);
   return network_.peer(view->node().pool_address(), static_cast<int>(lane),
                        lane == Lane::kBackground ? background_pace_ : 0);
+}
+
+rpc::Caller& Peers::reader(NodeId node, Address address, Lane lane) {
+  const pb::NodeView* view = directory_.node(node);
+  if (lane != Lane::kBackground && view != nullptr && view->node().shard_addresses_size() > 0) {
+    const auto& shards = view->node().shard_addresses();
+    const std::string& shard = shards[static_cast<int>(shard_of(address, shards.size()))];
+    if (rpc::Caller* link = shards_.find(shard, lane == Lane::kLongRead)) return *link;
+  }
+  return caller(node, lane);
 }
 
 Task<pb::PoolPingReply> Peers::ping(NodeId node, Duration timeout) {

@@ -6,6 +6,7 @@
 #include "protocol/cluster/directory.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/rpc/network.h"
+#include "storage/pool/shard_links.h"
 
 namespace millpond::pool {
 
@@ -43,7 +44,7 @@ struct Inventory {
 class Peers {
  public:
   Peers(rpc::Network& network, cluster::Directory& directory)
-      : network_(network), directory_(directory) {}
+      : network_(network), directory_(directory), shards_(network) {}
 
   Env& env() const { return network_.env(); }
   cluster::Directory& directory() const { return directory_; }
@@ -55,6 +56,8 @@ class Peers {
   Health& health(NodeId node) { return health_[node]; }
   // Throws kUnavailable if the directory has no such node.
   rpc::Caller& caller(NodeId node, Lane lane);
+  // For kRead: the shard that serves `address` if it is connected, or else as caller().
+  rpc::Caller& reader(NodeId node, Address address, Lane lane);
 
   Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);
   Task<Inventory> inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit);
@@ -64,6 +67,7 @@ class Peers {
   cluster::Directory& directory_;
   uint64_t background_pace_ = 0;
   absl::node_hash_map<NodeId, Health> health_;
+  ShardLinks shards_;
 };
 
 // Whether `node`, in this boot, is known to hold every committed segment of the group.

@@ -10,9 +10,9 @@
 
 #include "host/role/host.h"
 #include "manager/role/manager.h"
-#include "node/role/node.h"
 #include "runtime/os/files.h"
 #include "runtime/os/os.h"
+#include "tools/cli/node_role.h"
 #include "tools/cli/role_startup.h"
 
 namespace millpond::cli {
@@ -73,14 +73,12 @@ void run_monitored(Context& context, monitor::Options options,
 
 void run_node(Context& context, const std::string& name) {
   const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
-  for (const std::string& path : {options.log_path, options.pool_path}) {
-    config::require_no_missing_device(path);
-    make_parent(path);
-  }
+  const Remote<node::Controls> controls;
   const monitor::Options monitored{
-      .role = "node", .name = options.name, .members = {options.log_address, options.pool_address}};
+      .role = "node", .name = options.name, .members = std::bind_front(drives_of, controls)};
   run_monitored(context, monitored, [&](rpc::Network& network) {
-    return either(network.env(), stop_request(network.env()), node::serve(network, options));
+    return either(network.env(), stop_request(network.env()),
+                  serve_node(network, context.config().file, options, controls));
   });
 }
 
@@ -90,7 +88,10 @@ void run_host(Context& context, const std::string& name) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
   make_parent(options.socket);
-  run_monitored(context, {.role = "host", .name = options.name, .members = {options.address}},
+  const auto itself = [&](Env& /*env*/) -> Task<std::vector<monitor::Member>> {
+    co_return {{options.name, {options.address}}};
+  };
+  run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
 }
 

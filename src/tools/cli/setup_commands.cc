@@ -47,16 +47,24 @@ void add_machine(CLI::App& command, setup::Machine& machine) {
       ->type_name("GROUP");
 }
 
+std::vector<std::string> drive_paths(const config::Config& config) {
+  std::vector<std::string> paths;
+  for (const node::Options& node : config.nodes) {
+    for (const node::DriveOptions& drive : node.drives) {
+      paths.insert(paths.end(), {drive.log_path, drive.pool_path});
+    }
+  }
+  return paths;
+}
+
 // Those of the node's devices, and the one that the host gives its socket to.
 std::set<std::string> groups_needed(const config::Config& config) {
   std::set<std::string> groups;
-  for (const node::Options& node : config.nodes) {
-    for (const std::string& path : {node.log_path, node.pool_path}) {
-      struct stat status{};
-      if (stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode)) continue;
-      const group* owner = getgrgid(status.st_gid);
-      if (owner != nullptr && owner->gr_gid != 0) groups.insert(owner->gr_name);
-    }
+  for (const std::string& path : drive_paths(config)) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode)) continue;
+    const group* owner = getgrgid(status.st_gid);
+    if (owner != nullptr && owner->gr_gid != 0) groups.insert(owner->gr_name);
   }
   for (const host::Options& host : config.hosts) {
     if (!host.socket_group.empty()) groups.insert(host.socket_group);
@@ -67,10 +75,8 @@ std::set<std::string> groups_needed(const config::Config& config) {
 // Where the roles store files, other than the folder that the package makes for them.
 std::set<std::filesystem::path> folders_needed(const config::Config& config) {
   std::set<std::filesystem::path> folders;
-  for (const node::Options& node : config.nodes) {
-    for (const std::filesystem::path path : {node.log_path, node.pool_path}) {
-      if (!std::filesystem::is_block_file(path)) folders.insert(path.parent_path());
-    }
+  for (const std::filesystem::path path : drive_paths(config)) {
+    if (!std::filesystem::is_block_file(path)) folders.insert(path.parent_path());
   }
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == config.machine)

@@ -9,7 +9,9 @@
 #include <map>
 
 #include "protocol/meta/catalog.h"
+#include "runtime/os/cores.h"
 #include "runtime/os/files.h"
+#include "tools/config/nodes.h"
 #include "tools/config/section.h"
 
 namespace millpond::config {
@@ -43,6 +45,7 @@ class Loader {
     read_etcd(root, cluster);
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
+    share_cores(config_.nodes, os::usable_cores());
     for (const Section& section : processes(root, "host")) add_host(section);
     return std::move(config_);
   }
@@ -131,30 +134,17 @@ class Loader {
     for (Manager& each : config_.managers) each.options.managers = config_.manager_addresses;
   }
 
-  // A directory stands for a file in it.
-  static std::string store_path(const Section& section, std::string_view key) {
-    const fs::path path = section.path(key);
-    std::error_code unreadable;
-    return !path.has_filename() || fs::is_directory(path, unreadable) ? path / key : path;
-  }
-
   void add_node(const Section& section) {
-    section.allow({"log_address", "pool_address", "log", "pool", "log_size", "pool_size", "cache",
-                   "destage_limit", "domain", "metrics_address"});
+    section.allow({"address", "drive", "log_address", "pool_address", "log", "pool", "log_size",
+                   "pool_size", "cache", "shards", "destage_limit", "domain", "metrics_address"});
     read_metrics_address(section, "node", kNodeMetricsPort);
     node::Options node{.name = section.name(), .managers = config_.manager_addresses};
     node.domain = section.text("domain", config_.machine);
-    node.log_address = own_address(section, "log_address");
-    node.pool_address = own_address(section, "pool_address");
-    node.log_path = store_path(section, "log");
-    node.pool_path = store_path(section, "pool");
-    if (node.log_path == node.pool_path) {
-      section.refuse("pool",
-                     "the log is there too. They can share a directory (end it with '/' if "
-                     "it does not exist yet), but each needs its own file or partition");
-    }
-    node.log_bytes = section.size("log_size", node.log_bytes, kMiB);
-    node.pool_bytes = section.size("pool_size", node.pool_bytes, kMiB);
+    const bool has_first_drive = !section.has("drive") || section.has("log") || section.has("pool");
+    const std::string log_address = has_first_drive ? own_address(section, "log_address") : "";
+    read_drives(section, node, log_address,
+                has_first_drive ? own_address(section, "pool_address") : "");
+    node.shards = section.integer("shards", 0, 1, node::kMaxShards);
     node.cache_bytes = section.size("cache", node.cache_bytes);
     node.destage_limit = section.size("destage_limit", node.destage_limit);
     config_.nodes.push_back(std::move(node));

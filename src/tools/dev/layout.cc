@@ -94,6 +94,7 @@ class Planner {
       adjust("node", node.name, "cache", layout_.node_cache_bytes, node.cache_bytes);
     }
     const node::Options model = old_.nodes.empty() ? node::Options() : old_.nodes.front();
+    const node::DriveOptions drive = model.drives.empty() ? node::DriveOptions() : model.drives[0];
     for (const std::string& name :
          new_names("node", old_.nodes.size(), layout_.nodes, copies() + 1)) {
       draft_.add(
@@ -104,8 +105,8 @@ class Planner {
            {"domain", name},
            {"log", name + "/log"},
            {"pool", name + "/pool"},
-           {"log_size", exact_size(layout_.log_bytes.value_or(model.log_bytes))},
-           {"pool_size", exact_size(layout_.pool_bytes.value_or(model.pool_bytes))},
+           {"log_size", exact_size(layout_.log_bytes.value_or(drive.log_bytes))},
+           {"pool_size", exact_size(layout_.pool_bytes.value_or(drive.pool_bytes))},
            {"cache", exact_size(layout_.node_cache_bytes.value_or(model.cache_bytes))},
            {"destage_limit", exact_size(layout_.destage_limit.value_or(model.destage_limit))}});
     }

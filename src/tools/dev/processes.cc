@@ -83,8 +83,12 @@ std::vector<Process> processes(const config::Config& config) {
   }
   for (const auto& manager : config.managers)
     add("manager", manager.name, {manager.options.address, manager.page_address});
-  for (const auto& node : config.nodes)
-    add("node", node.name, {node.log_address, node.pool_address});
+  for (const auto& node : config.nodes) {
+    const node::DriveOptions& first = node.drives.front();
+    std::vector addresses{first.log_address, first.pool_address};
+    std::erase(addresses, "");
+    add("node", node.name, std::move(addresses));
+  }
   for (const auto& host : config.hosts) add("host", host.name, {host.address, host.socket});
   return all;
 }

@@ -22,16 +22,12 @@ Task<> add_cluster(Metrics& metrics, rpc::Caller& manager) {
   }
 }
 
-Task<std::string> scrape(rpc::Network& network, const Options& options) {
-  Metrics metrics;
-  metrics.add_gauge(
-      "millpond_info", "The process behind this target.", 1,
-      {{"role", options.role}, {"name", options.name}, {"version", MILLPOND_VERSION}});
+Task<pb::Figures> figures_of(rpc::Network& network, const Member& member) {
   // A log and a pool pass some of the same probes.
   std::map<std::string, uint64_t> events;
   pb::Figures all;
-  for (const std::string& member : options.members) {
-    pb::Figures own = co_await network.peer(member).call(cluster::kFigures, {}, kScrapePatience);
+  for (const std::string& address : member.addresses) {
+    pb::Figures own = co_await network.peer(address).call(cluster::kFigures, {}, kScrapePatience);
     for (const pb::Event& event : own.events()) events[event.name()] += event.count();
     own.clear_events();
     all.MergeFrom(own);
@@ -41,7 +37,19 @@ Task<std::string> scrape(rpc::Network& network, const Options& options) {
     event.set_name(name);
     event.set_count(count);
   }
-  metrics.add("millpond", all, {{options.role, options.name}});
+  co_return all;
+}
+
+Task<std::string> scrape(rpc::Network& network, const Options& options) {
+  Metrics metrics;
+  metrics.add_gauge(
+      "millpond_info", "The process behind this target.", 1,
+      {{"role", options.role}, {"name", options.name}, {"version", MILLPOND_VERSION}});
+  if (options.members) {
+    for (const Member& member : co_await options.members(network.env())) {
+      metrics.add("millpond", co_await figures_of(network, member), {{options.role, member.name}});
+    }
+  }
   if (!options.manager.empty()) co_await add_cluster(metrics, network.peer(options.manager));
   co_return metrics.text();
 }

@@ -2,6 +2,7 @@
 // client would, so the role's loop never waits for a browser or formats a page.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -9,13 +10,19 @@
 
 namespace millpond::monitor {
 
+// A host, or one drive of a node.
+struct Member {
+  std::string name;
+  std::vector<std::string> addresses;  // that answer cluster::kFigures
+};
+
 struct Options {
   std::string role;
   std::string name;
   std::string metrics_address{};  // these two are empty for none
   std::string page_address{};
-  std::vector<std::string> members{};  // a host's address, or a node's two
-  std::string manager{};               // a manager's address
+  std::function<Task<std::vector<Member>>(Env&)> members{};  // called on the monitor's thread
+  std::string manager{};                                     // a manager's address
 };
 
 // Runs until cancelled. An address that is taken earns a warning, and never stops the role.

@@ -64,9 +64,9 @@ TEST(Config, FillsEachRolesOptions) {
   const node::Options& node = config.nodes.at(0);
   EXPECT_THAT(node.managers, ElementsAre("10.0.0.2:7400", "10.0.0.1:7400"));
   EXPECT_EQ(node.domain, "a");
-  EXPECT_EQ(node.log_path, "/nowhere/data/log");
-  EXPECT_EQ(node.pool_path, "/dev/sdb");
-  EXPECT_EQ(node.log_bytes, 4 * kGiB);
+  EXPECT_EQ(node.drives.at(0).log_path, "/nowhere/data/log");
+  EXPECT_EQ(node.drives.at(0).pool_path, "/dev/sdb");
+  EXPECT_EQ(node.drives.at(0).log_bytes, 4 * kGiB);
   EXPECT_EQ(config.hosts.at(0).memory_bytes, kGiB);
   EXPECT_EQ(config.hosts.at(0).destage_pace, 20 * kMiB);
 }
@@ -74,7 +74,7 @@ TEST(Config, FillsEachRolesOptions) {
 TEST(Config, ReadsWhatWindowsSaves) {
   const std::string text =
       "\xEF\xBB\xBF" + absl::StrReplaceAll(std::string(kSample), {{"\n", "\r\n"}});
-  EXPECT_EQ(parse(text, kFile).nodes.at(0).log_bytes, 4 * kGiB);
+  EXPECT_EQ(parse(text, kFile).nodes.at(0).drives.at(0).log_bytes, 4 * kGiB);
 }
 
 TEST(Config, TakesANumberInQuotes) { EXPECT_EQ(mistake("copies = 3", "copies = '3'"), "accepted"); }
@@ -119,7 +119,7 @@ TEST(Draft, KeepsTheRestOfTheFile) {
   draft.add("host", "b.example", {{"address", "10.0.0.2:7403"}});
 
   const Config config = draft.parse();
-  EXPECT_EQ(config.nodes.at(0).log_bytes, 8 * kGiB);
+  EXPECT_EQ(config.nodes.at(0).drives.at(0).log_bytes, 8 * kGiB);
   EXPECT_EQ(config.nodes.at(0).domain, "rack \"7\"\\");
   EXPECT_EQ(config.hosts.at(1).name, "b.example");
   EXPECT_THAT(draft.text(), HasSubstr("# the fast one"));

@@ -9,6 +9,7 @@
 #include "manager/repair/check.h"
 #include "manager/repair/repair.h"
 #include "node/pool/service.h"
+#include "node/shard/shards.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 #include "storage/pool/client.h"
@@ -49,7 +50,7 @@ class Rig {
     const std::string name = fmt::format("node{}", nodes.size());
     nodes.push_back({.process = world.process(name),
                      .domain = domain.empty() ? name : domain,
-                     .options = {.path = "pool", .size_if_new = bytes, .cache_bytes = 2 * kMiB}});
+                     .options = {.path = "pool", .size_if_new = bytes}});
     start(nodes.back());
     return nodes.back();
   }
@@ -253,9 +254,18 @@ class Rig {
     record.set_boot(node.boot);
     record.set_pool_address(record.name() + ":1");
     record.set_domain(node.domain);
-    const auto service =
-        co_await poolstore::Service::open(own_network, node.options, record.boot());
+    const shard::Shards shards(2, 2 * kMiB);
+    TaskGroup serving(env);
+    for (size_t i = 0; i < shards.size(); ++i) {
+      record.add_shard_addresses(fmt::format("{}:{}", record.name(), 2 + i));
+      serving.spawn(shards.serve(i, own_network, env.listen(*record.shard_addresses().rbegin())));
+    }
+    poolstore::Options options = node.options;
+    options.shards = shards.reader(env);
+    const auto service = co_await poolstore::Service::open(own_network, options, record.boot());
     record.set_id(node.id = service->id());
+    const shard::Shards::Attachment attachment(
+        shards, {.node = node.id, .boot = node.boot, .pool_path = "pool", .store = options.reads});
     std::vector<Task<>> tasks;
     tasks.push_back(service->serve(env.listen(record.pool_address()), own_directory, {env, store}));
     tasks.push_back(send_reports(env, *service));

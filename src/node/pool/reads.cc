@@ -1,0 +1,105 @@
+#include "node/pool/reads.h"
+
+#include "node/pool/mender.h"
+#include "storage/pool/cached_reader.h"
+
+namespace millpond::poolstore {
+namespace {
+
+constexpr uint32_t kScannedAtOnce = 64;
+constexpr size_t kStepsReadAtOnce = 32;
+
+}  // namespace
+
+Rope answer_with(const pool::SealedRuns& runs, const BootId& boot) {
+  Rope answer;
+  append_runs(answer, runs);
+  if (runs.empty()) answer.push_back(Bytes::copy(boot));
+  return answer;
+}
+
+void refuse_addressee(NodeId node) {
+  throw Error(Code::kUnavailable, "node {:016x} is no longer at this address", node);
+}
+
+Reads::Reads(Env& env, Store& store, Mender& mender, BootId boot, ShardReader shards)
+    : env_(env),
+      store_(store),
+      mender_(mender),
+      boot_(std::move(boot)),
+      shards_(std::move(shards)) {}
+
+void Reads::route(rpc::Router& router) {
+  router.on(pool::kRead, std::bind_front(&Reads::read, this));
+  router.on(pool::kReadSteps, std::bind_front(&Reads::read_steps, this));
+}
+
+std::shared_ptr<const Location> Reads::locate(const Name& name) const {
+  return store_.locate(name);
+}
+
+std::shared_ptr<const Location> Reads::relocate(const Name& name, uint64_t serial) {
+  std::shared_ptr<const Location> location = store_.locate(name);
+  if (location && location->serial == serial) mender_.suspect(name);
+  return location;
+}
+
+void Reads::count_guest_requests(uint64_t count) { mender_.count_guest_request(count); }
+
+Task<Rope> Reads::read(Bytes request) {
+  const pool::Transfer transfer = pool::decode_transfer(request);
+  if (transfer.node != store_.id()) refuse_addressee(transfer.node);
+  const bool upkeep = transfer.purpose == pool::Purpose::kUpkeep;
+  co_return answer_with(co_await (upkeep ? scan(transfer.address, transfer.count)
+                                         : read_for_guest(transfer.address, transfer.count)),
+                        boot_);
+}
+
+Task<Rope> Reads::read_steps(pb::ReadStepsRequest request) {
+  if (request.node() != store_.id()) refuse_addressee(request.node());
+  std::vector<Task<pool::SealedRuns>> reads;
+  for (const pool::Step& step : pool::decode_steps(request.steps())) {
+    reads.push_back(read_step(step));
+  }
+  pool::SealedRuns all;
+  for (pool::SealedRuns& runs : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
+    std::ranges::move(runs, std::back_inserter(all));
+  }
+  Rope answer;
+  append_runs(answer, all);
+  co_return answer;
+}
+
+Task<pool::SealedRuns> Reads::read_step(pool::Step step) {
+  Result<pool::SealedRuns> runs = co_await attempt(read_for_guest(step.address, step.count));
+  if (runs && !runs->empty()) co_return std::move(*runs);
+  co_return {pool::SealedRun{Bytes::zeros(step.count * sizeof(pool::Seal)),
+                             Bytes::zeros(step.count * kBlockBytes)}};
+}
+
+Task<pool::SealedRuns> Reads::read_for_guest(pool::Address address, uint32_t count) {
+  if (address.slot + count > store_.blocks_in({address.group, address.segment})) co_return {};
+  co_return co_await (shards_ ? shards_(store_.id(), address, count) : scan(address, count));
+}
+
+// In pieces, so that guests' reads and the log get their turns.
+Task<pool::SealedRuns> Reads::scan(pool::Address address, uint32_t count) {
+  const Name name{address.group, address.segment};
+  if (address.slot + count > store_.blocks_in(name)) co_return {};
+  const Semaphore::Permit turn = co_await scans_.acquire();
+  pool::SealedRuns runs;
+  for (uint32_t done = 0; done < count; done += kScannedAtOnce) {
+    const std::optional<pool::SealedBlocks> blocks =
+        co_await store_.read(address + done, std::min(kScannedAtOnce, count - done));
+    if (!blocks) co_return {};
+    if (!is_complete(*blocks)) mender_.suspect(name);
+    Rope pieces;
+    append_blocks(pieces, *blocks);
+    for (size_t i = 0; i < blocks->size(); ++i) {
+      runs.push_back({pieces[0].slice(i * sizeof(pool::Seal), sizeof(pool::Seal)), pieces[1 + i]});
+    }
+  }
+  co_return runs;
+}
+
+}  // namespace millpond::poolstore

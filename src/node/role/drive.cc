@@ -1,0 +1,157 @@
+#include "node/role/drive.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/log/service.h"
+#include "node/pool/service.h"
+#include "node/role/division.h"
+#include "node/role/inheritance.h"
+#include "node/role/ports.h"
+#include "protocol/log/protocol.h"
+
+namespace millpond::node {
+namespace {
+
+BootId draw_boot(Env& env) {
+  BootId boot(log::kBootIdBytes, '\0');
+  for (char& byte : boot) byte = static_cast<char>(env.random());
+  return boot;
+}
+
+}  // namespace
+
+struct OpenLog {
+  logstore::Service& service;
+  std::string address;
+  meta::Client meta;
+};
+
+struct OpenPool {
+  poolstore::Service& service;
+  std::string address;
+};
+
+// What the drive's threads know of it. Each has a copy.
+struct Drive::Plan {
+  std::unique_ptr<Listener> listen(Env& env, const std::string& address, uint32_t which) const {
+    if (!address.empty()) return env.listen(address);
+    return listen_in_run(env, first_port, kMaxShards + 2 * number + which);
+  }
+
+  DriveOptions options;
+  uint32_t number;
+  BootId boot;
+  std::string first_port;
+  uint64_t destage_limit;
+  shard::Shards shards;
+  Remote<OpenLog> log;
+  Remote<OpenPool> pool;
+  admission::ByteCount small_records{};
+};
+
+Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t number)
+    : surroundings_(surroundings),
+      env_(surroundings.env),
+      options_(std::move(options)),
+      number_(number) {
+  record_.set_name(options_.name);
+  record_.set_boot(draw_boot(env_));
+  record_.set_domain(surroundings.options.domain);
+  record_.set_drive(options_.pool_path);
+  for (const std::string& address : surroundings.shard_addresses) {
+    record_.add_shard_addresses(address);
+  }
+}
+
+Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
+  Env& env = place.network.env();
+  const auto service =
+      co_await logstore::Service::open(place.network, {.path = plan.options.log_path,
+                                                       .size_if_new = plan.options.log_bytes,
+                                                       .node = id,
+                                                       .boot = plan.boot,
+                                                       .small_records = plan.small_records});
+  std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
+  OpenLog open{*service, listener->address(), place.meta};
+  const Remote<OpenLog>::Home home(plan.log, env, open);
+  co_await service->serve(std::move(listener), place.meta);
+}
+
+Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
+  Env& env = place.network.env();
+  const Remote<poolstore::Reads> reads;
+  const auto service = co_await poolstore::Service::open(
+      place.network,
+      {.path = plan.options.pool_path,
+       .size_if_new = plan.options.pool_bytes,
+       .pace = {.limit = plan.destage_limit, .small_records = plan.small_records},
+       .id_if_new = std::bind_front(inherit_id, std::ref(place.network), place.meta, plan.options),
+       .shards = plan.shards.reader(env),
+       .reads = reads},
+      plan.boot);
+  const shard::Shards::Attachment attachment(plan.shards, {.node = service->id(),
+                                                           .boot = plan.boot,
+                                                           .pool_path = plan.options.pool_path,
+                                                           .log_path = plan.options.log_path,
+                                                           .store = reads});
+  std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
+  OpenPool open{*service, listener->address()};
+  const Remote<OpenPool>::Home home(plan.pool, env, open);
+  co_await service->serve(std::move(listener), place.directory, place.meta);
+}
+
+Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
+  Plan plan{.options = options_,
+            .number = number_,
+            .boot = record_.boot(),
+            .first_port = surroundings_.options.address,
+            .destage_limit = surroundings_.options.destage_limit,
+            .shards = surroundings_.shards,
+            .log = log_,
+            .pool = pool_};
+  std::unique_ptr<File> whole;
+  if (options_.log_path == options_.pool_path) {
+    whole = co_await env_.open(options_.pool_path, options_.log_bytes + options_.pool_bytes);
+    const Division division = co_await divide(*whole, options_.pool_path, options_.log_bytes);
+    plan.options.log_path = division.log_path;
+    plan.options.pool_path = division.pool_path;
+  }
+  std::vector<Task<>> tasks;
+  tasks.push_back(pool_thread.run(std::bind_front(serve_pool, plan)));
+  tasks.push_back(follow_pool(plan, log_thread));
+  co_await run_all(env_, std::move(tasks));
+}
+
+// The pool is opened first, because it holds the drive's id.
+Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
+  const auto [id, address] = co_await pool_.call_once_served(
+      env_, [](OpenPool& pool) { return std::pair(pool.service.id(), pool.address); });
+  record_.set_id(id);
+  record_.set_pool_address(address);
+  std::vector<Task<>> tasks;
+  tasks.push_back(log_thread.run(std::bind_front(serve_log, std::move(plan), id)));
+  tasks.push_back(announce());
+  co_await run_all(env_, std::move(tasks));
+}
+
+Task<> Drive::announce() {
+  record_.set_log_address(
+      co_await log_.call_once_served(env_, [](OpenLog& log) { return log.address; }));
+  // If the log ends meanwhile, it is its own error that should stop the drive.
+  const auto catch_up = [](OpenLog& log) { return log.service.catch_up(log.meta); };
+  while (!co_await attempt(log_.call_once_served(env_, catch_up))) co_await env_.sleep(1s);
+  co_await surroundings_.uplink.register_node(record_);
+  registered_ = true;
+  spdlog::info("node {} serves its log at {} and its pool at {}", record_.name(),
+               record_.log_address(), record_.pool_address());
+}
+
+Task<pb::LogReport> Drive::log_report() const {
+  return log_.call(env_, [](OpenLog& log) { return log.service.report(); });
+}
+
+Task<pb::PoolReport> Drive::pool_report() const {
+  return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
+}
+
+}  // namespace millpond::node

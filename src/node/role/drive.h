@@ -1,0 +1,57 @@
+// One run of one drive, from the node's main thread: a member of the cluster with a boot id of its
+// own. Its log and its pool start and stop together.
+#pragma once
+
+#include "node/role/data_thread.h"
+#include "node/role/node.h"
+#include "node/shard/shards.h"
+
+namespace millpond::node {
+
+// What the drives of a process share.
+struct Surroundings {
+  Env& env;
+  const Options& options;
+  cluster::Uplink& uplink;
+  const shard::Shards& shards;
+  const std::vector<std::string>& shard_addresses;
+};
+
+struct OpenLog;
+struct OpenPool;
+
+class Drive {
+ public:
+  // `number` is unlike that of any other drive of the process.
+  Drive(const Surroundings& surroundings, DriveOptions options, uint32_t number);
+
+  // Until cancelled, or until the log or the pool throws.
+  Task<> run(DataThread& log_thread, DataThread& pool_thread);
+
+  // It has both addresses once the drive is open.
+  const pb::Node& record() const { return record_; }
+  bool is_registered() const { return registered_; }
+
+  // These throw kUnavailable until that part is open.
+  Task<pb::LogReport> log_report() const;
+  Task<pb::PoolReport> pool_report() const;
+
+ private:
+  struct Plan;
+
+  static Task<> serve_log(const Plan& plan, NodeId id, Workplace place);
+  static Task<> serve_pool(const Plan& plan, Workplace place);
+  Task<> follow_pool(Plan plan, DataThread& log_thread);
+  Task<> announce();
+
+  const Surroundings& surroundings_;
+  Env& env_;
+  DriveOptions options_;
+  uint32_t number_;
+  pb::Node record_;
+  bool registered_ = false;
+  Remote<OpenLog> log_;
+  Remote<OpenPool> pool_;
+};
+
+}  // namespace millpond::node

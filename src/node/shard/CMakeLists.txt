@@ -1,0 +1,1 @@
+millpond_library(node_shard node_pool)

@@ -1,0 +1,42 @@
+#include "node/shard/shards.h"
+
+#include "protocol/cluster/figures.h"
+#include "protocol/pool/shard_of.h"
+
+namespace millpond::shard {
+
+Shards::Attachment::Attachment(const Shards& shards, const Source& source)
+    : shards_(shards.shards_), boot_(source.boot) {
+  for (const Remote<Shard>& each : shards_) {
+    each.tell([source](Shard& shard) { shard.attach(source); });
+  }
+}
+
+Shards::Attachment::~Attachment() {
+  for (const Remote<Shard>& each : shards_) {
+    each.tell([boot = boot_](Shard& shard) { shard.detach(boot); });
+  }
+}
+
+Task<> Shards::serve(size_t index, rpc::Network& network,
+                     std::unique_ptr<Listener> listener) const {
+  Env& env = network.env();
+  Shard shard(env, cache_bytes_ / size(), listener->address());
+  rpc::Router router;
+  shard.route(router);
+  router.on(cluster::kFigures,
+            [&env](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env, {}); });
+  const Remote<Shard>::Home home(shards_[index], env, shard);
+  const rpc::Server server(network, std::move(listener), router);
+  Condition never;
+  co_await never.wait();
+}
+
+poolstore::ShardReader Shards::reader(Env& env) const {
+  return [&env, shards = shards_](NodeId node, pool::Address address, uint32_t count) {
+    return shards[pool::shard_of(address, shards.size())].call(
+        env, [node, address, count](Shard& shard) { return shard.read(node, address, count); });
+  };
+}
+
+}  // namespace millpond::shard

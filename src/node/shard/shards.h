@@ -1,0 +1,42 @@
+// The shards of a node process, as its other threads reach them. Copies share them.
+#pragma once
+
+#include <vector>
+
+#include "node/shard/shard.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::shard {
+
+class Shards {
+ public:
+  // Has every shard serve a drive for as long as it lives.
+  class Attachment {
+   public:
+    Attachment(const Shards& shards, const Source& source);
+    Attachment(const Attachment&) = delete;
+    ~Attachment();
+
+   private:
+    std::vector<Remote<Shard>> shards_;
+    BootId boot_;
+  };
+
+  // They divide `cache_bytes` between them.
+  Shards(size_t count, uint64_t cache_bytes) : shards_(count), cache_bytes_(cache_bytes) {}
+
+  size_t size() const { return shards_.size(); }
+  const Remote<Shard>& operator[](size_t index) const { return shards_[index]; }
+
+  // Runs one of them on the network's thread, until cancelled. Attach drives once all are running.
+  Task<> serve(size_t index, rpc::Network& network, std::unique_ptr<Listener> listener) const;
+
+  // For a pool on the thread of `env`.
+  poolstore::ShardReader reader(Env& env) const;
+
+ private:
+  std::vector<Remote<Shard>> shards_;
+  uint64_t cache_bytes_;
+};
+
+}  // namespace millpond::shard

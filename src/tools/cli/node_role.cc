@@ -1,0 +1,79 @@
+#include "tools/cli/node_role.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/wording.h"
+#include "runtime/os/os.h"
+#include "tools/cli/role_startup.h"
+
+namespace millpond::cli {
+namespace {
+
+void warn_if_ignored(const std::string& path, const char* key, uint64_t wanted) {
+  std::error_code not_a_file;
+  const uint64_t size = std::filesystem::file_size(path, not_a_file);
+  if (not_a_file || size >= round_down(wanted, kMiB)) return;
+  spdlog::warn("{} stays at {}, since {} counts only for a new file. For more room, add a drive",
+               path, human_size(size), key);
+}
+
+// What fails here fails again when the drive is opened, and then stops only that drive.
+void prepare(const std::vector<node::DriveOptions>& drives) {
+  for (const node::DriveOptions& drive : drives) {
+    try {
+      for (const std::string& path : {drive.log_path, drive.pool_path}) {
+        config::require_no_missing_device(path);
+        make_parent(path);
+      }
+    } catch (const Error& error) {
+      if (drives.size() == 1) throw;
+      spdlog::warn("{}", error.what());
+    }
+    warn_if_ignored(drive.pool_path, "pool_size", drive.pool_bytes);
+  }
+}
+
+Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
+                        Remote<node::Controls> controls) {
+  while (true) {
+    co_await os::reload_signal(env);
+    try {
+      // A file system that hangs must not hold up the heartbeat.
+      auto drives = co_await compute(env, [file, name] {
+        const config::Config config = config::load(file);
+        const node::Options& node = config::find_own(config, config.nodes, "node", name);
+        prepare(node.drives);
+        return node.drives;
+      });
+      spdlog::info("taking the drives from {} again", file.string());
+      co_await controls.call_once_served(
+          env, [drives = std::move(drives)](node::Controls& node) { node.set_drives(drives); });
+    } catch (const Error& error) {
+      spdlog::error("the drives stay as they are: {}", error.what());
+    }
+  }
+}
+
+}  // namespace
+
+Task<> serve_node(rpc::Network& network, std::filesystem::path config_file, node::Options options,
+                  Remote<node::Controls> controls) {
+  prepare(options.drives);
+  TaskGroup reloads(network.env());
+  reloads.spawn(reload_when_told(network.env(), std::move(config_file), options.name, controls));
+  co_await node::serve(network, std::move(options), controls);
+}
+
+Task<std::vector<monitor::Member>> drives_of(Remote<node::Controls> controls, Env& env) {
+  std::vector<monitor::Member> members;
+  for (const pb::Node& drive :
+       co_await controls.call(env, [](node::Controls& node) { return node.records(); })) {
+    std::vector addresses{drive.log_address(), drive.pool_address()};
+    // What the shards count goes to the first drive.
+    if (members.empty()) std::ranges::copy(drive.shard_addresses(), std::back_inserter(addresses));
+    members.push_back({drive.name(), std::move(addresses)});
+  }
+  co_return members;
+}
+
+}  // namespace millpond::cli

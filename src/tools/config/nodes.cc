@@ -1,0 +1,107 @@
+#include "tools/config/nodes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "node/role/division.h"
+#include "protocol/meta/catalog.h"
+#include "runtime/base/address.h"
+
+namespace millpond::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kMostUsualShards = 16;
+
+// A directory stands for a file in it.
+std::string store_path(const Section& section, std::string_view key, std::string_view file) {
+  const fs::path path = section.path(key);
+  std::error_code unreadable;
+  return !path.has_filename() || fs::is_directory(path, unreadable) ? path / file : path;
+}
+
+// What `section` leaves out comes from the node's table.
+void read_sizes(const Section& node, const Section& section, node::DriveOptions& drive) {
+  const auto size = [&](std::string_view key, uint64_t fallback) {
+    return section.size(key, node.size(key, fallback, kMiB), kMiB);
+  };
+  drive.pool_bytes = size("pool_size", drive.pool_bytes);
+  const bool is_divided = drive.log_path == drive.pool_path;
+  drive.log_bytes =
+      size("log_size", is_divided ? 0 : std::max(kGiB, node::usual_log_bytes(drive.pool_bytes)));
+}
+
+node::DriveOptions first_drive(const Section& section) {
+  node::DriveOptions drive{.name = section.name(),
+                           .log_path = store_path(section, "log", "log"),
+                           .pool_path = store_path(section, "pool", "pool")};
+  if (drive.log_path == drive.pool_path) {
+    section.refuse("pool",
+                   "the log is there too. They can share a directory (end it with '/' if it does "
+                   "not exist yet). To divide one device, name it in a [node.NAME.drive.1] table");
+  }
+  read_sizes(section, section, drive);
+  return drive;
+}
+
+node::DriveOptions named_drive(const Section& node, const Section& section) {
+  section.allow({"path", "log", "log_size", "pool_size"});
+  node::DriveOptions drive{
+      .name = fmt::format("{}.{}", node.name(), section.name()),
+      .log_path = store_path(section, section.has("log") ? "log" : "path", "log"),
+      .pool_path = store_path(section, "path", "pool")};
+  try {
+    meta::check_name(drive.name);
+  } catch (const Error& error) {
+    section.refuse("", error.what());
+  }
+  read_sizes(node, section, drive);
+  return drive;
+}
+
+// Many nodes may share the loopback address, and no firewall stands there.
+std::string usual_address(const std::string& pool_address) {
+  const std::string host = host_of(pool_address);
+  const bool is_loopback = host.starts_with("127.") || host == "::1" || host == "localhost";
+  return fmt::format("{}:{}", bracketed(host), is_loopback ? 0 : node::kUsualFirstPort);
+}
+
+}  // namespace
+
+void read_drives(const Section& section, node::Options& node, const std::string& log_address,
+                 const std::string& pool_address) {
+  std::map<fs::path, std::string> users;
+  const auto add = [&](const Section& from, node::DriveOptions drive) {
+    for (const std::string& path : {drive.log_path, drive.pool_path}) {
+      std::error_code unreadable;
+      const fs::path real = fs::weakly_canonical(path, unreadable);
+      const auto user = users.emplace(unreadable ? fs::path(path) : real, drive.name).first;
+      if (user->second != drive.name) {
+        from.refuse("", fmt::format("{} is also a part of drive {}", path, user->second));
+      }
+    }
+    node.drives.push_back(std::move(drive));
+  };
+  if (!pool_address.empty()) {
+    add(section, first_drive(section));
+    node.drives.back().log_address = log_address;
+    node.drives.back().pool_address = pool_address;
+  }
+  for (const Section& drive : section.named_tables("drive"))
+    add(drive, named_drive(section, drive));
+  const bool has_default = !pool_address.empty() && !section.has("address");
+  node.address = has_default ? usual_address(pool_address) : section.address("address");
+}
+
+void share_cores(std::vector<node::Options>& nodes, uint32_t cores) {
+  std::map<std::string, uint32_t> sharers;
+  for (const node::Options& node : nodes) ++sharers[host_of(node.address)];
+  for (node::Options& node : nodes) {
+    const uint32_t share = cores / sharers[host_of(node.address)];
+    if (node.shards == 0) node.shards = std::clamp(share / 2, 1U, kMostUsualShards);
+    node.thread_pairs = std::max(share / 3, 1U);
+  }
+}
+
+}  // namespace millpond::config
