@@ -1,6 +1,7 @@
 #include "host/disk/stack.h"
 
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::disk {
 
@@ -12,6 +13,12 @@ Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   const Tenure::Lock lock = co_await tenure_.lock();
   if (!stale || view_->loads == stale->loads) co_await load(lock);
+}
+
+Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
+  if (!view_->below.predates(layers)) co_return;
+  const Tenure::Lock lock = co_await tenure_.lock();
+  if (view_->below.predates(layers)) co_await load(lock);
 }
 
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
@@ -60,14 +67,14 @@ void Stack::start_filling() {
 
 Task<map::Chain> load_chain(Context& context, LayerId layer,
                             std::function<Task<meta::Reader>()> begin_reading) {
-  for (Duration pause = 5ms;; pause = std::min<Duration>(2 * pause, 200ms)) {
+  for (Backoff backoff(5ms, 200ms);;) {
     meta::Reader reader = co_await begin_reading();
     Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
     if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
       co_return unwrap(std::move(chain));
     }
     probe("disk.waited_for_parent");
-    co_await context.env.sleep(pause);
+    co_await backoff.wait(context.env);
   }
 }
 

@@ -39,20 +39,24 @@ void Liveness::tick() {
 
 void Liveness::hear(pb::Heartbeat heartbeat) {
   const Time now = clock_.now();
-  if (heartbeat.has_log()) {
-    const BootId boot = heartbeat.log().boot();
-    for (const pb::Renewal& renewal : heartbeat.log().renewals()) {
+  if (heartbeat.has_log()) *heartbeat.add_more_logs() = std::move(*heartbeat.mutable_log());
+  for (pb::LogReport& log : *heartbeat.mutable_more_logs()) {
+    const BootId boot = log.boot();
+    for (const pb::Renewal& renewal : log.renewals()) {
       Renewals& known =
           renewals_.try_emplace(renewal.session(), Renewals{.first = now}).first->second;
       known.last[boot] = now - renewal.age_ms() * Duration(1ms);
     }
-    note(logs_, boot, std::move(*heartbeat.mutable_log()), now);
+    note(logs_, boot, std::move(log), now);
   }
-  if (heartbeat.has_pool()) {
-    const BootId boot = heartbeat.pool().boot();
-    last_pool_reports_[heartbeat.pool().node()] = heartbeat.pool();
-    note(pools_, boot, std::move(*heartbeat.mutable_pool()), now);
+  if (heartbeat.has_pool()) *heartbeat.add_more_pools() = std::move(*heartbeat.mutable_pool());
+  for (pb::PoolReport& pool : *heartbeat.mutable_more_pools()) {
+    const BootId boot = pool.boot();
+    last_pool_reports_[pool.node()] = pool;
+    note(pools_, boot, std::move(pool), now);
   }
+  for (const pb::StoppedDrive& drive : heartbeat.stopped_drives())
+    note(stopped_, drive.name(), drive, now);
   if (heartbeat.has_host()) note(hosts_, heartbeat.host().session(), heartbeat.host(), now);
 }
 
@@ -61,6 +65,7 @@ void Liveness::forget_others(const std::set<BootId>& boots, const std::set<Sessi
   const auto old_boot = [&](const auto& each) {
     return each.second.last < horizon && !boots.contains(each.first);
   };
+  std::erase_if(stopped_, [&](const auto& each) { return each.second.last < horizon; });
   std::erase_if(logs_, old_boot);
   std::erase_if(pools_, old_boot);
   std::erase_if(last_pool_reports_,
@@ -82,6 +87,14 @@ const Heard<pb::PoolReport>* Liveness::pool(const BootId& boot) const {
 
 const Heard<pb::HostReport>* Liveness::host(SessionId session) const {
   return find_in(hosts_, session);
+}
+
+std::map<std::string, pb::StoppedDrive> Liveness::stopped_drives() const {
+  std::map<std::string, pb::StoppedDrive> drives;
+  for (const auto& [name, heard] : stopped_) {
+    if (fresh(&heard)) drives[name] = heard.report;
+  }
+  return drives;
 }
 
 bool Liveness::node_up(const BootId& boot) const {

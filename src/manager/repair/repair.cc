@@ -4,8 +4,10 @@
 
 #include "manager/repair/plan.h"
 #include "manager/repair/settle.h"
+#include "protocol/cluster/ailment.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::repair {
@@ -58,10 +60,11 @@ class Maintainer {
     std::map<NodeId, Time> down_since;
     std::set<NodeId> overdue;
     for (const pb::NodeView& node : view().nodes()) {
-      if (node.up() && node.pool_capacity_bytes() > 0) continue;
+      if (cluster::is_readable(node) && node.pool_capacity_bytes() > 0) continue;
       const NodeId id = node.node().id();
       down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
-      if (env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
+      const bool excused = env_.unix_seconds() < node.node().away_until();
+      if (!excused && env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
     }
     down_since_ = std::move(down_since);
     return overdue;
@@ -112,14 +115,14 @@ class Maintainer {
 
   Task<> keep_settling(GroupId id) {
     std::string reported;
-    for (Duration pause = 250ms;; pause = std::min(2 * pause, kMaxRetryPause)) {
+    for (Backoff backoff(250ms, kMaxRetryPause);;) {
       const Result<> result = co_await attempt(settle(peers_, meta_, id));
       if (!result && result.error().code() == Code::kNoSpace) co_await attempt(give_up(id));
-      if (!result && pause > 1s && reported != result.error().what()) {
+      if (!result && backoff.pause() > 1s && reported != result.error().what()) {
         reported = result.error().what();
         spdlog::warn("group {} cannot get its copies yet: {}", id, reported);
       }
-      co_await env_.sleep(pause);
+      co_await backoff.wait(env_);
       if (result) co_return;
     }
   }

@@ -9,8 +9,20 @@ namespace millpond::map {
 
 Task<Extents> Chain::lookup(BlockRange range) const { return Link::lookup(top_, range); }
 
+bool Chain::try_lookup(BlockRange range, Extents& found) const {
+  return !top_ || top_->try_lookup(range, found);
+}
+
 Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) const {
   return Link::compare(top_, other.top_, range);
+}
+
+bool Chain::predates(const std::map<LayerId, Revision>& layers) const {
+  for (const Link* link = top_.get(); link != nullptr; link = link->parent()) {
+    const auto found = layers.find(link->id());
+    if (found != layers.end() && link->revision() < found->second) return true;
+  }
+  return false;
 }
 
 Chains::Chains(PageCache& pages)

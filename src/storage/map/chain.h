@@ -1,6 +1,7 @@
 // Chains of frozen layers, and the views that make a read cost the same at any depth.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "protocol/meta/client.h"
@@ -14,6 +15,8 @@ class Chain {
  public:
   // As LayerMap::lookup, over the whole chain. Gaps read as zeros. A call keeps its chain alive.
   Task<Extents> lookup(BlockRange range) const;
+  // The same at once, into `found`, which must be empty. False if a page or a view is not cached.
+  bool try_lookup(BlockRange range, Extents& found) const;
 
   struct Difference {
     uint64_t end = 0;  // of what was compared: a start of the range that is not empty
@@ -22,6 +25,9 @@ class Chain {
   // The blocks that either chain has written, zeroed or trimmed since they parted. It reads no map
   // that they share. They may be of different revisions, at each of which its top layer was named.
   Task<Difference> compare(const Chain& other, BlockRange range) const;
+
+  // Whether it has an earlier version of any of these layers.
+  bool predates(const std::map<LayerId, Revision>& layers) const;
 
  private:
   friend class Chains;
