@@ -10,6 +10,7 @@
 #include <string>
 
 #include "runtime/base/bytes.h"
+#include "runtime/io/peer.h"
 #include "runtime/io/task.h"
 
 namespace millpond {
@@ -49,6 +50,7 @@ class Stream {
   virtual bool lost_peer() const { return false; }
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;
+  virtual Peer peer() const = 0;
 };
 
 class Listener {
@@ -94,6 +96,8 @@ class Env : public Scheduler {
   virtual uint64_t random() = 0;
   // For showing to people. Never used to order events.
   virtual int64_t unix_seconds() const = 0;
+  // How long a process of this machine has run, at most. Nothing once it is surely gone.
+  virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
 
   // An address is "HOST:PORT", or the path of a unix socket if it starts with '/'. A unix socket is
   // private to its owner, and to `group` if one is named.

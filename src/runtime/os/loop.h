@@ -6,6 +6,7 @@
 #include "runtime/io/task_group.h"
 #include "runtime/os/driver.h"
 #include "runtime/os/os.h"
+#include "runtime/os/processes.h"
 #include "runtime/os/workers.h"
 
 namespace millpond::os {
@@ -30,6 +31,9 @@ class Loop final : public Env {
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
+  std::optional<Duration> age_of(const ProcessName& process) const override {
+    return os::age_of(process, now());
+  }
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;

@@ -59,6 +59,7 @@ class Socket::Handle final : public Stream {
     return error != 0 && error != ECONNRESET && error != EPIPE;
   }
   bool is_local() const override { return route_ != Route::kRemoteTcp; }
+  Peer peer() const override { return peer_of(fd()); }
   int fd() const { return socket_->fd(); }
 
  private:

@@ -30,7 +30,7 @@ class Identity {
 
  private:
   pid_t pid_ = 0;
-  std::string started_;  // in clock ticks since the boot
+  uint64_t started_ = 0;  // in clock ticks since the boot
   std::string boot_;
 };
 

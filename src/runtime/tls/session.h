@@ -32,6 +32,7 @@ class Session final : public Stream {
   void close() override;
   bool lost_peer() const override { return wire_->lost_peer(); }
   bool is_local() const override { return wire_->is_local(); }
+  Peer peer() const override { return wire_->peer(); }
 
   const Stream& wire() const { return *wire_; }
   // Leaves TLS. Both ends must do so at the same point, having read all that the other wrote.

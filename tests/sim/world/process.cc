@@ -33,6 +33,10 @@ uint64_t Loop::random() { return world_.random()(); }
 
 int64_t Loop::unix_seconds() const { return kUnixSecondsAtStart + world_.now() / 1s; }
 
+std::optional<Duration> Loop::age_of(const ProcessName& program) const {
+  return world_.wires().age_of(program);
+}
+
 Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
   return world_.wires().connect(process_, std::move(address));
 }

@@ -72,6 +72,8 @@ class Socket::Handle final : public Stream {
 
   void close() override { socket_->close(); }
   bool is_local() const override { return socket_->local_; }
+  Peer peer() const override { return socket_->caller; }
+  bool lost_peer() const override { return socket_->broken_; }
 
  private:
   std::shared_ptr<Socket> socket_;
@@ -108,6 +110,10 @@ void Socket::close() {
 
 void Socket::reset() {
   if (closed_) return;
+  // A unix socket does not break by itself, so its ends must not take each other to have hung up.
+  if (const auto peer = peer_.lock(); local_ && peer && !ended_ && !peer->closed_) {
+    broken_ = peer->broken_ = true;
+  }
   packets_.clear();
   close();
 }

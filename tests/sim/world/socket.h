@@ -28,6 +28,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // As close(), but what has not arrived yet is lost, in both directions.
   void reset();
 
+  Peer caller;  // at the end that accepted
+
  private:
   class Handle;
 
@@ -63,6 +65,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool local_;
   bool closed_ = false;
   bool ended_ = false;  // closed, or the peer is known to be
+  bool broken_ = false;
   bool flush_due_ = false;
   bool delivery_due_ = false;
   Queue backlog_;

@@ -54,7 +54,8 @@ std::unique_ptr<Listener> Wires::listen(Process& process, const std::string& add
   return std::make_unique<OpenListener>(port, bound);
 }
 
-Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address) {
+Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
+                                             ProcessName caller) {
   Port& port = ports_[address];
   for (int attempt = 0; attempt < kConnectAttempts; ++attempt) {
     co_await world_.sleep(delay(from, port.process != nullptr ? *port.process : from));
@@ -72,11 +73,23 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address)
       std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
     }
     sockets_.insert(sockets_.end(), {near, far});
+    far->caller = {.process = caller, .program = "guest"};
     port.waiting.push_back(far->stream());
     port.changed.notify_all();
     co_return near->stream();
   }
   throw Error(Code::kUnavailable, "connecting to {} timed out", address);
+}
+
+std::optional<Duration> Wires::age_of(const ProcessName& program) const {
+  const auto found = programs_.find(program.pid);
+  if (found == programs_.end()) return std::nullopt;
+  return world_.now() - found->second;
+}
+
+Program::Program(Wires& wires)
+    : wires_(wires), name_{.boot = kOldProgram.boot, .pid = ++wires.last_pid_} {
+  wires_.programs_[name_.pid] = wires_.world_.now();
 }
 
 void Wires::heal_one_way(const Process& from, const Process& to) {

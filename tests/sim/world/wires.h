@@ -22,11 +22,15 @@ class Process;
 class Socket;
 class World;
 
+// What connects, unless a Program is named. It was started before everything else, and never exits.
+inline const ProcessName kOldProgram{.boot = "simulated", .pid = 1};
+
 class Wires {
  public:
   explicit Wires(World& world) : world_(world) {}
 
-  Task<std::unique_ptr<Stream>> connect(Process& from, std::string address);
+  Task<std::unique_ptr<Stream>> connect(Process& from, std::string address,
+                                        ProcessName caller = kOldProgram);
   std::unique_ptr<Listener> listen(Process& process, const std::string& address);
 
   // Cuts nest: traffic flows again once each has been healed.
@@ -46,6 +50,8 @@ class Wires {
   void reset_connections(const Process& process, double rate = 1);
   void close_all(const Process& process);
 
+  std::optional<Duration> age_of(const ProcessName& program) const;
+
   uint64_t bytes_sent() const { return bytes_sent_; }
 
   Latency latency{20us, 150us};
@@ -53,6 +59,7 @@ class Wires {
   double split_rate = 0.1;     // how often what was sent together arrives in two pieces
 
  private:
+  friend class Program;
   friend class Socket;
   class OpenListener;
 
@@ -75,8 +82,24 @@ class Wires {
   std::multiset<const Process*> isolated_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::map<std::string, Port> ports_;
+  std::map<uint32_t, Duration> programs_{{kOldProgram.pid, -24h}};  // when each was started
+  uint32_t last_pid_ = kOldProgram.pid;
   int last_port_ = 40000;
   uint64_t bytes_sent_ = 0;
+};
+
+// A process on every server's machine, as a client of unix sockets. It runs while this exists.
+class Program {
+ public:
+  explicit Program(Wires& wires);
+  Program(const Program&) = delete;
+  ~Program() { wires_.programs_.erase(name_.pid); }
+
+  const ProcessName& name() const { return name_; }
+
+ private:
+  Wires& wires_;
+  ProcessName name_;
 };
 
 }  // namespace millpond::sim

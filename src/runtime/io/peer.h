@@ -1,0 +1,22 @@
+// Who is at the other end of a connection, as far as the kernel can tell.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace millpond {
+
+// A name for one process that, unlike its pid, is never given to another.
+struct ProcessName {
+  std::string boot;      // of its machine
+  uint32_t pid = 0;      // zero if it is not known
+  uint64_t started = 0;  // in clock ticks since the boot; zero if that is hidden
+};
+
+struct Peer {
+  std::string address;  // of a TCP peer, with no port
+  ProcessName process;  // of a unix socket's
+  std::string program;
+};
+
+}  // namespace millpond

@@ -1,0 +1,77 @@
+#include "runtime/os/processes.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+#include "runtime/os/endpoint.h"
+
+namespace millpond::os {
+
+std::optional<ProcessStat> stat_of(pid_t pid) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), text, '\0');
+  const size_t name_start = text.find('(') + 1;
+  const size_t name_end = text.rfind(") ");
+  if (name_end == std::string::npos) return {};
+  std::istringstream rest(text.substr(name_end + 2));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(rest), {});
+  const auto field = [&](size_t number) { return fields.at(number - 3); };
+  constexpr uint64_t kExitingOrSignaled = 0x4 | 0x400;  // the kernel's PF_ flags
+  const bool kill_pending = (std::stoull(field(31)) & (1U << (SIGKILL - 1))) != 0;
+  return ProcessStat{.program = text.substr(name_start, name_end - name_start),
+                     .parent = std::stoi(field(4)),
+                     .zombie = field(3) == "Z" || field(3) == "X",
+                     .ending = kill_pending || (std::stoull(field(9)) & kExitingOrSignaled) != 0,
+                     .threads = std::stoi(field(20)),
+                     .started = std::stoull(field(22))};
+}
+
+const std::string& this_boot() {
+  static const std::string boot = [] {
+    std::string id = "unknown";
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id;
+  }();
+  return boot;
+}
+
+Peer peer_of(int socket) {
+  if (const Endpoint far = Endpoint::far_end(socket); far.is_tcp()) return {.address = far.host()};
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  // The pid is zero for a process outside this one's namespace.
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  if (credentials.pid <= 0) return {};
+  const ProcessStat stat = stat_of(credentials.pid).value_or(ProcessStat());
+  return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
+          .program = stat.program};
+}
+
+std::optional<Duration> age_of(const ProcessName& process, Time now) {
+  const auto pid = static_cast<pid_t>(process.pid);
+  if (process.boot != this_boot() || (kill(pid, 0) != 0 && errno == ESRCH)) return {};
+  // What cannot be read, as when descriptors have run out, is taken to be there still.
+  const std::optional<ProcessStat> stat = stat_of(pid);
+  if (!stat) return Duration::max();
+  if (stat->zombie && stat->threads <= 1) return {};
+  if (process.started == 0) return Duration::max();
+  if (stat->started != process.started) return {};
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  return now.time_since_epoch() - tick * static_cast<int64_t>(process.started);
+}
+
+std::vector<ProcessName> lineage() {
+  std::vector<ProcessName> processes;
+  for (pid_t pid = getpid(); const std::optional<ProcessStat> stat = stat_of(pid);) {
+    processes.push_back({this_boot(), static_cast<uint32_t>(pid), stat->started});
+    pid = stat->parent;
+  }
+  return processes;
+}
+
+}  // namespace millpond::os
