@@ -79,16 +79,16 @@ def test_a_part_of_a_sector_is_padded(shared_cluster: Cluster, tmp_path: Path) -
 
 def test_other_files_are_followed_only_when_asked(shared_cluster: Cluster, tmp_path: Path) -> None:
     cluster, data = shared_cluster, os.urandom(MIB)
-    (tmp_path / "base").write_bytes(data)
+    (tmp_path / "base.img").write_bytes(data)
     (tmp_path / "images").mkdir()
 
     def overlay(path: Path) -> Path:
-        run("qemu-img", "create", "-f", "qcow2", "-b", tmp_path / "base", "-F", "raw", path)
+        run("qemu-img", "create", "-f", "qcow2", "-b", tmp_path / "base.img", "-F", "raw", path)
         return path
 
     guests_own = overlay(tmp_path / "guest.img")
     assert "--format raw" in cluster.refused("disk", "import", "as-raw", guests_own)
-    cluster.cli("disk", "import", "as-raw", guests_own.rename(tmp_path / "guest.raw"))
+    cluster.cli("disk", "import", "as-raw", guests_own, "--format", "raw")
     assert cluster.read("as-raw", 0, 512).startswith(b"QFI")
 
     cluster.cli("disk", "import", "beside", overlay(tmp_path / "beside.qcow2"))

@@ -24,13 +24,6 @@ struct BackupArguments {
   bool overwrite = false;
 };
 
-backup::OnProgress shown_on(Progress& progress, std::string activity) {
-  return [&progress, activity = std::move(activity)](double done) {
-    throw_if_interrupted();
-    progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
-  };
-}
-
 backup::Label label_of(Context& context, const BackupArguments& arguments) {
   const meta::Path path = meta::parse_path(arguments.name);
   if (path.snapshot.empty()) {

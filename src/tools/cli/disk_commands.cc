@@ -39,7 +39,7 @@ void add_transfers(CLI::App& family, Context& context) {
   auto& transfer = context.make<Transfer>();
   const auto add_format = [&](CLI::App& command, const std::string& help) {
     command.add_option("--format", transfer.format, help)
-        ->check(CLI::IsMember(image_formats()))
+        ->check(CLI::IsMember(image::formats()))
         ->type_name("FORMAT");
   };
 

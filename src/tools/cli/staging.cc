@@ -82,6 +82,13 @@ void defer_interrupts() {
   }
 }
 
+std::function<void(double)> shown_on(Progress& progress, std::string activity) {
+  return [&progress, activity = std::move(activity)](double done) {
+    throw_if_interrupted();
+    progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
+  };
+}
+
 std::string temporary_name(std::string_view purpose) {
   return fmt::format("{}-{:08x}", purpose, std::random_device()());
 }

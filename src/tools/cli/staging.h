@@ -6,12 +6,15 @@
 
 #include "protocol/meta/catalog.h"
 #include "tools/cli/context.h"
+#include "tools/cli/progress.h"
 
 namespace millpond::cli {
 
 // Lets the work unwind at its next throw_if_interrupted. A second signal ends the process.
 void defer_interrupts();
 void throw_if_interrupted();
+// Shows the share that is done, and throws if interrupted.
+std::function<void(double)> shown_on(Progress& progress, std::string activity);
 
 std::string temporary_name(std::string_view purpose);
 std::string local_socket(Context& context);

@@ -7,21 +7,22 @@
 #include "tools/cli/staging.h"
 #include "tools/cli/temporary.h"
 #include "tools/cli/vm_arguments.h"
+#include "tools/image/source.h"
 
 namespace millpond::cli {
 namespace {
 
 namespace fs = std::filesystem;
 
-void copy(std::string_view activity, const Image& from, const Image& to, Target target) {
+using image::Image;
+using image::Target;
+
+void copy(const std::string& activity, const Image& from, const Image& to, Target target) {
   Progress progress;
-  convert_image(from, to, target, [&](double done) {
-    throw_if_interrupted();
-    progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
-  });
+  image::convert(from, to, target, shown_on(progress, activity));
 }
 
-void write_image(std::string_view activity, const Image& from, const fs::path& file,
+void write_image(const std::string& activity, const Image& from, const fs::path& file,
                  const std::string& format, bool overwrite) {
   if (fs::is_block_file(file)) {
     return write_durably(file, [&] {
@@ -38,20 +39,25 @@ void write_image(std::string_view activity, const Image& from, const fs::path& f
 
 void import_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
-  const Image image = inspect_image(transfer.file, transfer.format, transfer.trust);
-  if (image.size == 0) throw Error(Code::kInvalid, "{} is empty", transfer.file);
   require_free_name(context, transfer.name);
   const Temporary staged("importing");
   const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+  const image::Source source = [&] {
+    Progress progress;
+    return image::Source(transfer.file, transfer.format, transfer.trust,
+                         shown_on(progress, "Unpacking " + transfer.file));
+  }();
   const auto create = [&] {
     pb::CreateDiskRequest request;
     request.set_name(staged.name);
-    request.set_size(image.size);
+    request.set_size(source.size());
     context.call(admin::kCreateDisk, staged.creating(request));
   };
   with_temporary(context, staged, create, [&] {
-    copy("Importing " + transfer.name, image, {.location = uri, .format = "raw"},
-         Target::kZeroedDisk);
+    {
+      Progress progress;
+      source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
+    }
     pb::DetachRequest detach;
     detach.add_names(staged.name);
     call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
@@ -62,14 +68,14 @@ void import_disk(Context& context, const Transfer& transfer) {
     context.call(admin::kRename, rename);
   });
   fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
-             human_size(image.size), image.format, whole.elapsed_seconds());
+             human_size(source.size()), source.describe(), whole.elapsed_seconds());
 }
 
 void export_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
   const meta::Path path = meta::parse_path(transfer.name);
   const fs::path file = fs::weakly_canonical(fs::absolute(transfer.file));
-  const std::string format = declared_format(transfer.file, transfer.format).value_or("raw");
+  const std::string format = image::export_format(transfer.file, transfer.format);
   require_writable(file, transfer.overwrite);
   const std::string socket = local_socket(context);
   const auto write_from = [&](const std::string& snapshot) {

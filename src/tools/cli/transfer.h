@@ -5,7 +5,7 @@
 #include <string>
 
 #include "tools/cli/context.h"
-#include "tools/cli/image.h"
+#include "tools/image/convert.h"
 
 namespace millpond::cli {
 

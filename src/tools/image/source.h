@@ -1,0 +1,40 @@
+// A file that is to be imported: unpacked, found to be whole, and held open.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tools/image/convert.h"
+
+namespace millpond::image {
+
+class File;
+
+class Source {
+ public:
+  // An empty `format` is taken from the file's ending and contents. With `trust`, the image may
+  // name any other file. Throws kInvalid or kNotFound unless the image can be read whole.
+  Source(const std::filesystem::path& path, const std::string& format, bool trust,
+         const OnProgress& on_unpacking);
+
+  // Of the disk, in whole sectors.
+  uint64_t size() const { return size_; }
+  // "qcow2", or "qcow2, from disk.qcow2 in vm.tar".
+  std::string describe() const;
+  // `uri` is that of a new disk.
+  void copy_to(const std::string& uri, const OnProgress& on_progress) const;
+
+ private:
+  // Puts the files' names in place of their handles, in what qemu-img has said.
+  Error explained(const Error& error) const;
+
+  std::vector<std::shared_ptr<File>> files_;
+  std::string given_name_;
+  std::string format_;
+  std::string graph_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace millpond::image

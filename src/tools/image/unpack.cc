@@ -1,0 +1,169 @@
+#include "tools/image/unpack.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <archive.h>
+#include <archive_entry.h>
+#include <unistd.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <clocale>
+
+#include "runtime/base/units.h"
+
+namespace millpond::image {
+namespace {
+
+// A VMDK of 2 TB has a thousand extents.
+constexpr size_t kMostMembers = 2'000;
+
+Error unreadable(const File& file, const Kind& kind, const char* why) {
+  return {Code::kInvalid, "{} is cut short or damaged ({}: {})", file.name(), kind.name,
+          why != nullptr && *why != '\0' ? printable(why) : "it cannot be unpacked"};
+}
+
+// Programs that compress in parallel write many streams, and a file may be cut in the mark of one.
+void require_only_zeros_from(const File& file, const Kind& kind, uint64_t offset) {
+  for (; offset < file.size(); offset += kMiB) {
+    if (file.peek(offset, kMiB).find_first_not_of('\0') != std::string::npos) {
+      throw unreadable(file, kind, "something else follows the compressed data");
+    }
+  }
+}
+
+// libarchive does not check gzip's checksums.
+void gunzip(const File& file, const Kind& kind, File& out, const OnProgress& on_progress) {
+  z_stream stream{};
+  CHECK(inflateInit2(&stream, MAX_WBITS + 16) == Z_OK);
+  const absl::Cleanup end = [&] { inflateEnd(&stream); };
+  std::string packed;
+  std::string plain(kMiB, '\0');
+  for (uint64_t fetched = 0;;) {
+    if (stream.avail_in == 0) {
+      packed = file.peek(fetched, kMiB);
+      fetched += packed.size();
+      stream.next_in = reinterpret_cast<Bytef*>(packed.data());
+      stream.avail_in = packed.size();
+    }
+    stream.next_out = reinterpret_cast<Bytef*>(plain.data());
+    stream.avail_out = plain.size();
+    const int result = inflate(&stream, Z_NO_FLUSH);
+    if (result != Z_OK && result != Z_STREAM_END) {
+      throw unreadable(file, kind, result == Z_BUF_ERROR ? "it ends too soon" : stream.msg);
+    }
+    out.append({plain.data(), plain.size() - stream.avail_out});
+    const uint64_t used = fetched - stream.avail_in;
+    on_progress(static_cast<double>(used) / static_cast<double>(file.size()));
+    if (result == Z_OK) continue;
+    if (file.peek(used, 1) != "\x1f") return require_only_zeros_from(file, kind, used);
+    inflateReset(&stream);
+  }
+}
+
+class Unpacker {
+ public:
+  Unpacker(const File& file, const Kind& kind, const OnProgress& on_progress)
+      : file_(file), kind_(kind), on_progress_(on_progress) {
+    archive* reader = reader_.get();
+    if (kind.name == "xz") archive_read_support_filter_xz(reader);
+    if (kind.name == "zstd") archive_read_support_filter_zstd(reader);
+    if (kind.name == "bzip2") archive_read_support_filter_bzip2(reader);
+    if (kind.name == "lz4") archive_read_support_filter_lz4(reader);
+    if (kind.name == "tar") archive_read_support_format_tar(reader);
+    if (kind.name == "zip") archive_read_support_format_zip_seekable(reader);
+    if (kind.name == "7z") archive_read_support_format_7zip(reader);
+    if (kind.family == Kind::Family::kCompressed) archive_read_support_format_raw(reader);
+    os::must(lseek(file.fd(), 0, SEEK_SET), "read", file.name());
+    if (archive_read_open_fd(reader, file.fd(), kMiB) != ARCHIVE_OK) throw failure();
+    if (kind.family == Kind::Family::kCompressed && archive_filter_count(reader) != 2) {
+      throw unreadable(file, kind, "its header is wrong");
+    }
+  }
+
+  // Null after the last. A warning is about a name or an attribute.
+  archive_entry* next() {
+    archive_entry* entry = nullptr;
+    const int result = archive_read_next_header(reader_.get(), &entry);
+    if (result == ARCHIVE_EOF) return nullptr;
+    if (result != ARCHIVE_OK && result != ARCHIVE_WARN) throw failure();
+    return entry;
+  }
+
+  // Here a warning is about a checksum.
+  void copy_to(File& out) {
+    for (int result = ARCHIVE_OK; result != ARCHIVE_EOF;) {
+      const void* data = nullptr;
+      size_t size = 0;
+      la_int64_t offset = 0;
+      result = archive_read_data_block(reader_.get(), &data, &size, &offset);
+      if (result != ARCHIVE_OK && result != ARCHIVE_EOF) throw failure();
+      if (size == 0) continue;
+      if (std::cmp_less(offset, out.size())) throw unreadable(file_, kind_, "its parts overlap");
+      out.extend_to(offset);
+      out.append({static_cast<const char*>(data), size});
+      on_progress_(static_cast<double>(used()) / static_cast<double>(file_.size()));
+    }
+  }
+
+  uint64_t used() const { return archive_filter_bytes(reader_.get(), -1); }
+
+ private:
+  Error failure() const { return unreadable(file_, kind_, archive_error_string(reader_.get())); }
+
+  const File& file_;
+  Kind kind_;
+  const OnProgress& on_progress_;
+  std::unique_ptr<archive, int (*)(archive*)> reader_{archive_read_new(), archive_read_free};
+};
+
+// "disk.img" for "disk.img.xz".
+std::filesystem::path unpacked_path(std::filesystem::path path) {
+  const std::optional<Kind> named = kind_named_by(path);
+  return named && named->family == Kind::Family::kCompressed ? path.replace_extension() : path;
+}
+
+}  // namespace
+
+FilePtr decompress(const File& file, const Kind& kind, const OnProgress& on_progress) {
+  FilePtr out = File::scratch(unpacked_path(file.path()), "the file in " + file.name());
+  if (kind.name == "gzip") {
+    gunzip(file, kind, *out, on_progress);
+  } else {
+    Unpacker unpacker(file, kind, on_progress);
+    if (unpacker.next() != nullptr) unpacker.copy_to(*out);
+    require_only_zeros_from(file, kind, unpacker.used());
+  }
+  return out;
+}
+
+std::vector<FilePtr> extract(const File& file, const Kind& kind, const OnProgress& on_progress) {
+  // libarchive converts names to the thread's encoding, which would be ASCII.
+  const std::unique_ptr<std::remove_pointer_t<locale_t>, void (*)(locale_t)> utf8(
+      newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr), freelocale);
+  const absl::Cleanup restore = [before = uselocale(utf8.get())] { uselocale(before); };
+
+  Unpacker unpacker(file, kind, on_progress);
+  std::vector<FilePtr> members;
+  while (archive_entry* entry = unpacker.next()) {
+    if (archive_entry_filetype(entry) != AE_IFREG) continue;
+    const char* name = archive_entry_pathname(entry);
+    const auto path = std::filesystem::path(name != nullptr ? name : "?").lexically_normal();
+    if (path.filename().string().starts_with("._")) continue;  // macOS keeps attributes in these
+    if (archive_entry_is_encrypted(entry) != 0) {
+      throw Error(Code::kInvalid, "{} needs a password: unpack it first", file.name());
+    }
+    if (members.size() == kMostMembers) {
+      throw Error(Code::kInvalid, "{} holds over {} files, and so is no image of a disk",
+                  file.name(), kMostMembers);
+    }
+    // Of two with one name, the later counts.
+    std::erase_if(members, [&](const FilePtr& member) { return member->path() == path; });
+    members.push_back(
+        File::scratch(path, fmt::format("{} in {}", printable(path.string()), file.name())));
+    unpacker.copy_to(*members.back());
+    members.back()->extend_to(archive_entry_size(entry));
+  }
+  return members;
+}
+
+}  // namespace millpond::image

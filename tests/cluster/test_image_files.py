@@ -1,0 +1,412 @@
+"""An import or export gives the image, or a refusal that names the cause and leaves no disk."""
+
+import bz2
+import contextlib
+import gzip
+import io
+import itertools
+import lzma
+import os
+import random
+import shutil
+import struct
+import subprocess
+import tarfile
+import zipfile
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run
+
+# Data that compresses, data that does not, and a hole, with the last byte not a zero.
+NOISE = random.Random(1).randbytes(256 * KIB)
+DISK = NOISE + bytes(3 * MIB - 256 * KIB) + NOISE.hex().encode() + NOISE + b"end." * 64 * KIB
+NAMES = (f"disk-{number}" for number in itertools.count())
+
+
+class Bench:
+    """A folder of files, and a cluster to import them into."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster, self.folder = cluster, folder
+        self.disks: list[str] = []
+
+    def new_disk(self) -> str:
+        self.disks.append(next(NAMES))
+        return self.disks[-1]
+
+    def file(self, name: str, contents: bytes) -> Path:
+        (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (self.folder / name).write_bytes(contents)
+        return self.folder / name
+
+    def image(self, name: str, *options: str, disk: bytes = DISK) -> Path:
+        format = name.split(".")[-1].replace("vhd", "vpc").replace("vpcx", "vhdx")
+        extra = ["-o", "force_size=on"] if format == "vpc" else []
+        source, path = self.file("source", disk), self.folder / name
+        run("qemu-img", "convert", "-f", "raw", "-O", format, *extra, *options, source, path)
+        source.unlink()
+        return path
+
+    def overlay(self, name: str, parent: object, format: str) -> Path:
+        own = name.split(".")[-1]
+        words = ["create", "-u", "-f", own, "-b", parent, "-F", format, name, len(DISK)]
+        run("qemu-img", *words, cwd=self.folder)
+        return self.folder / name
+
+    def gives(self, path: Path, *options: str, disk: bytes = DISK) -> str:
+        name = self.new_disk()
+        said = self.cluster.cli("disk", "import", name, path, *options).stderr
+        assert_same(self.cluster.read(name), disk)
+        return said
+
+    def refuses(self, path: Path, cause: str, *options: str) -> None:
+        command = [MILLPOND, "disk", "import", next(NAMES), path, *options]
+        said = run(*command, status=1, env=self.cluster.env, errors="replace").stderr
+        assert cause in said
+
+
+@pytest.fixture
+def bench(shared_cluster: Cluster, tmp_path: Path) -> Iterator[Bench]:
+    """Requires that refusals leave no disk."""
+    made = Bench(shared_cluster, tmp_path)
+    yield made
+    names = [disk["name"] for disk in shared_cluster.json("disk", "ls")]
+    if names:
+        shared_cluster.cli("disk", "rm", *names)
+    assert sorted(names) == sorted(made.disks)
+
+
+def piped(*command: str) -> Callable[[bytes], bytes]:
+    return lambda data: subprocess.run(command, input=data, capture_output=True, check=True).stdout
+
+
+def tar_of(members: dict[str, bytes]) -> bytes:
+    out = io.BytesIO()
+    with tarfile.open(fileobj=out, mode="w") as archive:
+        for name, data in members.items():
+            entry = tarfile.TarInfo(name)
+            entry.size = len(data)
+            archive.addfile(entry, io.BytesIO(data))
+    return out.getvalue()
+
+
+def zip_of(members: dict[str, bytes]) -> bytes:
+    out = io.BytesIO()
+    with zipfile.ZipFile(out, "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, data in members.items():
+            archive.writestr(name, data)
+    return out.getvalue()
+
+
+def patch(path: Path, offset: int, data: bytes) -> Path:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
+    return path
+
+
+def patch_vhd(path: Path, offset: int, data: bytes) -> Path:
+    """Changes both copies of a dynamic VHD's footer."""
+    footer = bytearray(path.read_bytes()[:512])
+    footer[offset : offset + len(data)] = data
+    footer[64:68] = bytes(4)
+    footer[64:68] = struct.pack(">I", ~sum(footer) & 0xFFFFFFFF)
+    return patch(patch(path, 0, footer), path.stat().st_size - 512, footer)
+
+
+def descriptor(*extents: str) -> bytes:
+    lines = ["# Disk DescriptorFile", "version=1", 'createType="monolithicFlat"', *extents, ""]
+    return "\n".join(lines).encode(errors="surrogateescape")
+
+
+@pytest.mark.parametrize(
+    "name, options",
+    [
+        ("a.qcow2", ""),
+        ("a.qcow2", "-c"),
+        ("a.qcow2", "-c -o compression_type=zstd"),
+        ("a.qcow2", "-o compat=0.10,cluster_size=512"),
+        ("a.qcow2", "-o extended_l2=on"),
+        ("a.qcow2", "-o data_file=FOLDER/data.raw"),
+        ("a.vmdk", ""),
+        ("a.vmdk", "-o subformat=streamOptimized"),
+        ("a.vmdk", "-o subformat=monolithicFlat"),
+        ("a.vmdk", "-o subformat=twoGbMaxExtentSparse"),
+        ("a.vhd", ""),
+        ("a.vhd", "-o subformat=fixed"),
+        ("a.vhdx", "-o block_size=1M"),
+        ("a.vdi", ""),
+        ("a.vdi", "-o static=on"),
+    ],
+)
+def test_a_download_that_was_cut_short(bench: Bench, name: str, options: str) -> None:
+    image = bench.image(name, *options.replace("FOLDER", str(bench.folder)).split())
+    bench.gives(image)
+    part = max(bench.folder.iterdir(), key=lambda path: path.stat().st_size)
+    whole = part.read_bytes()
+    # A file may end in padding, a copy of its header or a table that no reader needs.
+    needed = len(whole.rstrip(b"\0")) if b"end." * 9 not in whole else whole.rindex(b"end.") + 4
+    for size in (needed - 2, needed - 512, needed - 70_000, needed // 2, 4096, 80):
+        os.truncate(part, size)
+        bench.refuses(image, "cut short")
+
+
+@pytest.mark.parametrize("compression", ["zlib", "zstd"])
+def test_a_qcow2_may_end_within_a_sector(bench: Bench, compression: str) -> None:
+    image = bench.folder / "a.qcow2"
+    run("qemu-img", "create", "-f", "qcow2", "-o", f"compression_type={compression}", image, "64K")
+    run("qemu-io", "-c", "write -c -P 7 0 64K", image)
+    assert image.stat().st_size % 512 != 0
+    bench.gives(image, disk=b"\7" * 64 * KIB)
+
+
+def test_a_vmdk_stream_with_its_tables_named_at_the_end(bench: Bench) -> None:
+    """That is how VMware writes the disks of an OVA."""
+    image = bench.image("a.vmdk", "-o", "subformat=streamOptimized")
+    whole = image.read_bytes()
+    footer = struct.pack("<QII", 1, 0, 3).ljust(512, b"\0") + whole[:512] + bytes(512)
+    bench.gives(patch(bench.file("a.vmdk", whole + footer), 56, b"\xff" * 8))
+    os.truncate(image, len(whole))
+    bench.refuses(image, "cut short")
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [
+        {446: struct.pack("<4xB3xII", 0x83, 2048, 6144), 510: b"\x55\xaa"},
+        {512: b"EFI PART", 544: struct.pack("<Q", 8191)},
+        {1028: struct.pack("<I", 4096), 1080: b"\x53\xef"},
+        {0: b"XFSB" + struct.pack(">IQ", 4096, 1024)},
+    ],
+    ids=["mbr", "gpt", "ext4", "xfs"],
+)
+def test_a_raw_image_that_was_cut_short(bench: Bench, marks: dict[int, bytes]) -> None:
+    image = bench.file("a.img", bytes(2048) + DISK[2048:])
+    for offset, mark in marks.items():
+        patch(image, offset, mark)
+    bench.gives(image, disk=image.read_bytes())
+    os.truncate(image, len(DISK) - 512)
+    bench.refuses(image, "cut short")
+    bench.gives(image, "--format", "raw", disk=image.read_bytes())
+
+
+PACKERS: dict[str, Callable[[bytes], bytes]] = {
+    "gz": gzip.compress,
+    "xz": lambda data: lzma.compress(data, preset=0),
+    "bz2": bz2.compress,
+    "zst": piped("zstd"),
+    "lz4": piped("lz4"),
+    "zip": lambda data: zip_of({"README": b"hello", "dïsk.img": data, "__MACOSX/._a.img": b"x"}),
+    "tar.gz": lambda data: gzip.compress(tar_of({"./vm/disk.img": data})),
+}
+
+
+@pytest.mark.parametrize("ending", PACKERS)
+def test_a_packed_image(bench: Bench, ending: str) -> None:
+    packed = PACKERS[ending](DISK)
+    bench.gives(bench.file(f"a.img.{ending}", packed))
+    bench.gives(bench.file(f"a.img.{ending}", packed), "--format", "raw")
+    bench.gives(bench.file("download", PACKERS[ending](bench.image("a.qcow2").read_bytes())))
+    bench.gives(bench.file("download", packed), "--format", "raw", disk=padded(packed))
+    bench.refuses(bench.file("a.raw", packed), "--format raw")
+
+    for size in (len(packed) - 1, len(packed) - 12, len(packed) // 2, 20):
+        bench.refuses(bench.file(f"a.img.{ending}", packed[:size]), "cut short")
+    flipped = packed[:5000] + bytes([packed[5000] ^ 1]) + packed[5001:]
+    bench.refuses(bench.file(f"a.img.{ending}", flipped), "damaged")
+    bench.refuses(bench.file(f"a.img.{ending}", bytes(8) + packed[8:]), "damaged")
+
+
+def padded(data: bytes) -> bytes:
+    return data + bytes(-len(data) % 512)
+
+
+@pytest.mark.parametrize("ending", ["gz", "xz", "bz2", "zst", "lz4"])
+def test_a_file_of_several_streams(bench: Bench, ending: str) -> None:
+    first, second = PACKERS[ending](DISK[:MIB]), PACKERS[ending](DISK[MIB:])
+    bench.gives(bench.file(f"a.{ending}", first + second))
+    bench.refuses(bench.file(f"a.{ending}", first + second[:3]), "cut short")
+
+
+def test_archives(bench: Bench) -> None:
+    stream = bench.image("a.vmdk", "-o", "subformat=streamOptimized").read_bytes()
+    ova = {"vm.ovf": b"<?xml version='1.0'?>", "vm.mf": b"SHA1", "disk1.vmdk": stream}
+    assert "disk1.vmdk in" in bench.gives(bench.file("vm.ova", tar_of(ova)))
+    bench.refuses(bench.file("vm.ova", tar_of(ova)[: len(stream)]), "cut short")
+    bench.refuses(bench.file("vm.ova", tar_of({**ova, "disk2.vmdk": stream})), "holds 2 disks")
+    bench.refuses(bench.file("notes.zip", zip_of({"notes.txt": b"hello"})), "holds no image")
+    bench.gives(bench.file("vm.ova", tar_of({"disk1.vmdk.gz": gzip.compress(stream)})))
+
+    flat = bench.image("b.vmdk", "-o", "subformat=monolithicFlat").read_bytes()
+    bench.gives(bench.file("vm.zip", zip_of({"vm/b.vmdk": flat, "vm/b-flat.vmdk": DISK})))
+    # The extent lies beside the archive, and is none of its business.
+    bench.refuses(bench.file("vm.zip", zip_of({"b.vmdk": flat})), "not in the archive")
+
+    with bench.file("disk.raw", NOISE).open("r+b") as file:
+        file.seek(MIB)
+        file.write(NOISE)
+        file.truncate(4 * MIB)
+    run("tar", "--sparse", "--format=oldgnu", "-czf", "cloud.tgz", "disk.raw", cwd=bench.folder)
+    bench.gives(bench.folder / "cloud.tgz", disk=(bench.folder / "disk.raw").read_bytes())
+
+
+def test_unpacking_leaves_nothing_behind(bench: Bench, monkeypatch: pytest.MonkeyPatch) -> None:
+    scratch = bench.folder / "scratch"
+    monkeypatch.setitem(bench.cluster.env, "TMPDIR", str(scratch))
+    archive = bench.file("a.tar", tar_of({"../escaped.img": DISK}))
+    bench.refuses(archive, f"cannot unpack in {scratch}")
+    scratch.mkdir()
+    bench.gives(archive)
+    assert sorted(bench.folder.rglob("*")) == [archive, scratch]
+
+
+def test_a_name_and_contents_that_disagree(bench: Bench) -> None:
+    qcow2 = bench.image("a.qcow2").read_bytes()
+    bench.refuses(bench.file("a.raw", qcow2), "looks like qcow2")
+    bench.gives(bench.folder / "a.raw", "--format", "qcow2")
+    bench.refuses(bench.file("a.vmdk", qcow2), "looks like qcow2")
+    bench.gives(bench.file("unpacked-by-a-browser.qcow2.gz", qcow2))
+    bench.refuses(bench.image("a.qed").rename(bench.folder / "a.img"), "QED")
+    bench.refuses(bench.file("a.img", b"\n<!DOCTYPE html><title>404</title>"), "web page")
+    bench.refuses(bench.file("a.img", b"Rar!\x1a\x07\x01\0" + NOISE), "RAR")
+
+    fixed = bench.image("a.vhd", "-o", "subformat=fixed").read_bytes()
+    bench.gives(bench.file("a.img", fixed))
+    bench.gives(bench.file("old.vhd", fixed[:-1]))
+    bench.refuses(bench.file("a.raw", fixed), "looks like vhd")
+    for start in (bench.image("b.vhd").read_bytes()[:2048], gzip.compress(b"x"), qcow2[:512]):
+        guests = start + DISK[len(start) :]
+        bench.gives(bench.file("a.vhd", guests + fixed[-512:]), disk=guests)
+    bench.refuses(bench.file("a.img", guests + fixed[-512:]), "ends like vhd")
+
+
+def test_a_vhd_keeps_the_end_that_its_geometry_leaves_out(bench: Bench) -> None:
+    image = patch_vhd(bench.image("a.vhd"), 28, b"vbox")
+    bench.gives(patch_vhd(image, 56, struct.pack(">HBB", 120, 4, 17)))
+
+
+def test_images_that_hold_only_a_part(bench: Bench) -> None:
+    bench.refuses(patch_vhd(bench.image("a.vhd"), 60, struct.pack(">I", 4)), "differencing")
+    bench.refuses(patch(bench.image("a.vdi"), 76, struct.pack("<I", 4)), "differencing")
+    bench.refuses(patch(bench.image("a.vhdx"), 3 * MIB + 64 * KIB + 4, b"\2"), "differencing")
+    split = bench.image("split.vmdk", "-o", "subformat=twoGbMaxExtentSparse")
+    bench.refuses(bench.folder / "split-s001.vmdk", "only one extent")
+    text = split.read_bytes()
+    bench.refuses(bench.file("split.vmdk", text[: text.index(b"# The Disk Data")]), "cut short")
+    orphan = text.replace(b"parentCID=ffffffff", b"parentCID=12345678")
+    bench.refuses(bench.file("split.vmdk", orphan), "does not name it")
+
+
+@pytest.mark.parametrize("format", ["qcow2", "vmdk"])
+def test_a_chain(bench: Bench, format: str) -> None:
+    base = bench.image(f"base.{format}")
+    for name, parent in (("middle", "base"), ("top", "middle")):
+        words = ["-f", format, "-b", f"{parent}.{format}", "-F", format, f"{name}.{format}"]
+        run("qemu-img", "create", *words, cwd=bench.folder)
+    top = bench.folder / f"top.{format}"
+    run("qemu-io", "-c", "write -P 7 0 512", top)
+    assert str(base) in bench.gives(top, disk=b"\7" * 512 + DISK[512:])
+    if format == "vmdk":
+        run("qemu-io", "-c", "write 0 512", base)
+        bench.refuses(top, "has changed since")
+    os.truncate(base, base.stat().st_size // 2)
+    bench.refuses(top, "has changed since" if format == "vmdk" else f"{base} is cut short")
+    base.unlink()
+    bench.refuses(top, "missing")
+
+
+def test_a_circle_of_backing_files(bench: Bench) -> None:
+    bench.overlay("b.qcow2", "a.qcow2", "qcow2")
+    bench.refuses(bench.overlay("a.qcow2", "b.qcow2", "qcow2"), "circle")
+
+
+def test_no_extent_is_skipped(bench: Bench) -> None:
+    bench.file("part one.img", bytes(512) + NOISE)
+    extents = ['RDONLY 512 FLAT "part one.img" 1', "RW 8 ZERO", ' RW\t1 VMFS "part one.img"']
+    text = descriptor(*extents)
+    for saved in (text, b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n")):
+        bench.gives(bench.file("a.vmdk", saved), disk=NOISE + bytes(9 * 512))
+    bench.refuses(bench.file("a.vmdk", descriptor(*extents, "NOACCESS 8 ZERO")), "NOACCESS")
+    bench.refuses(bench.file("a.vmdk", descriptor(*extents, 'RW 8 VMFSRDM "x"')), "VMFSRDM")
+    bench.refuses(bench.file("a.vmdk", descriptor(*extents, 'RW 8 FLAT "par')), "cannot be read")
+
+
+def test_a_data_file_is_beside_its_image(bench: Bench, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(bench.folder)
+    bench.image("a.qcow2", "-o", "data_file=data.raw")
+    (bench.folder / "vm").mkdir()
+    for name in ("a.qcow2", "data.raw"):
+        shutil.move(name, "vm")
+    bench.file("data.raw", b"?" * len(DISK))
+    bench.gives(Path("vm/a.qcow2"))
+    bench.gives(Path("vm/a.qcow2"), "--trust")
+
+
+def test_an_image_reads_nothing_that_is_not_its_own(bench: Bench) -> None:
+    secrets = [bench.file(name, DISK) for name in ("in/.ssh/k", "in/.k.img", "in/notes", "k.img")]
+    os.symlink(secrets[-1], bench.folder / "in/link.img")
+    os.symlink(secrets[-1], bench.folder / "in/\udcff.img")
+    trace = bench.folder / "trace"
+    for name in (".ssh/k", ".k.img", "notes", "../k.img", "link.img", "\udcff.img"):
+        vmdk = bench.file("in/a.vmdk", descriptor(f'RW {len(DISK) // 512} FLAT "{name}" 0'))
+        qcow2 = bench.overlay("in/a.qcow2", "x" * len(os.fsencode(name)), "raw")
+        patch(qcow2, struct.unpack(">Q", qcow2.read_bytes()[8:16])[0], os.fsencode(name))
+        for image in (vmdk, qcow2):
+            bench.refuses(image, "--trust")
+            bench.gives(image, "--trust")
+
+    # Merely to open a device or a pipe has effects.
+    vmdk = bench.file("in/a.vmdk", descriptor('RW 8 FLAT "../k.img" 0'))
+    command = ["strace", "-f", "-e", "trace=/^open", "-o", trace, MILLPOND, "disk", "import"]
+    run(*command, "refused", vmdk, status=1, env=bench.cluster.env)
+    assert "a.vmdk" in trace.read_text() and "k.img" not in trace.read_text()
+
+    # qemu-img takes a sparse extent of no capacity for a descriptor.
+    extent = patch(bench.image("in/b.vmdk"), 12, bytes(8))
+    patch(extent, 512, descriptor('RW 8 FLAT "../k.img" 0') + bytes(1024))
+    bench.refuses(extent, "no capacity")
+    bench.refuses(bench.file("in/a.vmdk", descriptor('RW 8 SPARSE "b.vmdk"')), "no capacity")
+
+
+@pytest.mark.parametrize("format", ["qcow2", "vmdk", "vhdx", "vhd", "vdi"])
+def test_an_uneven_size_survives_a_round_trip(bench: Bench, format: str) -> None:
+    name, disk = bench.new_disk(), DISK + NOISE[:512]
+    bench.cluster.cli("disk", "import", name, bench.file("a.raw", disk))
+    bench.cluster.cli("disk", "export", name, bench.folder / f"b.{format}")
+    bench.gives(bench.folder / f"b.{format}", disk=disk)
+
+
+def test_an_export_is_what_its_name_says(bench: Bench) -> None:
+    name = bench.new_disk()
+    bench.cluster.create(name, "1M")
+    for file in ("a.img.xz", "a.ova", "a.qed"):
+        assert "cannot be a ." in bench.cluster.refused("disk", "export", name, bench.folder / file)
+    assert list(bench.folder.iterdir()) == []
+
+
+@contextlib.contextmanager
+def loop_device(file: Path) -> Iterator[Path]:
+    made = run("losetup", "--find", "--show", file, status=None)
+    if made.returncode != 0:
+        pytest.skip("loop devices need root")
+    try:
+        yield Path(made.stdout.strip())
+    finally:
+        run("losetup", "--detach", made.stdout.strip())
+
+
+@pytest.mark.parametrize("format", ["raw", "qcow2", "vmdk", "vhdx", "vhd", "vdi"])
+def test_an_export_to_a_used_device(bench: Bench, format: str) -> None:
+    name, old = bench.new_disk(), b"old!" * MIB
+    bench.cluster.cli("disk", "import", name, bench.file("a.raw", DISK))
+    with loop_device(bench.file("device", old)) as device:
+        words = ["disk", "export", name, device, "--format", format, "--force"]
+        if format in ("raw", "qcow2"):
+            bench.cluster.cli(*words)
+            bench.gives(device, "--format", format)
+        else:
+            assert "raw or qcow2" in bench.cluster.refused(*words)
+            assert device.read_bytes() == old
