@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "runtime/base/units.h"
 #include "runtime/os/descriptor.h"
 
 namespace millpond::os {
@@ -36,6 +37,8 @@ std::string read_rest(const Descriptor& fd, const std::string& name) {
   std::array<char, 4096> piece{};
   while (const ssize_t size = must(::read(fd.get(), piece.data(), piece.size()), "read", name)) {
     contents.append(piece.data(), size);
+    // It may be a disk or /dev/zero, named by mistake.
+    if (contents.size() > 4 * kMiB) throw Error(Code::kInvalid, "{} is too long: over 4 MiB", name);
   }
   return contents;
 }
@@ -70,6 +73,11 @@ std::string read_file(const std::filesystem::path& path) {
   const std::string& name = path.native();
   return read_rest(Descriptor(must(::open(name.c_str(), O_RDONLY | O_CLOEXEC), "read", name)),
                    name);
+}
+
+std::string read_standard_input() {
+  const std::string name = "standard input";
+  return read_rest(Descriptor(must(dup(STDIN_FILENO), "read", name)), name);
 }
 
 std::string read_private_file(const std::filesystem::path& path) {

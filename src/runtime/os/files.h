@@ -20,8 +20,9 @@ bool create_directories(const std::filesystem::path& path);
 // Likewise, and a new `path` is for its owner alone.
 void create_private_directories(const std::filesystem::path& path);
 
-// Throws kNotFound, kDenied or kIo.
+// Throws kNotFound, kDenied, kIo, or kInvalid if it is not small.
 std::string read_file(const std::filesystem::path& path);
+std::string read_standard_input();
 
 // Throws kNotFound, kIo, or kDenied if anyone but its owner has access to it.
 std::string read_private_file(const std::filesystem::path& path);

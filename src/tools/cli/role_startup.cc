@@ -3,12 +3,16 @@
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/files.h"
+#include "tools/config/lasting.h"
 
 namespace millpond::cli {
 
 namespace fs = std::filesystem;
 
-void make_parent(const fs::path& path) { os::create_directories(path.parent_path()); }
+void make_parent(const fs::path& path) {
+  config::require_no_private_tmp(path);
+  os::create_directories(path.parent_path());
+}
 
 Task<> either(Env& env, Task<> one, Task<> other) {
   const Promise<> ended;

@@ -21,7 +21,7 @@ const Options& assume(const config::Config& config, const std::vector<Options>& 
   return own;
 }
 
-// Makes the folders above `path`, durably.
+// Makes the folders above `path`, durably. Throws kInvalid if they would go with the process.
 void make_parent(const std::filesystem::path& path);
 
 // Ends as the first of the two does, and cancels the other.

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <iostream>
 #include <set>
 
 #include "tools/cli/commands.h"
@@ -164,7 +163,7 @@ std::string read_invitation(const std::string& file) {
   if (isatty(STDIN_FILENO) == 1) {
     throw CLI::RequiredError("An invitation from `millpond invite`, in FILE or on standard input,");
   }
-  return {std::istreambuf_iterator<char>(std::cin), {}};
+  return os::read_standard_input();
 }
 
 void add_join(CLI::App& app, Context& context) {

@@ -11,6 +11,7 @@
 #include "protocol/meta/catalog.h"
 #include "runtime/os/cores.h"
 #include "runtime/os/files.h"
+#include "tools/config/limits.h"
 #include "tools/config/nodes.h"
 #include "tools/config/section.h"
 
@@ -211,6 +212,7 @@ Config load(const fs::path& file) {
 
 Config parse(std::string_view text, const fs::path& file) {
   const fs::path absolute = fs::weakly_canonical(fs::absolute(file));
+  require_shallow(text, absolute);
   try {
     const toml::table table = toml::parse(text);
     return Loader().load(Section(table, absolute), absolute);

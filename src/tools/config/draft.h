@@ -27,6 +27,7 @@ class Draft {
   void set(const std::string& role, const std::string& name, const Setting& setting);
   void remove_all(const std::string& role);
 
+  const std::filesystem::path& file() const { return file_; }
   std::string text() const;
   // Both throw kInvalid if the draft has a mistake.
   Config parse() const { return config::parse(text(), file_); }

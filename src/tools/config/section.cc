@@ -1,5 +1,6 @@
 #include "tools/config/section.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -7,6 +8,7 @@
 #include <regex>
 
 #include "runtime/base/wording.h"
+#include "tools/config/limits.h"
 #include "tools/config/quantities.h"
 
 namespace millpond::config {
@@ -61,6 +63,9 @@ std::string Section::text(std::string_view key, const std::optional<std::string>
   const auto value = table_->get(key)->value_exact<std::string>();
   if (!value) refuse(key, "expected text in quotes");
   if (value->empty()) refuse(key, "must not be empty");
+  // The system would take a path to end at a zero.
+  if (std::ranges::any_of(*value, absl::ascii_iscntrl))
+    refuse(key, "must hold no control characters");
   return *value;
 }
 
@@ -76,6 +81,8 @@ std::string Section::checked_address(std::string_view key, std::string value,
                                      Wildcard wildcard) const {
   static const std::regex form(R"(([A-Za-z0-9_.-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4}))");
   std::smatch parts;
+  // std::regex recurses for each character.
+  if (value.size() > kLongestAddress) refuse(key, "that is too long for an address");
   if (!std::regex_match(value, parts, form) || std::stoi(parts[2]) > UINT16_MAX) {
     refuse(key, fmt::format("'{}' is not HOST:PORT, such as 10.0.0.1:7400", value));
   }

@@ -8,6 +8,8 @@
 #include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
 #include "tools/config/config.h"
+#include "tools/config/lasting.h"
+#include "tools/config/limits.h"
 #include "tools/config/quantities.h"
 
 namespace millpond::setup {
@@ -67,13 +69,23 @@ std::vector<Setting> host_settings(const Place& place, const Machine& machine) {
   return settings;
 }
 
+void require_fit_places(const fs::path& file, const Machine& machine, bool runs_etcd) {
+  if (runs_etcd) config::require_lasting(machine.data, file);
+  if (machine.runs_host) config::require_reachable(machine.socket, file);
+  if (!machine.runs_node) return;
+  for (const fs::path& store : {machine.log, machine.pool}) {
+    config::require_no_missing_device(store);
+    config::require_lasting(store.empty() ? machine.data : store, file);
+  }
+}
+
 }  // namespace
 
 Place Place::parse(const std::string& text) {
   static const std::regex form(R"(([^:\[\]]+|\[.+\])(?::([1-9][0-9]{0,4}))?)");
   constexpr int kLastFirstPort = UINT16_MAX + 1 - static_cast<int>(Port::kCount);
   std::smatch parts;
-  if (!std::regex_match(text, parts, form) ||
+  if (text.size() > config::kLongestAddress || !std::regex_match(text, parts, form) ||
       (parts[2].matched && std::stoi(parts[2]) > kLastFirstPort)) {
     throw Error(Code::kInvalid,
                 "'{}' is not an address, such as 10.0.0.1, a.example:7400 or [fd00::1]", text);
@@ -99,6 +111,7 @@ bool Place::is_this_machine() const {
 
 void describe_machine(config::Draft& draft, const std::string& name, const Place& place,
                       const Machine& machine) {
+  require_fit_places(draft.file(), machine, draft.has("etcd", name));
   draft.set("cluster", "", {"machine", name, "the one that this file is for"});
   if (draft.has("etcd", name))
     draft.set("etcd", name, {"dir", fs::absolute(machine.data / "etcd").string()});

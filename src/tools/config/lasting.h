@@ -1,0 +1,20 @@
+// Where data outlasts a restart of its process, under the packaged units, and of its machine.
+//
+// The units have a /tmp and /var/tmp of their own, which go when they stop. They see no home
+// directory, and cannot write to /usr, /boot or /etc.
+#pragma once
+
+#include <filesystem>
+
+namespace millpond::config {
+
+// These throw kInvalid unless a machine set up in `config_file` can keep data, or serve a socket,
+// at `path`, which need not exist. Less is asked if the units could not read that file, since
+// something else must then run the roles, and nothing is if the file will not last either.
+void require_lasting(const std::filesystem::path& path, const std::filesystem::path& config_file);
+void require_reachable(const std::filesystem::path& path, const std::filesystem::path& config_file);
+
+// Throws kInvalid if `path` is in a /tmp or /var/tmp that systemd has made for this process alone.
+void require_no_private_tmp(const std::filesystem::path& path);
+
+}  // namespace millpond::config

@@ -1,0 +1,113 @@
+"""Places where data would not last, and configurations that no person wrote."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from cluster import MILLPOND, run
+from test_setup import Site
+
+# With no folder of its own, nothing can be written even if `init` goes ahead.
+SYSTEM_FILE = "/proc/millpond/millpond.toml"
+
+
+@pytest.fixture
+def in_memory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def refusal(*words: object, **options: object) -> str:
+    return run(MILLPOND, "--config", SYSTEM_FILE, *words, status=1, **options).stderr
+
+
+@pytest.mark.parametrize("option", ["--data", "--log", "--pool"])
+@pytest.mark.parametrize(
+    "place, cause",
+    [
+        ("/var/tmp/pond", "lost at a restart"),
+        ("/srv/../tmp", "lost at a restart"),
+        ("/dev/shm/pond", "in memory"),
+        ("/home/ann/pond", "do not see"),
+        ("/root/pond", "do not see"),
+        ("/usr/local/pond", "may not write"),
+        ("/etc/millpond/data", "may not write"),
+    ],
+)
+def test_init_refuses_a_place_that_the_units_cannot_keep(
+    option: str, place: str, cause: str
+) -> None:
+    assert cause in refusal("init", "a=127.0.0.1", option, place)
+
+
+def test_a_socket_that_guests_would_not_find() -> None:
+    assert "do not see" in refusal("init", "a=127.0.0.1", "--socket", "/tmp/nbd.sock")
+
+
+def test_a_place_that_lasts_is_not_refused() -> None:
+    assert "/proc/millpond" in refusal("init", "a=127.0.0.1", "--data", "/var/tmpfiles/pond")
+
+
+def test_join_follows_links_and_relative_paths(tmp_path: Path, in_memory: Path) -> None:
+    site = Site(tmp_path)
+    site.init()
+    invitation = site.machines["a"].cli("invite", "b").stdout
+    assert "in memory" in refusal("join", "--data", "pond", input=invitation, cwd=in_memory)
+    with (in_memory / "file").open("w") as file:
+        link = f"/proc/{os.getpid()}/fd/{file.fileno()}"
+        assert "in memory" in refusal("join", "--pool", link, input=invitation)
+
+
+@pytest.mark.parametrize("role", ["node", "etcd", "host"])
+def test_a_role_keeps_nothing_in_a_private_tmp(role: str, in_memory: Path) -> None:
+    """As after an edit of the file. The mount is the one that systemd's PrivateTmp makes."""
+    if run("unshare", "-Urm", "true", status=None).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    site, private = Site(in_memory), in_memory / "systemd-private-1-millpond.service-x" / "tmp"
+    site.init()
+    config = site.machines["a"].config
+    config.write_text(config.read_text().replace(str(config.parent), "/var/tmp/pond"))
+    private.mkdir(parents=True)
+    script = 'mount --bind "$0" /var/tmp && exec "$@"'
+    words = ["unshare", "-Urm", "sh", "-c", script, private, MILLPOND, "--config", config, role]
+    assert "systemd removes" in run(*words, status=1).stderr
+    assert list(private.iterdir()) == []
+
+
+DOTTED = ".".join(["a"] * 100_000)
+NESTED = ".".join(["a"] * 100) + " = [\n{"
+
+
+@pytest.mark.parametrize(
+    "line, cause",
+    [
+        (f'[manager.z]\naddress = "{"a" * 200_000}:1"', "too long"),
+        (f'[manager.z]\naddress = "[{":" * 200_000}]:1"', "too long"),
+        (f"{DOTTED} = 1", "dotted parts"),
+        (f"[{DOTTED}]", "dotted parts"),
+        (f"[[{DOTTED}]]", "dotted parts"),
+        (f"a = {{{DOTTED} = 1}}", "dotted parts"),
+        (NESTED * 127 + "}]" * 127, "unknown key"),
+        (NESTED * 5000, "depth"),
+        ("a = " + "[" * 200_000, "depth"),
+        ('[host.z]\naddress = "a:1"\nsocket = "/run/a\\u0000b"', "control characters"),
+        ("#" * 5_000_000, "too long"),
+    ],
+    ids=lambda value: value[:16],
+)
+def test_an_absurd_configuration_is_refused(tmp_path: Path, line: str, cause: str) -> None:
+    config = tmp_path / "millpond.toml"
+    start = '[cluster]\netcd_endpoints = ["127.0.0.1:1"]\n[manager.a]\naddress = "127.0.0.1:2"\n'
+    config.write_text(start + line + "\n")
+    assert cause in run(MILLPOND, "--config", config, "disk", "ls", status=1).stderr
+
+
+def test_other_absurd_text_is_refused() -> None:
+    assert "not an address" in refusal("init", "a=" + "x" * 100_000)
+    assert "too long" in run(MILLPOND, "--config", "/dev/zero", "disk", "ls", status=1).stderr
+    assert "not an invitation" in refusal("join", input="[" * 1_000_000)
+    with open("/dev/zero") as endless:
+        assert "too long" in refusal("join", stdin=endless)
