@@ -16,7 +16,8 @@ Bytes near(Input& input, const Bytes& valid) {
 }
 
 void frame(Input& input) {
-  const Bytes bytes = near(input, rpc::encode_header({.kind = rpc::Kind::kCall}));
+  const Bytes bytes =
+      near(input, Bytes::copy(bytes_of(rpc::with_checksum({.kind = rpc::Kind::kCall}))));
   CHECK(rpc::decode_header(bytes).size <= rpc::kMaxMessageBytes);
 }
 

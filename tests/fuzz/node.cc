@@ -83,7 +83,7 @@ class Rig {
       if (input_.rarely()) message = {input_.mangle(flatten(message))};
       if (!to_pool && !log) continue;
       if (id == log::kAppend.id || id == log::kRelease.id) {
-        (*log)->notify_bytes(id, std::move(message));
+        (*log)->notify_bytes(id, {}, std::move(message));
         co_await client_.env().sleep(300us);
       } else {
         rpc::Caller& caller = to_pool ? network.peer("pool:1") : **log;

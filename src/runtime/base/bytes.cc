@@ -5,15 +5,38 @@
 
 namespace millpond {
 
+// The count and the bytes in one allocation.
+struct alignas(std::max_align_t) Bytes::Inline final : Lender {
+  explicit Inline(size_t bytes) : size(bytes) {}
+  void returned() override { spares::give(this, sizeof(Inline) + size); }
+  size_t size;
+};
+
 Bytes Bytes::allocate(size_t size) {
-  if (size == 0) return {};
-  return {std::make_shared_for_overwrite<uint8_t[]>(size), size};
+  Bytes bytes;
+  if (size == 0) return bytes;
+  CHECK(size <= PTRDIFF_MAX);
+  auto* buffer = new (spares::take(sizeof(Inline) + size)) Inline(size);
+  buffer->references_.store(1, std::memory_order_relaxed);
+  bytes.lender_ = buffer;
+  bytes.data_ = reinterpret_cast<uint8_t*>(buffer + 1);
+  bytes.size_ = size;
+  return bytes;
 }
 
+// The heap is slow to find aligned memory, so small sizes come from a larger spare.
 Bytes Bytes::allocate_aligned(size_t size, size_t alignment) {
+  if (size + alignment <= 64 * kKiB) {
+    const Bytes room = allocate(size + alignment);
+    return room.slice(-reinterpret_cast<uintptr_t>(room.data()) % alignment, size);
+  }
   const std::align_val_t boundary{alignment};
   auto* data = static_cast<uint8_t*>(::operator new(size, boundary));
-  return {{data, [boundary](uint8_t* unused) { ::operator delete(unused, boundary); }}, size};
+  return borrow({data, size}, [data, boundary] { ::operator delete(data, boundary); });
+}
+
+void Bytes::let_go(Lender& lender) noexcept {
+  if (lender.references_.fetch_sub(1, std::memory_order_acq_rel) == 1) lender.returned();
 }
 
 Bytes Bytes::zeros(size_t size) {

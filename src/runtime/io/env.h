@@ -28,8 +28,20 @@ class Stream {
   // The result is a buffer of its own, fit to be kept.
   Task<Bytes> read(size_t size) { return read_some(size, size); }
 
+  // The same without a coroutine, for the path of every request:
+  //   while (!stream.has(size)) co_await stream.arrival();
+  // has() throws as read_some() does. The stream must outlive the wait.
+  virtual bool has(size_t size) = 0;
+  virtual Waiter arrival() = 0;
+  // After has(size): as read().
+  virtual Bytes take(size_t size) = 0;
+  // After has(size): the bytes where they lie, until the reader suspends or reads again.
+  virtual ByteSpan take_in_place(size_t size) = 0;
+
   // Queues `bytes`. All that one turn of the loop queues leaves together. No-op on an ended stream.
   virtual void write(Bytes bytes) = 0;
+  // For a few bytes, such as a header. Those that follow each other leave as one piece.
+  virtual void write_copy(ByteSpan bytes) { write(Bytes::copy(bytes)); }
   // Bytes queued and not yet handed to the kernel.
   virtual size_t backlog() const = 0;
   // Waits until the backlog is at most `limit`, or the stream has ended.

@@ -4,10 +4,9 @@
 // so code between two suspensions runs undisturbed.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <coroutine>
 #include <optional>
+#include <vector>
 
 #include "runtime/base/units.h"
 
@@ -47,7 +46,9 @@ class Link {
 class [[nodiscard]] Waiter : private Link {
  public:
   Waiter(Link* queue, Time deadline) : queue_(queue), deadline_(deadline) {}
-  ~Waiter() { disarm(); }
+  ~Waiter() {
+    if (timer_ != kNoTimer) disarm();
+  }
 
   static bool await_ready() { return false; }
   template <class P>
@@ -60,6 +61,8 @@ class [[nodiscard]] Waiter : private Link {
   friend class Scheduler;
   friend class Condition;
 
+  static constexpr uint32_t kNoTimer = UINT32_MAX;
+
   void suspend(std::coroutine_handle<> handle, Scheduler& scheduler);
   void wake();
   void disarm();
@@ -67,9 +70,9 @@ class [[nodiscard]] Waiter : private Link {
   Link* queue_;
   Time deadline_;
   bool expired_ = false;
+  uint32_t timer_ = kNoTimer;  // its place in the scheduler's heap
   std::coroutine_handle<> handle_;
   Scheduler* scheduler_ = nullptr;
-  uint64_t timer_ = 0;  // its number in the scheduler, or zero
 };
 
 class Scheduler {
@@ -86,14 +89,23 @@ class Scheduler {
   // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
   void run();
   bool has_ready() const { return !ready_.alone(); }
-  Time next_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
+  Time next_deadline() const { return timers_.empty() ? kNever : timers_.front().deadline; }
 
  private:
   friend class Waiter;
 
+  struct Timer {
+    Time deadline;
+    uint64_t number;  // timers with one deadline fire in the order that they were set
+    Waiter* waiter;
+  };
+
+  // Puts `timer` into the heap, which has a hole at `at`.
+  void place(Timer timer, size_t at);
+
   Link ready_;
-  // By deadline, and then in the order that they were set.
-  absl::btree_map<std::pair<Time, uint64_t>, Waiter*> timers_;
+  // A heap whose entries know their places, since nearly all are withdrawn before they fire.
+  std::vector<Timer> timers_;
   uint64_t timers_set_ = 0;
 };
 

@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "runtime/base/error.h"
-#include "runtime/io/frames.h"
+#include "runtime/base/spares.h"
 #include "runtime/io/scheduler.h"
 
 namespace millpond {
@@ -36,7 +36,7 @@ struct Returns<void> {
 template <class T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : detail::Returns<T>, detail::CachedFrame {
+  struct promise_type : detail::Returns<T>, spares::Recycled {
     struct ResumeCaller : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().caller;

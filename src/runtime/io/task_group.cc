@@ -4,7 +4,7 @@ namespace millpond {
 
 // The frame at the root of a spawned task. It frees itself when the task ends.
 struct TaskGroup::Member {
-  struct promise_type : Link, detail::CachedFrame {
+  struct promise_type : Link, spares::Recycled {
     promise_type(TaskGroup& group, Task<>& /*task*/) : scheduler(&group.scheduler_) {
       group.members_.push_back(*this);
     }

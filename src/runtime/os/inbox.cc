@@ -21,6 +21,17 @@ Bytes Inbox::take(size_t least, size_t most) {
   return taken;
 }
 
+ByteSpan Inbox::take_in_place(size_t count) {
+  if (begin_ != end_ || lent_.empty() || lent_.front().size() < count) {
+    return joined_ = take(count, count);
+  }
+  const ByteSpan taken = lent_.front().first(count);
+  lent_bytes_ -= count;
+  lent_.front() = lent_.front().subspan(count);
+  if (lent_.front().empty()) lent_.erase(lent_.begin());
+  return taken;
+}
+
 void Inbox::lend(ByteSpan bytes) {
   CHECK(!gap_open_);
   lent_.push_back(bytes);
@@ -28,6 +39,7 @@ void Inbox::lend(ByteSpan bytes) {
 }
 
 void Inbox::keep() {
+  if (!joined_.empty()) joined_ = {};
   const size_t count = lent_bytes_;
   if (count == 0) return;
   if (kept_.size() - end_ < count) {

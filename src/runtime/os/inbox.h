@@ -25,6 +25,8 @@ class Inbox {
   bool satisfied() const { return size() >= expected_; }
   // Needs size() >= least.
   Bytes take(size_t least, size_t most);
+  // Needs size() >= count. Valid until the next take, or keep().
+  ByteSpan take_in_place(size_t count);
 
   // `bytes` must stay valid until keep().
   void lend(ByteSpan bytes);
@@ -45,6 +47,7 @@ class Inbox {
   void reallocate(size_t capacity);
   void move_loans(uint8_t* to, size_t size);
 
+  Bytes joined_;  // what was last taken in place, if it did not lie in one loan
   Bytes kept_;
   size_t begin_ = 0;
   size_t end_ = 0;

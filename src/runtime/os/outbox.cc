@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxSendBytes = kMiB;
 // An idle stream keeps room for this many pieces, and gives back what a burst added.
 constexpr size_t kIdlePieces = 128;
+constexpr size_t kGatheredBytes = 160;
 
 }  // namespace
 
@@ -20,9 +21,23 @@ void Outbox::push(Bytes bytes) {
   if (bytes.empty()) return;
   size_ += bytes.size();
   pieces_.push_back(std::move(bytes));
+  open_ = {};
+}
+
+void Outbox::push_copy(ByteSpan bytes) {
+  if (bytes.empty()) return;
+  if (open_.empty() || open_.size() - pieces_.back().size() < bytes.size()) {
+    open_ = Bytes::allocate(std::max(bytes.size(), kGatheredBytes));
+    pieces_.emplace_back();
+  }
+  Bytes& last = pieces_.back();
+  std::ranges::copy(bytes, open_.mutable_data() + last.size());
+  last = open_.slice(0, last.size() + bytes.size());
+  size_ += bytes.size();
 }
 
 const msghdr& Outbox::offer() {
+  open_ = {};
   vectors_.clear();
   offered_ = 0;
   const size_t last = std::min<size_t>(pieces_.size(), first_ + IOV_MAX);
@@ -37,6 +52,7 @@ const msghdr& Outbox::offer() {
 }
 
 void Outbox::pop(size_t count) {
+  open_ = {};
   size_ -= count;
   while (count > 0 && count >= pieces_[first_].size()) {
     count -= std::exchange(pieces_[first_++], {}).size();

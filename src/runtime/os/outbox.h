@@ -1,4 +1,4 @@
-// The bytes that wait to be sent on a socket. They are never copied.
+// The bytes that wait to be sent on a socket. Only small ones are copied.
 #pragma once
 
 #include <sys/socket.h>
@@ -13,6 +13,7 @@ class Outbox {
  public:
   size_t size() const { return size_; }
   void push(Bytes bytes);
+  void push_copy(ByteSpan bytes);
 
   // Describes the first bytes, as many as one call should send. They and the description stay
   // valid until pop().
@@ -27,6 +28,7 @@ class Outbox {
   std::vector<iovec> vectors_;
   msghdr message_{};
   size_t offered_ = 0;
+  Bytes open_;  // the buffer of the last piece, if more may be copied in after that
 };
 
 }  // namespace millpond::os

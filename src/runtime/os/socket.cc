@@ -30,9 +30,20 @@ class Socket::Handle final : public Stream {
 
   Task<Bytes> read_some(size_t least, size_t most) override { return read(socket_, least, most); }
 
+  bool has(size_t size) override { return has(*socket_, size); }
+  Waiter arrival() override { return socket_->arrived_.wait(); }
+  Bytes take(size_t size) override { return socket_->inbox_.take(size, size); }
+  ByteSpan take_in_place(size_t size) override { return socket_->inbox_.take_in_place(size); }
+
   void write(Bytes bytes) override {
     if (socket_->output_ended_) return;
     socket_->outbox_.push(std::move(bytes));
+    socket_->schedule();
+  }
+
+  void write_copy(ByteSpan bytes) override {
+    if (socket_->output_ended_) return;
+    socket_->outbox_.push_copy(bytes);
     socket_->schedule();
   }
 
@@ -63,16 +74,20 @@ class Socket::Handle final : public Stream {
   int fd() const { return socket_->fd(); }
 
  private:
+  static bool has(Socket& socket, size_t size) {
+    socket.schedule();
+    const bool enough = socket.inbox_.size() >= size;
+    socket.inbox_.expect(enough ? 0 : size);
+    if (enough ? !socket.closed_ : !socket.input_ended_) return enough;
+    if (socket.error_ == 0) throw Error(Code::kUnavailable, "the connection was closed");
+    throw failure(socket.error_, "read from", "the connection", Code::kUnavailable);
+  }
+
   // These hold the socket, so that the stream may be destroyed while they wait.
   static Task<Bytes> read(std::shared_ptr<Socket> socket, size_t least, size_t most) {
-    Inbox& inbox = socket->inbox_;
-    inbox.expect(least);
-    const absl::Cleanup leave = [&] { inbox.expect(0); };
-    socket->schedule();
-    while (!inbox.satisfied() && !socket->input_ended_) co_await socket->arrived_.wait();
-    if (inbox.satisfied() && !socket->closed_) co_return inbox.take(least, most);
-    if (socket->error_ == 0) throw Error(Code::kUnavailable, "the connection was closed");
-    throw failure(socket->error_, "read from", "the connection", Code::kUnavailable);
+    const absl::Cleanup leave = [&] { socket->inbox_.expect(0); };
+    while (!has(*socket, least)) co_await socket->arrived_.wait();
+    co_return socket->inbox_.take(least, most);
   }
 
   static Task<> drain(std::shared_ptr<Socket> socket, size_t limit) {

@@ -80,17 +80,18 @@ void Channel::check_silence(Time now) {
   }
 }
 
-void Channel::notify_bytes(uint16_t notice, Rope message) {
+void Channel::notify_bytes(uint16_t notice, ByteSpan head, Rope rest) {
   if (backlog() > kHopelessBacklogBytes) close();
-  send(Kind::kNotice, notice, 0, std::move(message));
+  send(Kind::kNotice, notice, 0, std::move(rest), head);
 }
 
-void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body) {
+void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head) {
   if (!open_) return;
-  const size_t size = total_size(body);
+  const size_t size = head.size() + total_size(body);
   CHECK(size <= kMaxMessageBytes);
-  stream_->write(encode_header(
-      {.kind = kind, .subject = subject, .call = call, .size = static_cast<uint32_t>(size)}));
+  stream_->write_copy(bytes_of(with_checksum(
+      {.kind = kind, .subject = subject, .call = call, .size = static_cast<uint32_t>(size)})));
+  if (!head.empty()) stream_->write_copy(head);
   for (Bytes& piece : body) {
     if (!piece.empty()) stream_->write(std::move(piece));
   }
@@ -124,10 +125,11 @@ Task<> Channel::run(std::shared_ptr<Channel> channel) {
 Task<> Channel::receive() {
   const std::shared_ptr<Connection> self = shared_from_this();
   while (open_) {
-    const FrameHeader header = decode_header(co_await stream_->read(sizeof(FrameHeader)));
+    while (!stream_->has(sizeof(FrameHeader))) co_await stream_->arrival();
+    const FrameHeader header = decode_header(stream_->take_in_place(sizeof(FrameHeader)));
     unanswered_since_ = pinged_at_ = kNever;
-    Bytes body;
-    if (header.size != 0) body = co_await stream_->read(header.size);
+    while (!stream_->has(header.size)) co_await stream_->arrival();
+    Bytes body = header.size == 0 ? Bytes() : stream_->take(header.size);
     if (header.kind == Kind::kCall || header.kind == Kind::kPing) {
       while (open_ && handling_ >= kHandlingBytes) co_await handler_ended_.wait();
       if (backlog() > kBacklogBytes) co_await stream_->drain(kBacklogBytes);

@@ -26,7 +26,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   static Task<> run(std::shared_ptr<Channel> channel);
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
-  void notify_bytes(uint16_t notice, Rope message) override;
+  void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) override;
   size_t backlog() const override { return stream_->backlog(); }
   bool is_open() const override { return open_; }
   void close() override;
@@ -42,7 +42,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
                        Task<Rope> handler);
   void settle(uint32_t call, Result<Bytes> result);
 
-  void send(Kind kind, uint16_t subject, uint32_t call, Rope body);
+  void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
   void send_failure(uint32_t call, const Error& error);
   void check_silence(Time now);
 

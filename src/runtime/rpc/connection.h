@@ -43,6 +43,7 @@ class Router {
   static Task<Rope> encode_reply(Task<Reply> reply) {
     co_return encode(co_await reply);
   }
+  static Task<Rope> encode_reply(Task<Rope> reply) { return reply; }
 };
 
 // Whatever a request can be sent through.
@@ -57,6 +58,10 @@ class Caller {
     co_return decode<Reply>(co_await call_bytes(method.id, encode(std::move(request)), timeout));
   }
 
+  Task<Bytes> call(Method<Raw, Raw> method, Rope request, Duration timeout) {
+    return call_bytes(method.id, std::move(request), timeout);
+  }
+
   virtual Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) = 0;
 };
 
@@ -67,10 +72,11 @@ class Connection : public Caller {
   template <class Message>
   // NOLINTNEXTLINE(performance-unnecessary-value-param): a Rope is moved from
   void notify(Notice<Message> notice, Sent<Message> message) {
-    notify_bytes(notice.id, encode(std::move(message)));
+    notify_bytes(notice.id, {}, encode(std::move(message)));
   }
 
-  virtual void notify_bytes(uint16_t notice, Rope message) = 0;
+  // The message is `head`, which is small and is copied, and then `rest`.
+  virtual void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) = 0;
   virtual size_t backlog() const = 0;
   virtual bool is_open() const = 0;
   virtual void close() = 0;

@@ -15,9 +15,9 @@ uint32_t checksum_of(const FrameHeader& header) {
 
 }  // namespace
 
-Bytes encode_header(FrameHeader header) {
+FrameHeader with_checksum(FrameHeader header) {
   header.checksum = checksum_of(header);
-  return Bytes::copy(bytes_of(header));
+  return header;
 }
 
 FrameHeader decode_header(ByteSpan bytes) {

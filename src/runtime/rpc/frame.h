@@ -27,8 +27,7 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 16);
 
-// Fills in the checksum.
-Bytes encode_header(FrameHeader header);
+FrameHeader with_checksum(FrameHeader header);
 // Throws kDamaged, also for another version or a body above kMaxMessageBytes.
 FrameHeader decode_header(ByteSpan bytes);
 

@@ -99,10 +99,15 @@ Task<> Session::shake_hands() {
 }
 
 Task<Bytes> Session::read_some(size_t least, size_t most) {
+  while (!has(least, most)) co_await arrival();
+  co_return opened_.take(least, most);
+}
+
+bool Session::has(size_t least, size_t most) {
   while (!closed_) {
     const size_t at_hand = opened_.size() + SSL_pending(ssl_.get());
     opened_.expect(std::clamp(at_hand, least, most));
-    if (opened_.satisfied()) co_return opened_.take(least, most);
+    if (opened_.satisfied()) return true;
 
     const std::span<uint8_t> gap = opened_.open_gap();
     size_t count = 0;
@@ -116,7 +121,8 @@ Task<Bytes> Session::read_some(size_t least, size_t most) {
       if (error != SSL_ERROR_ZERO_RETURN) close();
       throw Error(Code::kUnavailable, "the TLS session has ended: {}", last_error());
     }
-    sealed_ = co_await wire_->read(lacking_);
+    if (!wire_->has(lacking_)) return false;
+    sealed_ = wire_->take(lacking_);
   }
   throw Error(Code::kUnavailable, "the connection was closed");
 }

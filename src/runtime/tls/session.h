@@ -23,6 +23,10 @@ class Session final : public Stream {
                                                   uint64_t bytes_per_key);
 
   Task<Bytes> read_some(size_t least, size_t most) override;
+  bool has(size_t size) override { return has(size, size); }
+  Waiter arrival() override { return wire_->arrival(); }
+  Bytes take(size_t size) override { return opened_.take(size, size); }
+  ByteSpan take_in_place(size_t size) override { return opened_.take_in_place(size); }
   void write(Bytes bytes) override;
   size_t backlog() const override;
   Task<> drain(size_t limit) override;
@@ -43,6 +47,7 @@ class Session final : public Stream {
 
   Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire, uint64_t bytes_per_key);
   Task<> shake_hands();
+  bool has(size_t least, size_t most);
   Task<> keep_sealing();
   void seal_some();
   void seal(ByteSpan bytes);

@@ -37,22 +37,34 @@ class Socket::Handle final : public Stream {
   ~Handle() override { socket_->close(); }
 
   Task<Bytes> read_some(size_t least, size_t most) override {
+    CHECK(least <= most);
+    while (!has(least)) co_await arrival();
+    co_return take(std::min(most, socket_->received_.size()));
+  }
+
+  bool has(size_t size) override {
     Socket& socket = *socket_;
-    CHECK(least <= most && !socket.readable_.has_waiters());
-    socket.wanted_ = least;
-    while (socket.closed_ || socket.received_.size() < least) {
-      if (socket.ended_) throw Error(Code::kUnavailable, "the connection has ended");
-      if (const auto peer = socket.peer_.lock()) peer->flush_soon();
-      co_await socket.readable_.wait();
-    }
-    socket.wanted_ = 0;
-    Bytes bytes = socket.received_.pop(std::min(most, socket.received_.size()));
-    if (const auto peer = socket.peer_.lock()) {
-      peer->unread_ -= bytes.size();
+    CHECK(!socket.readable_.has_waiters());
+    socket.wanted_ = size;
+    if (!socket.closed_ && socket.received_.size() >= size) return true;
+    if (socket.ended_) throw Error(Code::kUnavailable, "the connection has ended");
+    if (const auto peer = socket.peer_.lock()) peer->flush_soon();
+    return false;
+  }
+
+  Waiter arrival() override { return socket_->readable_.wait(); }
+
+  Bytes take(size_t size) override {
+    socket_->wanted_ = 0;
+    Bytes bytes = socket_->received_.pop(size);
+    if (const auto peer = socket_->peer_.lock()) {
+      peer->unread_ -= size;
       peer->flush_soon();
     }
-    co_return bytes;
+    return bytes;
   }
+
+  ByteSpan take_in_place(size_t size) override { return in_place_ = take(size); }
 
   void write(Bytes bytes) override {
     if (socket_->ended_ || bytes.empty()) return;
@@ -77,6 +89,7 @@ class Socket::Handle final : public Stream {
 
  private:
   std::shared_ptr<Socket> socket_;
+  Bytes in_place_;
 };
 
 Socket::Socket(Process& process, Process& remote, bool local)

@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "sim/world/world.h"
@@ -65,6 +67,24 @@ TEST_F(IoTest, TimersFireByDeadlineAndThenByArrival) {
   group.spawn(chore(4, 30ms));
   ASSERT_TRUE(run(group.join()));
   EXPECT_THAT(events, ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(IoTest, TimersKeepTheirOrderWhileOthersAreWithdrawn) {
+  TaskGroup group(env);
+  std::array<Condition, 3> conditions;
+  std::multimap<Time, int> due;
+  for (int id = 1; id <= 3000; ++id) {
+    const Time deadline = env.now() + 1s + env.random() % 500 * 1ms;
+    group.spawn(note_wake(conditions[id % 3], deadline, id));
+    if (id % 3 == 0) due.emplace(deadline, -id);
+  }
+  run(chore(0, 1ms));
+  conditions[1].notify_all();
+  conditions[2].notify_all();
+  run(chore(0, 1ms));
+  events.clear();
+  run(group.join());
+  EXPECT_TRUE(std::ranges::equal(events, due, {}, {}, [](const auto& one) { return one.second; }));
 }
 
 TEST_F(IoTest, AConditionWakesOrTimesOutButNotBoth) {

@@ -11,6 +11,8 @@
 namespace millpond::rpc {
 namespace {
 
+Bytes encode_header(FrameHeader header) { return Bytes::copy(bytes_of(with_checksum(header))); }
+
 using testing::HasSubstr;
 
 constexpr Method<Raw, Raw> kEcho{1};
