@@ -1,6 +1,10 @@
 #include "host/disk/batch.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "runtime/base/checksum.h"
 
 namespace millpond::disk {
 namespace {
@@ -35,7 +39,7 @@ class Assembler {
     } else if (record.zero) {
       add_zeros({block, part.length / kBlockBytes});
     } else {
-      add_whole(block, record.data_of(part), record.range.length <= kLongestCachedWrite);
+      add_whole(part, record);
     }
   }
 
@@ -54,18 +58,41 @@ class Assembler {
     }
     const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
     std::memcpy(patched_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
+    if (!record.zero) number_of(record);
   }
 
-  void close_patched() { add_block(std::exchange(patched_, {}), true); }
+  // Checks the record when it is first used. Its blocks' checksums then stand for the guest's.
+  uint32_t number_of(const TailRecord& record) {
+    const auto [number, is_new] = numbers_.try_emplace(record.range.seq, batch_.records.size());
+    if (!is_new) return number->second;
+    pool::PartChecksums parts = pool::part_checksums(record.range.offset, record.data);
+    if (pool::join_parts(record.range.offset, record.range.length, parts) != record.checksum) {
+      throw Error(Code::kDamaged, "write {} has changed in this machine's memory",
+                  record.range.seq);
+    }
+    batch_.records.push_back({record.epoch, record.range.seq, std::move(parts)});
+    return number->second;
+  }
 
-  void add_whole(uint64_t first, const Bytes& data, bool cacheable) {
-    for (uint64_t i = 0; i < data.size() / kBlockBytes; ++i) {
-      add_block({first + i, data.slice(i * kBlockBytes, kBlockBytes)}, cacheable);
+  void close_patched() {
+    patched_.checksum = checksum(patched_.data);
+    add_block(std::exchange(patched_, {}), true);
+  }
+
+  void add_whole(Piece part, const TailRecord& record) {
+    const uint32_t number = number_of(record);
+    for (uint64_t at = part.offset; at < part.end(); at += kBlockBytes) {
+      const uint64_t block = at / kBlockBytes;
+      add_block({block, record.data_of({at, kBlockBytes}),
+                 batch_.records[number].parts[block - record.range.offset / kBlockBytes], number},
+                record.range.length <= kLongestCachedWrite);
     }
   }
 
   void add_block(pool::Block block, bool cacheable) {
-    if (block.data == zero_block_) return add_zeros({block.tag, 1});
+    if (block.checksum == zero_checksum_ && block.data == zero_block_) {
+      return add_zeros({block.tag, 1});
+    }
     batch_.blocks.push_back(std::move(block));
     batch_.cacheable.push_back(cacheable);
   }
@@ -75,6 +102,8 @@ class Assembler {
   const Survivors& survivors_;
   const std::vector<Bytes>& bases_;
   const Bytes zero_block_ = Bytes::zeros(kBlockBytes);
+  const uint32_t zero_checksum_ = checksum(zero_block_);
+  absl::flat_hash_map<Seq, uint32_t> numbers_;
   size_t next_base_ = 0;
   pool::Block patched_;
   Batch batch_;

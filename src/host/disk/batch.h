@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/disk/log_data.h"
+#include "protocol/pool/reference.h"
 #include "storage/map/extent.h"
 
 namespace millpond::disk {
@@ -23,9 +24,11 @@ struct Batch {
   std::vector<pool::Block> blocks;  // in order, and none of them all zeros
   std::vector<bool> cacheable;      // for each block: it is worth a place in the cache
   map::Extents zeros;
+  std::vector<pool::LoggedRecord> records;  // by pool::Block::record
 };
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.
+// Throws kDamaged if that data is no longer what the guest wrote.
 Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases);
 
 // The map entries for `batch`, whose blocks fill the segments at `segments` in order.

@@ -5,6 +5,7 @@
 #include "host/disk/bases.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "storage/pool/origin.h"
 
 namespace millpond::disk {
 namespace {
@@ -90,6 +91,11 @@ Task<> Destager::run() {
       continue;
     }
     if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
+    if (done.error().code() == Code::kDamaged && tail_.drop_spoiled_data()) {
+      probe("disk.memory_spoiled");
+      spdlog::error("disk {}: {}, and is read from the log instead", tenure_.record().name(),
+                    done.error().what());
+    }
     if (pause < kMostRetryPause && 2 * pause >= kMostRetryPause && !tenure_.has_ended()) {
       spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
     }
@@ -167,7 +173,7 @@ Task<> Destager::destage(Flight& flight) {
   }
   wake_.notify_all();
 
-  const Batch batch = co_await build(flight);
+  Batch batch = co_await build(flight);
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   const std::vector<pool::Address> segments = co_await write(batch, writer);
   if (const auto earlier = co_await attempt(flight.earlier.get()); !earlier) {
@@ -214,11 +220,20 @@ Task<Batch> Destager::build(const Flight& flight) {
                              });
 }
 
-Task<std::vector<pool::Address>> Destager::write(const Batch& batch, pool::SegmentSink& sink) {
+// Only a clone's data stays where it was logged. Any other disk may become an image, which all
+// hosts read, and so is spread over all nodes.
+Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
+  const pb::Disk& disk = tenure_.record();
+  pool::Origin origin{.disk = disk.id(), .records = std::move(batch.records)};
+  if (!disk.origin().empty() && !disk.epochs().empty()) {
+    for (const pb::Member& member : disk.epochs().rbegin()->members()) {
+      if (std::ssize(origin.logs) < context_.links.copies()) origin.logs.push_back(member.node());
+    }
+  }
   std::vector<Task<pool::Address>> writes;
   for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
     const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
-    writes.push_back(sink.write({from, to}));
+    writes.push_back(writer.write({from, to}, origin.logs.empty() ? nullptr : &origin));
     from = to;
   }
   co_return co_await gather(context_.env, std::move(writes));

@@ -57,7 +57,7 @@ class Destager {
   Task<> fly(Flight& flight);
   Task<> destage(Flight& flight);
   Task<Batch> build(const Flight& flight);
-  Task<std::vector<pool::Address>> write(const Batch& batch, pool::SegmentSink& sink);
+  Task<std::vector<pool::Address>> write(Batch& batch, pool::Writer& writer);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
   Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
 

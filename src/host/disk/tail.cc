@@ -24,7 +24,9 @@ void Tail::add(log::Record record) {
   CHECK(header.seq == last() + 1);
   TailRecord& added =
       records_.emplace_back(TailRecord{.range = {header.offset, header.length, header.seq},
-                                       .zero = header.kind == log::Kind::kZero});
+                                       .zero = header.kind == log::Kind::kZero,
+                                       .checksum = header.data_checksum,
+                                       .epoch = header.epoch});
   overlay_.add(added.range);
   (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;
   block_bytes_ += added.block_bytes();
@@ -48,6 +50,14 @@ void Tail::drop_through(Seq seq) {
     hold(held_bytes_ - kRecordBytes - record.data.size());
     records_.pop_front();
   }
+}
+
+bool Tail::drop_spoiled_data() {
+  const uint64_t before = held_bytes_;
+  for (TailRecord& record : records_) {
+    if (record.is_spoiled()) hold(held_bytes_ - std::exchange(record.data, {}).size());
+  }
+  return held_bytes_ != before;
 }
 
 void Tail::hold(uint64_t bytes) {

@@ -6,15 +6,19 @@
 
 #include "host/disk/context.h"
 #include "host/disk/overlay.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::disk {
 
 struct TailRecord {
   Piece range;
   bool zero = false;
+  uint32_t checksum = 0;  // taken when the guest's bytes arrived
+  log::EpochId epoch = 0;
   Bytes data;
 
   bool only_in_log() const { return !zero && data.empty(); }
+  bool is_spoiled() const { return !data.empty() && millpond::checksum(data) != checksum; }
   uint64_t block_bytes() const { return zero ? 0 : round_up(range.length, kBlockBytes); }
   // The data of a piece of this record.
   Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
@@ -44,6 +48,8 @@ class Tail {
   // The next record in the sequence. A write may come without its data.
   void add(log::Record record);
   void drop_through(Seq seq);
+  // Leaves to the log whatever data is spoiled, and says whether any was. Slow.
+  bool drop_spoiled_data();
 
  private:
   void hold(uint64_t bytes);

@@ -1,6 +1,9 @@
 #include "manager/membership/log_deal.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <set>
 
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
@@ -16,14 +19,32 @@ struct Log {
   uint64_t spare_of = 0;
 };
 
+using Nodes = absl::flat_hash_set<NodeId>;
+// For each node, the members of its groups.
+using Memberships = std::map<NodeId, std::set<std::set<NodeId>>>;
+
+// The nodes that are in a group with all of `hand`.
+Nodes partners_of(const Memberships& memberships, const std::vector<const Log*>& hand) {
+  Nodes partners;
+  if (hand.empty()) return partners;
+  for (const std::set<NodeId>& members : memberships.at(hand.front()->node)) {
+    if (std::ranges::all_of(hand, [&](const Log* log) { return members.contains(log->node); })) {
+      partners.insert(members.begin(), members.end());
+    }
+  }
+  return partners;
+}
+
 uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
 
 // Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
 // below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
+// Any of `partners` comes before the others.
 void deal_one(std::vector<Log>& logs, uint64_t host, uint64_t Log::* load, uint64_t bound,
-              std::vector<const Log*>& hand) {
+              const Nodes& partners, std::vector<const Log*>& hand) {
   const auto rank = [&](const Log& log) {
-    return std::pair(log.*load < bound ? 0 : log.*load, mix(host, log.node));
+    return std::tuple(!partners.contains(log.node), log.*load < bound ? 0 : log.*load,
+                      mix(host, log.node));
   };
   Log* best = nullptr;
   for (Log& log : logs) {
@@ -46,6 +67,14 @@ bool LogDeal::update(const Roster::Records& records) {
     logs.push_back({.node = node.id(), .domain = hash_of(node.domain())});
     tag = mix(tag, mix(node.id(), logs.back().domain));
   }
+  Memberships memberships;
+  for (const Log& log : logs) memberships[log.node];
+  for (const auto& [group, revision] : records.groups) {
+    const std::set<NodeId> members(group.nodes().begin(), group.nodes().end());
+    for (const NodeId node : members) {
+      if (memberships[node].insert(members).second) tag = mix(tag, node);
+    }
+  }
   for (const auto& [name, host] : records.hosts) tag = mix(tag, hash_of(name));
   if (std::exchange(tag_, tag) == tag) return false;
 
@@ -56,9 +85,10 @@ bool LogDeal::update(const Roster::Records& records) {
   for (const auto& [name, host] : records.hosts) {
     std::vector<const Log*> hand;
     for (size_t i = 0; i < copies; ++i) {
-      deal_one(logs, hash_of(name), &Log::first_choice_of, first_bound, hand);
+      deal_one(logs, hash_of(name), &Log::first_choice_of, first_bound,
+               partners_of(memberships, hand), hand);
     }
-    deal_one(logs, hash_of(name), &Log::spare_of, spare_bound, hand);
+    deal_one(logs, hash_of(name), &Log::spare_of, spare_bound, {}, hand);
     for (const Log* log : hand) hands_[name].push_back(log->node);
   }
   return true;

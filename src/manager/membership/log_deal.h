@@ -15,11 +15,12 @@ namespace millpond::manager {
 // only advice: any log set is safe.
 class LogDeal {
  public:
-  // Deals again if hosts or nodes have come or gone, and says whether it did.
+  // Deals again if hosts, nodes or groups have come or gone, and says whether it did.
   bool update(const Roster::Records& records);
 
-  // Up to `copies` first choices and then a spare, in different failure domains. None for a host
-  // that is not registered.
+  // Up to `copies` first choices and then a spare, in different failure domains. The first choices
+  // are the nodes of a group, so that a destage can leave its blocks where they were logged. None
+  // for a host that is not registered.
   std::vector<NodeId> of(const std::string& host) const;
   // Changes whenever the deal may have.
   uint64_t tag() const { return tag_; }

@@ -76,12 +76,13 @@ Scan scan(const Window& chunk, Generation generation, bool newest) {
 
 class Recovery {
  public:
-  Recovery(Env& env, Device& device, Space& space, Index& index)
+  Recovery(Env& env, Device& device, Space& space, Index& index, Lender& lender)
       : env_(env),
         device_(device),
         layout_(device.layout()),
         space_(space),
         index_(index),
+        lender_(lender),
         generations_(layout_.chunks) {}
 
   Task<Recovered> run();
@@ -103,6 +104,7 @@ class Recovery {
   const Layout& layout_;
   Space& space_;
   Index& index_;
+  Lender& lender_;
   std::vector<std::optional<Generation>> generations_;  // the highest that each chunk shows
   Header latest_{.damaged = 1};                         // of the highest generation
   Generation floor_ = 1;
@@ -213,6 +215,7 @@ void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
   for (const Listing& listing : listings) {
     if (layout_.chunk_at(listing.entry.position()) == chunk) {
       index_.add(listing);
+      lender_.recognise(listing);
     } else {
       report_damage(chunk);
     }
@@ -263,8 +266,8 @@ Task<Recovered> Recovery::run() {
 
 }  // namespace
 
-Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index) {
-  co_return co_await Recovery(env, device, space, index).run();
+Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index, Lender& lender) {
+  co_return co_await Recovery(env, device, space, index, lender).run();
 }
 
 }  // namespace millpond::logstore

@@ -17,7 +17,7 @@
 #pragma once
 
 #include "node/log/device.h"
-#include "node/log/index.h"
+#include "node/log/lender.h"
 
 namespace millpond::logstore {
 
@@ -35,7 +35,7 @@ struct Recovered {
   bool damaged = false;
 };
 
-// Fills `space` and `index`, which are empty, and leaves the head's chunk open.
-Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index);
+// Fills `space` and `index`, which are empty, restores the pins, and leaves the head's chunk open.
+Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index, Lender& lender);
 
 }  // namespace millpond::logstore

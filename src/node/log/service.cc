@@ -21,12 +21,16 @@ using ConnectionPtr = std::shared_ptr<rpc::Connection>;
 
 // The log as recovery found it.
 struct Storage {
-  explicit Storage(Device opened)
-      : device(std::move(opened)), space(device.layout()), index(space) {}
+  Storage(Device opened, const Pins& pins)
+      : device(std::move(opened)),
+        space(device.layout()),
+        index(space),
+        lender(device.layout(), space, index, pins) {}
 
   Device device;
   Space space;
   Index index;
+  Lender lender;
 };
 
 }  // namespace
@@ -65,6 +69,7 @@ class Service::State {
   Compactor compactor_;
   Suspects suspects_;
   rpc::Router router_;
+  Remote<Lender>::Home lending_;
 };
 
 Service::State::State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage,
@@ -83,7 +88,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
               std::bind_front(&State::answer, this)),
       reclaimer_(env_, storage_->space, index_, writer_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
-      suspects_(env_, writer_, options_.node, options_.boot) {
+      suspects_(env_, writer_, options_.node, options_.boot),
+      lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
@@ -209,6 +215,7 @@ pb::LogReport Service::State::report() {
   report.set_boot(options_.boot);
   report.set_used_bytes(storage_->space.live_bytes());
   report.set_capacity_bytes(storage_->space.capacity_bytes());
+  report.set_pinned_bytes(storage_->space.pinned_bytes());
   report.set_device_written_bytes(storage_->device.written_bytes());
   report.set_failure(failure());
   *report.mutable_drive() = vitals();
@@ -244,8 +251,9 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   CHECK(options.boot.size() == log::kBootIdBytes);
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
-      co_await Device::open(env, options.path, options.size_if_new, options.node));
-  Recovered start = co_await recover(env, storage->device, storage->space, storage->index);
+      co_await Device::open(env, options.path, options.size_if_new, options.node), options.pins);
+  Recovered start =
+      co_await recover(env, storage->device, storage->space, storage->index, storage->lender);
   co_return std::unique_ptr<Service>(new Service(
       std::make_unique<State>(network, std::move(options), std::move(storage), std::move(start))));
 }

@@ -5,8 +5,10 @@
 #include <memory>
 #include <string>
 
+#include "node/log/lender.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
+#include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 #include "storage/admission/flow.h"
 
@@ -18,6 +20,8 @@ struct Options {
   NodeId node = 0;
   BootId boot;
   admission::ByteCount small_records = {};  // of the bytes of those that it stores
+  Pins pins = {};                           // of the pool's scattered segments
+  Remote<Lender> lender = {};               // which it serves
 };
 
 class Service {

@@ -16,14 +16,31 @@ uint32_t Space::reserve(Claim claim) const {
   return chunks;
 }
 
-uint64_t Space::ordinary_bytes() const {
+uint32_t Space::ordinary_chunks() const {
   const uint32_t others = reserve(Claim::kOrdinary) + 1;
-  return uint64_t{layout_.chunk_bytes} * (std::max(obtainable_, others + 1) - others);
+  return std::max(obtainable_, others + 1) - others;
+}
+
+uint64_t Space::ordinary_bytes() const {
+  return uint64_t{layout_.chunk_bytes} * (std::max(ordinary_chunks(), pinned_ + 1) - pinned_);
 }
 
 double Space::fill() const {
-  const uint64_t pinned = (std::max<size_t>(in_use_.size(), 1) - 1) * layout_.chunk_bytes;
-  return static_cast<double>(pinned) / static_cast<double>(ordinary_bytes());
+  const uint64_t chunks = std::max<size_t>(in_use_.size(), pinned_ + 1) - (pinned_ + 1);
+  return static_cast<double>(chunks * layout_.chunk_bytes) / static_cast<double>(ordinary_bytes());
+}
+
+bool Space::can_lend() const { return 3 * in_use_.size() <= 2 * size_t{ordinary_chunks()}; }
+
+void Space::pin(ChunkId id) {
+  CHECK(chunks_[id].held || chunks_[id].live_bytes > 0);
+  if (chunks_[id].pins++ == 0) ++pinned_;
+}
+
+void Space::unpin(ChunkId id) {
+  if (--chunks_[id].pins > 0) return;
+  --pinned_;
+  free_if_unused(id);
 }
 
 uint64_t Space::distance(uint64_t position) const {
@@ -34,7 +51,7 @@ uint64_t Space::distance(uint64_t position) const {
 std::optional<ChunkId> Space::emptiest(const absl::btree_set<Generation>& except) const {
   std::optional<ChunkId> best;
   for (const auto& [generation, id] : in_use_) {
-    if (chunks_[id].held || except.contains(generation)) continue;
+    if (chunks_[id].held || chunks_[id].pins > 0 || except.contains(generation)) continue;
     if (!best || chunks_[id].live_bytes < chunks_[*best].live_bytes) best = id;
   }
   return best;
@@ -63,6 +80,7 @@ void Space::add(const Listing& listing) {
   Chunk& chunk = chunks_[layout_.chunk_at(listing.entry.position())];
   CHECK(chunk.held || chunk.live_bytes > 0);
   chunk.live_bytes += listing.stored_bytes();
+  added_bytes_ += listing.stored_bytes();
   live_bytes_ += listing.stored_bytes();
   live_credits_ += listing.credits();
   live_pool_bytes_ += listing.pool_bytes();
@@ -79,7 +97,7 @@ void Space::remove(const Listing& listing) {
 }
 
 void Space::free_if_unused(ChunkId id) {
-  if (chunks_[id].held || chunks_[id].live_bytes > 0) return;
+  if (chunks_[id].held || chunks_[id].live_bytes > 0 || chunks_[id].pins > 0) return;
   in_use_.erase(chunks_[id].generation);
   free_.insert(id);
   changed_.notify_all();

@@ -1,7 +1,9 @@
 // Which chunks of a log hold records that still count, and which are free. Belongs to the log's
 // thread.
 //
-// A chunk is free exactly when it has been pre-written, is not the head, and holds no such record.
+// A chunk is free exactly when it has been pre-written, is not the head, holds no such record, and
+// is not pinned by a scattered segment. Pinned chunks count as outside the log, which goes on in
+// the rest as a smaller log would.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,6 +31,7 @@ class Space {
   struct Chunk {
     Generation generation = 0;
     uint64_t live_bytes = 0;
+    uint32_t pins = 0;
     bool held = false;  // by the writer or by recovery, and so not free even if empty
   };
 
@@ -39,6 +42,8 @@ class Space {
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t live_credits() const { return live_credits_; }
   uint64_t live_pool_bytes() const { return live_pool_bytes_; }
+  uint64_t added_bytes() const { return added_bytes_; }  // ever
+  uint64_t pinned_bytes() const { return uint64_t{layout_.chunk_bytes} * pinned_; }
   uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
   // What ordinary appends can fill, not counting the head.
   uint64_t ordinary_bytes() const;
@@ -46,12 +51,12 @@ class Space {
   uint64_t recovery_bytes() const {
     return uint64_t{layout_.chunk_bytes} * (reserve(Claim::kFront) - reserve(Claim::kRecovery));
   }
-  // The share of ordinary_bytes() that is pinned: at 1 the log is full.
+  // The share of ordinary_bytes() that is in use: at 1 the log is full.
   double fill() const;
   Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }
   // How much had been written, over the log's life, up to `position` in a chunk in use.
   uint64_t distance(uint64_t position) const;
-  // The closed chunk with the fewest live bytes; of equals, the oldest.
+  // The closed chunk with no pin and the fewest live bytes; of equals, the oldest.
   std::optional<ChunkId> emptiest(const absl::btree_set<Generation>& except) const;
 
   // Whether `claim` allows appending after `more_chunks` have been taken.
@@ -64,6 +69,11 @@ class Space {
   void add(const Listing& listing);
   void remove(const Listing& listing);
 
+  // Whether enough of the log would be left if every chunk in use were pinned.
+  bool can_lend() const;
+  void pin(ChunkId id);
+  void unpin(ChunkId id);
+
   uint32_t prepared() const { return prepared_; }
   void add_prepared();
   // While the file system is full, chunks that have not been pre-written do not count.
@@ -74,6 +84,7 @@ class Space {
 
  private:
   uint32_t reserve(Claim claim) const;
+  uint32_t ordinary_chunks() const;
   uint32_t free_chunks() const { return obtainable_ - static_cast<uint32_t>(in_use_.size()); }
   void free_if_unused(ChunkId id);
 
@@ -83,6 +94,8 @@ class Space {
   absl::btree_set<ChunkId> free_;
   uint32_t prepared_ = 0;
   uint32_t obtainable_;
+  uint32_t pinned_ = 0;
+  uint64_t added_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t live_credits_ = 0;
   uint64_t live_pool_bytes_ = 0;

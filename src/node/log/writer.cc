@@ -83,7 +83,8 @@ void Writer::take_from(LaneId lane, Batch& batch) {
         room_after(batch.appends.size() + 1, batch.data_bytes + append.data.size()) >= 0;
     // The reserve for front records may be the head itself, which only closing can free.
     const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
-                            in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0;
+                            in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0 &&
+                            space_.chunk(head_.chunk).pins == 0;
     const bool allowed =
         failure_.empty() && space_.allows(append.claim, fits || swaps_head ? 0 : 1);
     if (allowed && !fits) {

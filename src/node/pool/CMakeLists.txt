@@ -1,1 +1,1 @@
-millpond_library(node_pool node_drive storage_admission storage_pool)
+millpond_library(node_pool node_drive node_log storage_pool)

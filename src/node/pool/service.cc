@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/pool/borrower.h"
 #include "node/pool/mender.h"
+#include "node/pool/settler.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/pool/space.h"
@@ -19,9 +21,10 @@ constexpr uint32_t kPieceBlocks = 64;
 class Handlers {
  public:
   Handlers(rpc::Network& network, cluster::Directory& directory, meta::Client meta, Store& store,
-           const Options& options, BootId boot)
+           Borrower& borrower, const Options& options, BootId boot)
       : env_(network.env()),
         store_(store),
+        borrower_(borrower),
         boot_(std::move(boot)),
         queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
@@ -31,6 +34,7 @@ class Handlers {
         reads_home_(options.reads, env_, reads_) {
     reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
+    route(pool::kWriteByReference, &Handlers::write_by_reference);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
     route(pool::kErase, &Handlers::erase);
@@ -54,20 +58,27 @@ class Handlers {
 
   bool is_backlogged() const { return store_.queued_bytes() >= queue_limit_; }
 
-  Task<pb::PoolDone> write(Bytes request) {
-    const pool::Transfer transfer = pool::decode_transfer(request);
+  NewSegment admit(const pool::Transfer& transfer) {
     check_addressee(transfer.node);
     if (is_backlogged()) throw Error(Code::kBusy, "too many segments are waiting to be written");
     if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
-    NewSegment segment{
-        .name = {transfer.address.group, transfer.address.segment},
-        .group_version = transfer.group_version,
-        .blocks = pool::decode_blocks(request.slice(sizeof transfer), transfer.count),
-        .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose)};
+    return {.name = {transfer.address.group, transfer.address.segment},
+            .group_version = transfer.group_version,
+            .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose)};
+  }
+
+  Task<pb::PoolDone> write_by_reference(Bytes request) {
+    const pool::Transfer transfer = pool::decode_transfer(request);
+    co_return co_await borrower_.put(
+        admit(transfer), pool::decode_references(request.slice(sizeof transfer), transfer.count));
+  }
+
+  Task<pb::PoolDone> write(Bytes request) {
+    const pool::Transfer transfer = pool::decode_transfer(request);
+    NewSegment segment = admit(transfer);
+    segment.blocks = pool::decode_blocks(request.slice(sizeof transfer), transfer.count);
     for (uint32_t slot = 0; slot < transfer.count; ++slot) {
-      if (!is_intact(segment.name.address(slot), segment.blocks[slot])) {
-        throw Error(Code::kDamaged, "a segment was damaged on its way to the node");
-      }
+      check_arrival(segment.name.address(slot), segment.blocks[slot]);
       if (slot % (4 * kPieceBlocks) == 4 * kPieceBlocks - 1) co_await env_.sleep(0ns);
     }
     co_await store_.put(std::move(segment));
@@ -119,6 +130,7 @@ class Handlers {
 
   Env& env_;
   Store& store_;
+  Borrower& borrower_;
   BootId boot_;
   uint64_t queue_limit_;
   pool::Peers peers_;
@@ -180,6 +192,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 }
 
 NodeId Service::id() const { return state_->store->id(); }
+logstore::Pins Service::pins() const { return state_->store->pins(); }
 
 pb::PoolReport Service::report() const {
   const Store& store = *state_->store;
@@ -188,6 +201,7 @@ pb::PoolReport Service::report() const {
   report.set_boot(state_->boot);
   report.set_used_bytes(store.used_bytes());
   report.set_capacity_bytes(store.capacity_bytes());
+  report.set_unsettled_bytes(store.unsettled_bytes());
   report.set_device_written_bytes(store.bytes_written());
   report.set_failure(store.failure().empty() ? store.drive().failure() : store.failure());
   *report.mutable_drive() = store.drive().vitals();
@@ -202,7 +216,12 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   State& state = *state_;
   while (directory.view().cluster() == 0) co_await directory.changed().wait();
   co_await state.store->join_cluster(directory.view().cluster());
-  Handlers handlers(state.network, directory, meta, *state.store, state.options, state.boot);
+  Borrower borrower(meta.env, *state.store, state.options.lender, state.options.log_path);
+  co_await borrower.reconcile();
+  Handlers handlers(state.network, directory, meta, *state.store, borrower, state.options,
+                    state.boot);
+  Settler settler(meta.env, *state.store, state.options.lender,
+                  std::bind_front(&Mender::suspect, &handlers.mender()));
   state.store->drive().watch();
   cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
@@ -214,6 +233,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   });
   const rpc::Server server(state.network, std::move(listener), handlers.router());
   TaskGroup background(meta.env);
+  background.spawn(borrower.return_pins());
+  background.spawn(settler.run());
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
   co_await drop_groups_left(*state.store, directory, meta);
 }

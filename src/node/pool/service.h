@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "node/log/lender.h"
 #include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/throttle.h"
@@ -22,6 +23,9 @@ struct Options {
   IdSource id_if_new = {};
   ShardReader shards = {};
   Remote<Reads> reads = {};  // which the pool answers while it serves
+  // The drive's log, which must be opened with pins(). Without one, every write is by value.
+  Remote<logstore::Lender> lender = {};
+  std::string log_path = {};
 };
 
 class Service {
@@ -31,6 +35,7 @@ class Service {
   ~Service();
 
   NodeId id() const;
+  logstore::Pins pins() const;
   pb::PoolReport report() const;
 
   // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.

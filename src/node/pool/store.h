@@ -66,9 +66,16 @@ class Store {
   const std::map<GroupId, Group>& groups() const { return groups_; }
 
   // The file in which scattered segments' blocks lie.
-  void read_log_through(std::unique_ptr<File> log) { log_ = std::move(log); }
+  bool reads_log() const { return log_ != nullptr; }
+  void read_log_through(std::unique_ptr<File> log) {
+    if (!reads_log()) log_ = std::move(log);
+  }
   const std::map<Name, Unsettled>& unsettled() const { return unsettled_; }
   uint64_t unsettled_bytes() const { return reserved_blocks_ * kBlockBytes; }
+  // Of all of them.
+  Pins pins() const;
+  // Drops those with one of these pins, whose blocks the log no longer has. Returns how many.
+  size_t drop_hollow(const Pins& missing);
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
 

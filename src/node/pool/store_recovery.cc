@@ -1,5 +1,7 @@
 // Opening a store: its catalog and its free space are both rebuilt from the index, and its pins
 // from the tables of its scattered segments.
+#include <absl/container/flat_hash_set.h>
+
 #include "node/pool/store.h"
 #include "node/pool/superblock.h"
 #include "runtime/base/probe.h"
@@ -103,6 +105,30 @@ Task<> Store::load_pins(Name name, Slots& abandoned) {
   probe("poolstore.table_damaged");
   std::ranges::copy(take_from_catalog(name), std::back_inserter(abandoned));
   for (const Run& run : location->runs) space_.warm.add(run);
+}
+
+Pins Store::pins() const {
+  Pins all;
+  for (const auto& [name, segment] : unsettled_) {
+    all.insert(all.end(), segment.pins.begin(), segment.pins.end());
+  }
+  return all;
+}
+
+// It need not be durable, since the next start would miss the same pins.
+size_t Store::drop_hollow(const Pins& missing) {
+  const absl::flat_hash_set<uint64_t> gone(missing.begin(), missing.end());
+  std::vector<Name> hollow;
+  for (const auto& [name, segment] : unsettled_) {
+    if (std::ranges::any_of(segment.pins, [&](uint64_t pin) { return gone.contains(pin); })) {
+      hollow.push_back(name);
+    }
+  }
+  std::vector<Slots> segments;
+  segments.reserve(hollow.size());
+  for (const Name& name : hollow) segments.push_back(take_from_catalog(name));
+  if (failure_.empty() && !segments.empty()) remove(segments);
+  return hollow.size();
 }
 
 // False if the entries are not a whole segment, or a newer one has its name or its space.

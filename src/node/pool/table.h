@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/log/lender.h"
 #include "node/pool/format.h"
 
 namespace millpond::poolstore {
@@ -15,8 +16,7 @@ namespace millpond::poolstore {
 using Sector = uint32_t;
 inline constexpr Sector kOwnBlock = 0;
 
-// Each keeps one chunk of the log from being reused: see node/log/lender.h.
-using Pins = std::vector<uint64_t>;
+using logstore::Pins;
 
 // A scattered segment has at most a pin for each slot.
 constexpr uint64_t table_blocks(Form form, uint32_t blocks) {
@@ -28,7 +28,7 @@ constexpr uint64_t table_blocks(Form form, uint32_t blocks) {
 struct NewSegment {
   Name name;
   uint32_t group_version = 0;
-  pool::SealedBlocks blocks;  // one with no data is stored as damaged, unless it has a sector
+  pool::SealedBlocks blocks = {};  // one with no data is stored as damaged, unless it has a sector
   uint64_t fill_limit = UINT64_MAX;
   bool replace = false;  // takes the place of a damaged or scattered copy
   // Only if it is scattered.
@@ -42,6 +42,13 @@ struct NewSegment {
   // What goes to the device, a block in each piece.
   std::vector<Bytes> image() const;
 };
+
+// Throws kDamaged unless a block that has been sent matches its seal.
+inline void check_arrival(pool::Address address, const pool::SealedBlock& block) {
+  if (!is_intact(address, block)) {
+    throw Error(Code::kDamaged, "a segment was damaged on its way to the node");
+  }
+}
 
 // From the table of a scattered segment of `blocks` blocks.
 Sector sector_in(ByteSpan table, uint32_t blocks, uint32_t slot);

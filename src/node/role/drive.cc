@@ -47,6 +47,8 @@ struct Drive::Plan {
   Remote<OpenLog> log;
   Remote<OpenPool> pool;
   admission::ByteCount small_records{};
+  Remote<logstore::Lender> lender{};
+  logstore::Pins pins{};  // known once the pool is open
 };
 
 Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t number)
@@ -70,7 +72,9 @@ Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
                                                        .size_if_new = plan.options.log_bytes,
                                                        .node = id,
                                                        .boot = plan.boot,
-                                                       .small_records = plan.small_records});
+                                                       .small_records = plan.small_records,
+                                                       .pins = plan.pins,
+                                                       .lender = plan.lender});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), place.meta};
   const Remote<OpenLog>::Home home(plan.log, env, open);
@@ -87,7 +91,9 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
        .pace = {.limit = plan.destage_limit, .small_records = plan.small_records},
        .id_if_new = std::bind_front(inherit_id, std::ref(place.network), place.meta, plan.options),
        .shards = plan.shards.reader(env),
-       .reads = reads},
+       .reads = reads,
+       .lender = plan.lender,
+       .log_path = plan.options.log_path},
       plan.boot);
   const shard::Shards::Attachment attachment(plan.shards, {.node = service->id(),
                                                            .boot = plan.boot,
@@ -122,10 +128,12 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   co_await run_all(env_, std::move(tasks));
 }
 
-// The pool is opened first, because it holds the drive's id.
+// The pool is opened first, because it holds the drive's id, and says what the log must keep.
 Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
-  const auto [id, address] = co_await pool_.call_once_served(
-      env_, [](OpenPool& pool) { return std::pair(pool.service.id(), pool.address); });
+  auto [id, address, pins] = co_await pool_.call_once_served(env_, [](OpenPool& pool) {
+    return std::tuple(pool.service.id(), pool.address, pool.service.pins());
+  });
+  plan.pins = std::move(pins);
   record_.set_id(id);
   record_.set_pool_address(address);
   std::vector<Task<>> tasks;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <vector>
 
 #include "runtime/base/bytes.h"
@@ -51,6 +52,10 @@ inline constexpr uint64_t kPageTag = uint64_t{1} << 63;
 struct Block {
   uint64_t tag = 0;
   Bytes data;  // kBlockBytes
+  // If it is known from before the data lay in memory. The seal is then made from it.
+  std::optional<uint32_t> checksum = std::nullopt;
+  // Which of its batch's log records holds all of it: see protocol/pool/reference.h.
+  std::optional<uint32_t> record = std::nullopt;
 };
 
 // Who is waiting for a transfer.

@@ -65,6 +65,9 @@ inline constexpr rpc::Method<pb::Steps, pb::Steps> kFollow{0x0408};
 // The answer is the blocks of all the steps. One that is bad or missing is all zeros.
 inline constexpr rpc::Method<pb::ReadStepsRequest, rpc::Raw> kReadSteps{0x0409};
 
+// As kWrite, but blocks that the node has logged are only named: see reference.h.
+inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWriteByReference{0x0420};
+
 // The decoders throw kDamaged.
 Bytes encode_transfer(Transfer transfer);
 Transfer decode_transfer(const Bytes& message);

@@ -33,7 +33,8 @@ struct Health {
   Duration read_latency = 0ns;  // a moving average, of small reads
   uint32_t late_reads = 0;      // in a row
   Time full_until = Time::min();
-  uint64_t writing_blocks = 0;  // sent by this thread, and not yet answered
+  Time by_value_until = Time::min();  // it has refused references
+  uint64_t writing_blocks = 0;        // sent by this thread, and not yet answered
 };
 
 struct Inventory {

@@ -8,6 +8,7 @@
 
 namespace millpond::pool {
 
+struct Origin;
 struct Placement;
 
 class Writer : public SegmentSink {
@@ -18,7 +19,11 @@ class Writer : public SegmentSink {
   // Discards, if the pool filled up before a commit was prepared.
   ~Writer() override;
 
-  Task<Address> write(std::vector<Block> blocks) override;
+  Task<Address> write(std::vector<Block> blocks) override {
+    return write(std::move(blocks), nullptr);
+  }
+  // With an origin it goes, if it can, to the nodes that have logged it, and is not sent again.
+  Task<Address> write(std::vector<Block> blocks, const Origin* origin);
 
   // Makes `transaction` expect each group's record as it was when a segment was written there, and
   // sets the floor in `layer`. If that commit fails, the segments must be written again.
@@ -29,7 +34,7 @@ class Writer : public SegmentSink {
   void discard();
 
  private:
-  Task<Placement> place(uint32_t blocks);
+  Task<Placement> place(uint32_t blocks, const Origin* origin);
 
   Client& client_;
   SegmentId& next_;

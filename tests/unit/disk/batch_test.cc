@@ -27,6 +27,7 @@ std::vector<TailRecord> random_records() {
         record.data.mutable_data()[i] = seq + i / kSectorBytes * 37;
       }
     }
+    record.checksum = checksum(record.data);
     records.push_back(record);
   }
   return records;
@@ -52,10 +53,23 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
         const pool::Block stored = extent.address ? batch.blocks.at(extent.address->slot + i)
                                                   : pool::Block{block, Bytes::zeros(kBlockBytes)};
         RC_ASSERT(stored.tag == block);
+        RC_ASSERT(!extent.address || stored.checksum == checksum(stored.data));
         std::memcpy(&disk[block * kBlockBytes], stored.data.data(), kBlockBytes);
       }
     }
     RC_ASSERT(disk == model);
+  }));
+}
+
+TEST(Batch, NoticesABitThatHasFlippedInMemory) {
+  EXPECT_TRUE(rc::check([] {
+    std::vector<TailRecord> records = random_records();
+    Bytes& data = records.back().data;
+    RC_PRE(!data.empty());
+    data.mutable_data()[*rc::gen::inRange<size_t>(0, data.size())] ^= 4;
+    const Survivors survivors = find_survivors(records);
+    const std::vector bases(survivors.partial_blocks.size(), Bytes::zeros(kBlockBytes));
+    RC_ASSERT_THROWS_AS(assemble(survivors, bases), Error);
   }));
 }
 

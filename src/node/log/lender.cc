@@ -1,0 +1,75 @@
+#include "node/log/lender.h"
+
+#include <algorithm>
+
+#include "runtime/base/mix.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::logstore {
+
+Lender::Lender(const Layout& layout, Space& space, const Index& index, const Pins& held)
+    : layout_(layout), space_(space), index_(index) {
+  for (const uint64_t pin : held) ++held_[pin].count;
+}
+
+uint64_t Lender::pin_of(const Listing& listing) const {
+  const Entry& entry = listing.entry;
+  uint64_t pin = layout_.secret;
+  for (const uint64_t part : {space_.chunk(layout_.chunk_at(entry.position())).generation,
+                              entry.position(), listing.disk, listing.epoch, entry.seq}) {
+    pin = mix(pin, part);
+  }
+  return pin;
+}
+
+void Lender::recognise(const Listing& listing) {
+  if (held_.empty()) return;
+  const auto found = held_.find(pin_of(listing));
+  if (found == held_.end() || found->second.chunk != kNoChunk) return;
+  found->second.chunk = layout_.chunk_at(listing.entry.position());
+  space_.pin(found->second.chunk);
+}
+
+Pins Lender::missing() const {
+  Pins pins;
+  for (const auto& [pin, held] : held_) {
+    if (held.chunk == kNoChunk) pins.push_back(pin);
+  }
+  return pins;
+}
+
+std::optional<Lender::Loan> Lender::lend(DiskId disk, std::span<const Wanted> wanted) {
+  if (!space_.can_lend()) {
+    probe("log.loan_refused");
+    return std::nullopt;
+  }
+  Loan loan;
+  loan.records.reserve(wanted.size());
+  absl::btree_map<ChunkId, Listing> last;
+  for (const auto& [epoch, seq] : wanted) {
+    const Entry* entry = index_.find(disk, epoch, seq);
+    const bool has_data = entry != nullptr && entry->data_bytes() > 0;
+    loan.records.push_back(has_data ? std::optional(*entry) : std::nullopt);
+    if (!has_data) continue;
+    Listing& known = last[layout_.chunk_at(entry->position())];
+    if (entry->sector > known.entry.sector) known = {disk, epoch, *entry};
+  }
+  for (const auto& [chunk, listing] : last) {
+    Held& held = held_[loan.pins.emplace_back(pin_of(listing))];
+    if (std::exchange(held.chunk, chunk) == kNoChunk) space_.pin(chunk);
+    ++held.count;
+  }
+  return loan;
+}
+
+void Lender::give_back(const Pins& pins) {
+  for (const uint64_t pin : pins) {
+    const auto found = held_.find(pin);
+    CHECK(found != held_.end());
+    if (--found->second.count > 0) continue;
+    if (found->second.chunk != kNoChunk) space_.unpin(found->second.chunk);
+    held_.erase(found);
+  }
+}
+
+}  // namespace millpond::logstore

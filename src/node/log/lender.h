@@ -1,0 +1,58 @@
+// Lends a log's records to the pool beside it, whose scattered segments point into the log. Belongs
+// to the log's thread.
+//
+// A pin keeps one chunk from being reused. It is a hash of the log's secret, the chunk's
+// generation, and the name and place of the last record that its segment needs there. So a start
+// finds a pin again only if the chunk is as it was, up to that record: a wiped, old or reused log
+// has none.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "node/log/index.h"
+
+namespace millpond::logstore {
+
+using Pins = std::vector<uint64_t>;
+
+class Lender {
+ public:
+  struct Wanted {
+    log::EpochId epoch;
+    Seq seq;
+  };
+  struct Loan {
+    std::vector<std::optional<Entry>> records;  // as asked for; nothing if it is not held intact
+    Pins pins;
+  };
+
+  // `held` are the pins of the pool's segments, of which recovery has yet to find any.
+  Lender(const Layout& layout, Space& space, const Index& index, const Pins& held);
+
+  // Recovery calls this for every record of a chunk, while it holds that chunk.
+  void recognise(const Listing& listing);
+  // Those that recovery did not find.
+  Pins missing() const;
+
+  // Finds and pins in one step. Nothing while the log needs its room back.
+  std::optional<Loan> lend(DiskId disk, std::span<const Wanted> wanted);
+  void give_back(const Pins& pins);
+
+  // How much the log has ever taken.
+  uint64_t stored_bytes() const { return space_.added_bytes(); }
+
+ private:
+  struct Held {
+    ChunkId chunk = kNoChunk;  // until it is found
+    uint32_t count = 0;
+  };
+
+  uint64_t pin_of(const Listing& listing) const;
+
+  Layout layout_;
+  Space& space_;
+  const Index& index_;
+  absl::flat_hash_map<uint64_t, Held> held_;
+};
+
+}  // namespace millpond::logstore

@@ -1,0 +1,105 @@
+#include "protocol/pool/reference.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "runtime/base/checksum.h"
+
+namespace millpond::pool {
+namespace {
+
+uint64_t first_part_bytes(uint64_t offset, uint64_t length) {
+  return std::min(length, kBlockBytes - offset % kBlockBytes);
+}
+
+bool adds_up(const pb::References& message, uint32_t count) {
+  const int records = message.epochs_size();
+  const auto is_record = [&](uint32_t source) { return source <= static_cast<uint32_t>(records); };
+  return message.seqs_size() == records && message.parts_size() == records &&
+         std::accumulate(message.parts().begin(), message.parts().end(), int64_t{0}) ==
+             message.checksums_size() &&
+         std::cmp_equal(message.sources_size(), count) &&
+         std::ranges::all_of(message.sources(), is_record) &&
+         std::ranges::count(message.sources(), 0U) + message.tags_size() == count;
+}
+
+}  // namespace
+
+PartChecksums part_checksums(uint64_t offset, ByteSpan data) {
+  PartChecksums parts;
+  while (!data.empty()) {
+    const uint64_t size = first_part_bytes(offset, data.size());
+    parts.push_back(checksum(data.first(size)));
+    data = data.subspan(size);
+    offset += size;
+  }
+  return parts;
+}
+
+std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartChecksums& parts) {
+  if (parts.size() != ceil_div(offset % kBlockBytes + length, kBlockBytes)) return std::nullopt;
+  std::optional<uint32_t> whole;
+  for (const uint32_t part : parts) {
+    const uint64_t size = first_part_bytes(offset, length);
+    whole = whole ? join_checksums(*whole, part, size) : part;
+    offset += size;
+    length -= size;
+  }
+  return whole;
+}
+
+// | size of the References | References | the attached blocks |
+Rope encode_references(const ByReference& segment) {
+  pb::References message;
+  message.set_disk(segment.disk);
+  for (const LoggedRecord& record : segment.records) {
+    message.add_epochs(record.epoch);
+    message.add_seqs(record.seq);
+    message.add_parts(static_cast<uint32_t>(record.parts.size()));
+    message.mutable_checksums()->Add(record.parts.begin(), record.parts.end());
+  }
+  SealedBlocks attached;
+  for (const auto& [record, block] : segment.slots) {
+    message.add_sources(record ? *record + 1 : 0);
+    if (record) {
+      message.add_tags(block.seal.tag());
+    } else {
+      attached.push_back(block);
+    }
+  }
+  Rope body = rpc::encode(message);
+  body.insert(body.begin(), Bytes::copy(bytes_of(static_cast<uint32_t>(total_size(body)))));
+  append_blocks(body, attached);
+  return body;
+}
+
+ByReference decode_references(const Bytes& bytes, uint32_t count) {
+  const auto size = load<uint32_t>(bytes);
+  if (size > bytes.size() - sizeof size) throw Error(Code::kDamaged, "references are cut short");
+  const auto message = rpc::decode<pb::References>(bytes.slice(sizeof size, size));
+  if (!adds_up(message, count)) throw Error(Code::kDamaged, "a list of references is malformed");
+
+  ByReference segment{.disk = message.disk()};
+  segment.records.reserve(message.epochs_size());
+  const uint32_t* checksums = message.checksums().data();
+  for (int i = 0; i < message.epochs_size(); ++i) {
+    segment.records.push_back(
+        {message.epochs(i), message.seqs(i), {checksums, checksums + message.parts(i)}});
+    checksums += message.parts(i);
+  }
+  SealedBlocks attached =
+      decode_blocks(bytes.slice(sizeof size + size), count - message.tags_size());
+  auto block = attached.begin();
+  auto tag = message.tags().begin();
+  segment.slots.reserve(count);
+  for (const uint32_t source : message.sources()) {
+    if (source == 0) {
+      segment.slots.push_back({std::nullopt, std::move(*block++)});
+    } else {
+      segment.slots.push_back({source - 1, {{std::bit_cast<std::array<uint32_t, 2>>(*tag++)}, {}}});
+    }
+  }
+  return segment;
+}
+
+}  // namespace millpond::pool

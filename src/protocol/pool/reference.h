@@ -1,0 +1,47 @@
+// Naming a block by the log record that holds it, in place of sending it again.
+//
+// A record has one checksum, taken when the guest's bytes arrived. The host sends one for each
+// block that the record touches. The node joins them, and makes seals from them only if that gives
+// the checksum in its own log. So a seal vouches for the guest's bytes, though nobody read them.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/pool/protocol.h"
+
+namespace millpond::pool {
+
+// One for each block of the disk that some bytes touch, of the bytes within that block.
+using PartChecksums = absl::InlinedVector<uint32_t, 4>;
+
+// Of bytes that lie at `offset` on their disk.
+PartChecksums part_checksums(uint64_t offset, ByteSpan data);
+// The checksum of all the bytes. Nothing if they have another number of parts.
+std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartChecksums& parts);
+
+struct LoggedRecord {
+  uint64_t epoch = 0;
+  Seq seq = 0;
+  PartChecksums parts;
+};
+
+// What follows the Transfer of a kWriteByReference.
+struct ByReference {
+  struct Slot {
+    std::optional<uint32_t> record;
+    SealedBlock block;  // with a record, it has only its tag
+  };
+
+  DiskId disk = 0;
+  std::vector<LoggedRecord> records;
+  std::vector<Slot> slots;
+};
+
+// Fewer are not worth a scattered segment's larger table, and a second write.
+inline constexpr size_t kLeastReferences = 8;
+
+Rope encode_references(const ByReference& segment);
+// Throws kDamaged. It does not check the seals.
+ByReference decode_references(const Bytes& bytes, uint32_t count);
+
+}  // namespace millpond::pool

@@ -1,0 +1,172 @@
+#include "storage/pool/delivery.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/base/checksum.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::pool {
+namespace {
+
+constexpr size_t kOffloadBlocks = 256;
+constexpr Duration kPingAfter = 250ms;
+constexpr Duration kPingTimeout = 750ms;
+constexpr Duration kByValueFor = 1s;
+
+using WriteMethod = rpc::Method<rpc::Raw, pb::PoolDone>;
+
+struct Parcel {
+  const std::vector<Block>& blocks;
+  SealedBlocks sealed;
+  const Origin* origin;
+};
+
+SealedBlocks seal(Address address, const std::vector<Block>& blocks) {
+  SealedBlocks sealed;
+  sealed.reserve(blocks.size());
+  for (const Block& block : blocks) {
+    CHECK(block.data.size() == kBlockBytes);
+    const Address place = address + sealed.size();
+    sealed.push_back({block.checksum ? seal_of(place, block.tag, *block.checksum)
+                                     : seal_of(place, block.tag, block.data),
+                      block.data});
+  }
+  return sealed;
+}
+
+// Throws if the node is in no state to finish a write.
+Task<bool> is_backlogged(Peers& peers, NodeId node) {
+  if (!peers.is_up(node)) throw Error(Code::kUnavailable, "the node is down");
+  co_return (co_await peers.ping(node, kPingTimeout)).backlogged();
+}
+
+// A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
+Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
+                                        const Rope& body) {
+  Rope message{encode_transfer(transfer)};
+  message.insert(message.end(), body.begin(), body.end());
+  rpc::Caller& caller = peers.caller(transfer.node, Lane::kBackground);
+  std::optional<Result<pb::PoolDone>> result;
+  Condition done;
+  TaskGroup call(peers.env());
+  call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
+  while (!result) {
+    if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
+      co_await is_backlogged(peers, transfer.node);
+    }
+  }
+  co_return std::move(*result);
+}
+
+Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rope body) {
+  while (true) {
+    Result<pb::PoolDone> result = co_await send_watched(peers, method, transfer, body);
+    if (result || result.error().code() != Code::kBusy) co_return unwrap(std::move(result));
+    probe("pool.write_backlogged");
+    do {
+      co_await peers.env().sleep(100ms + 1ms * (peers.env().random() % 400));
+    } while (co_await is_backlogged(peers, transfer.node));
+  }
+}
+
+Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
+  ByReference message{.disk = parcel.origin->disk};
+  absl::flat_hash_map<uint32_t, uint32_t> numbers;
+  message.slots.reserve(named.size());
+  for (size_t slot = 0; slot < named.size(); ++slot) {
+    message.slots.push_back({std::nullopt, parcel.sealed[slot]});
+    if (!named[slot]) continue;
+    const uint32_t record = *parcel.blocks[slot].record;
+    const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
+    if (is_new) message.records.push_back(parcel.origin->records[record]);
+    message.slots.back().record = number->second;
+  }
+  return encode_references(message);
+}
+
+// False if the copy must be sent by value after all.
+Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parcel) {
+  Health& health = peers.health(transfer.node);
+  if (parcel.origin == nullptr || std::ranges::count(parcel.origin->logs, transfer.node) == 0) {
+    co_return false;
+  }
+  std::vector<bool> named;
+  named.reserve(parcel.blocks.size());
+  for (const Block& block : parcel.blocks) named.push_back(block.record.has_value());
+  while (peers.env().now() >= health.by_value_until &&
+         std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences)) {
+    Result<pb::PoolDone> answer =
+        co_await attempt(send(peers, kWriteByReference, transfer, name_blocks(parcel, named)));
+    // A node that has yet to be upgraded does not know the method.
+    const bool unknown = !answer && answer.error().code() == Code::kInvalid;
+    if (unknown || unwrap(answer).log_is_full()) {
+      probe("pool.references_refused");
+      health.by_value_until = peers.env().now() + kByValueFor;
+      break;
+    }
+    if (answer->lacking().empty()) co_return true;
+    probe("pool.references_lacking");
+    for (const uint32_t slot : answer->lacking()) {
+      if (slot >= named.size() || !named[slot]) co_return false;
+      named[slot] = false;
+    }
+  }
+  co_return false;
+}
+
+Task<> send_copy(Peers& peers, Transfer transfer, const Parcel& parcel) {
+  Env& env = peers.env();
+  Health& health = peers.health(transfer.node);
+  try {
+    if (!co_await send_by_reference(peers, transfer, parcel)) {
+      Rope body;
+      append_blocks(body, parcel.sealed);
+      co_await send(peers, kWrite, transfer, std::move(body));
+    }
+    health.writes.succeeded();
+  } catch (const Error& error) {
+    if (error.code() == Code::kNoSpace) {
+      health.full_until = env.now() + 250ms;
+    } else {
+      health.writes.failed(env.now());
+    }
+    throw;
+  }
+}
+
+bool has_changed(const Block& block) {
+  return block.checksum && checksum(block.data) != *block.checksum;
+}
+
+}  // namespace
+
+// A failure does not cancel the other copies, or deleting them could overtake them.
+Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks,
+                          const Origin* origin) {
+  for (const NodeId node : nodes) peers.health(node).writing_blocks += transfer.count;
+  const absl::Cleanup answered = [&] {
+    for (const NodeId node : nodes) peers.health(node).writing_blocks -= transfer.count;
+  };
+  const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
+  const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;
+  const Parcel parcel{*blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all),
+                      origin};
+  std::vector<Task<Result<>>> copies;
+  for (const NodeId node : nodes) {
+    transfer.node = node;
+    copies.push_back(attempt(send_copy(peers, transfer, parcel)));
+  }
+  bool stored = true;
+  for (const Result<>& copy : co_await gather(peers.env(), std::move(copies))) {
+    stored &= copy.has_value();
+    if (!copy && copy.error().code() == Code::kDamaged &&
+        std::ranges::any_of(*blocks, has_changed)) {
+      throw Error(Code::kDamaged, "a block has changed in this machine's memory");
+    }
+  }
+  co_return stored;
+}
+
+}  // namespace millpond::pool

@@ -1,0 +1,166 @@
+// Destage by reference: a clone's blocks stay in the logs, and are there whatever befalls them.
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class Scattered : public Site {
+ protected:
+  static constexpr uint64_t kBlocks = 64;
+  static uint8_t value_of(uint64_t block) { return block % 250 + 1; }
+
+  Scattered() {
+    snapshot("d@gold");
+    pb::CloneRequest request;
+    request.set_snapshot("d@gold");
+    request.set_name("c");
+    command(admin::kClone, request);
+    clone = open(0, "c");
+  }
+
+  void write_clone() {
+    for (uint64_t block = 0; block < kBlocks; ++block) clone->write(3 * block, value_of(block));
+  }
+  // A snapshot has what came before it destaged.
+  void destage() {
+    snapshot("c@written");
+    ASSERT_TRUE(eventually([&] { return record("c").destaged() == kBlocks; }));
+  }
+  // Until the test ends or it is cancelled, the logs are too busy for settling, and wrap.
+  Task<> keep_logs_busy() {
+    for (uint8_t round = 0;; ++round) {
+      client->send_write(0, round | 1, 64);
+      co_await stage.env.sleep(20ms);
+    }
+  }
+  void wrap_logs() {
+    world.run_for(20ms * static_cast<int64_t>(3 * plan.log_bytes / (256 * kKiB)));
+  }
+  // From a host that has nothing cached.
+  void expect_written(size_t host) {
+    const std::unique_ptr<Client> reader = open(host, "c@written");
+    for (uint64_t block = 0; block < kBlocks; ++block) {
+      ASSERT_EQ(reader->read(3 * block), value_of(block));
+    }
+  }
+  void expect_a_whole_copy_on(sim::Member& node) {
+    world.run_for(5s);
+    world.run(stage.process, sim::await_health(stage));
+    (&node == first ? second : first)->process.kill();
+    expect_written(1);
+  }
+
+  std::unique_ptr<Client> clone;
+  const ProbeCount scattered{"poolstore.scattered"};
+  const ProbeCount settled{"poolstore.settled"};
+  const ProbeCount hollow{"poolstore.hollow_dropped"};
+  TaskGroup load{stage.env};
+};
+
+TEST_P(Scattered, TheBlocksAreWrittenOnceAndSettledWhenTheLogIsQuiet) {
+  write_clone();
+  const auto pool_bytes = [&] { return first->pool().counts().bytes_written; };
+  const uint64_t before = pool_bytes();
+  destage();
+  EXPECT_EQ(scattered(), 2);
+  EXPECT_LT(pool_bytes() - before, kBlocks * kBlockBytes / 2);
+  expect_written(1);
+  EXPECT_EQ(settled(), 0);
+
+  ASSERT_TRUE(eventually([&] { return settled() == 2; }));
+  EXPECT_GT(pool_bytes() - before, kBlocks * kBlockBytes);
+  load.spawn(keep_logs_busy());
+  wrap_logs();
+  expect_written(2);
+}
+
+TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
+  write_clone();
+  destage();
+  load.spawn(keep_logs_busy());
+  wrap_logs();
+  expect_written(1);
+  for (sim::Member* node : {first, second}) {
+    restart(*node);
+    world.run_for(1s);
+  }
+  wrap_logs();
+  ASSERT_EQ(scattered(), 2);
+  ASSERT_EQ(settled(), 0);
+  expect_written(2);
+}
+
+TEST_P(Scattered, WhatALogLacksIsSent) {
+  const ProbeCount lacking("pool.references_lacking");
+  for (uint64_t block = 0; block < kBlocks; ++block) {
+    if (block == kBlocks - 10) wires.cut_one_way(host(0), first->process);
+    clone->write(3 * block, value_of(block));
+  }
+  wires.heal_all();
+  destage();
+  world.run_for(1s);
+  expect_a_whole_copy_on(*first);
+  EXPECT_GE(scattered() + lacking(), 2);
+}
+
+TEST_P(Scattered, AWipedLogLeavesNoHollowCopy) {
+  write_clone();
+  destage();
+  restart(*first, [&] { first->log().wipe(); });
+  // Settling would find the holes, and have them mended.
+  load.spawn(keep_logs_busy());
+  expect_a_whole_copy_on(*first);
+  EXPECT_EQ(hollow(), 1);
+}
+
+TEST_P(Scattered, NorDoesAnOldLog) {
+  clone->write(3 * kBlocks, 1);
+  sim::Drive::Image old = first->log().save();
+  write_clone();
+  snapshot("c@written");
+  ASSERT_TRUE(eventually([&] { return record("c").cuts().empty(); }));
+  restart(*first, [&] { first->log().restore(std::move(old)); });
+  load.spawn(keep_logs_busy());
+  expect_a_whole_copy_on(*first);
+  EXPECT_EQ(hollow(), 1);
+}
+
+TEST_P(Scattered, NorAnOldPoolWhoseChunksHaveBeenReused) {
+  write_clone();
+  destage();
+  sim::Drive::Image old = first->pool().save();
+  ASSERT_TRUE(eventually([&] { return settled() == 2; }));
+  load.spawn(keep_logs_busy());
+  wrap_logs();
+  restart(*first, [&] { first->pool().restore(std::move(old)); });
+  expect_a_whole_copy_on(*first);
+  EXPECT_EQ(hollow(), 1);
+}
+
+TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
+  write_clone();
+  destage();
+  // Each cut comes one write of the pool later than the one before.
+  for (uint64_t writes = 1; writes <= 6; ++writes) {
+    const uint64_t before = first->pool().counts().writes;
+    const bool settling =
+        eventually([&] { return first->pool().counts().writes >= before + writes; });
+    ASSERT_TRUE(settling || writes > 2);
+    for (sim::Member* node : {first, second}) {
+      node->process.cut_power();
+      node->process.restore_power();
+      cluster.start(*node);
+    }
+    world.run_for(1s);
+  }
+  load.spawn(keep_logs_busy());
+  wrap_logs();
+  expect_written(1);
+  EXPECT_EQ(hollow(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Scattered, kSeeds);
+
+}  // namespace
+}  // namespace millpond::host
