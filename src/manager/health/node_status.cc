@@ -92,7 +92,9 @@ void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
                       const std::string& failure) {
   add(status, pb::Problem::WARNING, fmt::format("node {} is down: its drive has failed", name),
       failure,
-      fmt::format("replace the drive and restart the node, or `millpond node remove {}`", name));
+      fmt::format(
+          "replace the drive and `systemctl reload millpond-node`, or `millpond node remove {}`",
+          name));
 }
 
 void judge_stopped(pb::ClusterStatus& status, const pb::NodeStatus& node,

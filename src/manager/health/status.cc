@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "manager/health/node_status.h"
 #include "manager/health/problems.h"
@@ -36,14 +37,20 @@ std::string disks_text(const Census::Tally& tally) {
 
 // Writes need `copies` failure domains, now and after any one node stops.
 void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
-  size_t up = 0;
-  std::map<std::string, size_t> domains;
-  for (const pb::NodeView& node : view.nodes()) {
-    if (!cluster::is_usable(node)) continue;
-    ++up;
-    if (!node.node().draining()) ++domains[node.node().domain()];
+  // The drives of one process stop together, and have the same shards.
+  std::set<std::string_view> processes;
+  std::map<std::string, std::set<std::string_view>> domains;
+  for (const pb::NodeView& each : view.nodes()) {
+    if (!cluster::is_usable(each)) continue;
+    const pb::Node& node = each.node();
+    const std::string& process =
+        node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
+    processes.insert(process);
+    if (!node.draining()) domains[node.domain()].insert(process);
   }
-  const bool any_alone = std::ranges::any_of(domains, [](auto& each) { return each.second == 1; });
+  const size_t up = processes.size();
+  const bool any_alone =
+      std::ranges::any_of(domains, [](auto& each) { return each.second.size() == 1; });
   const bool any_useless = std::ranges::any_of(status.nodes(), &pb::NodeStatus::useless);
   if (up < view.copies()) {
     add(status, Problem::UNAVAILABLE, "writes are waiting",

@@ -62,6 +62,13 @@ class Process final : public Controls {
     return records;
   }
 
+  std::optional<Error> stopped_by(const std::string& drive) const override {
+    for (const auto& [number, bay] : bays_) {
+      if (bay.options().name == drive && bay.stopped_by() != nullptr) return *bay.stopped_by();
+    }
+    return std::nullopt;
+  }
+
  private:
   DataThread& add_thread(std::string name) {
     return threads_.emplace_back(network_, std::move(name), remote_uplink_, failure_);

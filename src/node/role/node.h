@@ -3,6 +3,7 @@
 // managers, and starts and stops the drives.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,8 @@ class Controls {
   virtual void set_drives(const std::vector<DriveOptions>& drives) = 0;
   // Of the drives that are open.
   virtual std::vector<pb::Node> records() const = 0;
+  // Why a drive has stopped, if it has.
+  virtual std::optional<Error> stopped_by(const std::string& drive) const = 0;
 };
 
 // Runs until cancelled, or until every drive has stopped with an error. While any other runs, one

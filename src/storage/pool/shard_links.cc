@@ -45,8 +45,8 @@ void ShardLinks::forget_unused() {
   const auto is_unused = [horizon = network_.env().now() - kUnusedAfter](const Link& link) {
     return link.next_dial < horizon && !(link.connection && link.connection->is_open());
   };
-  absl::erase_if(links_,
-                 [&](const auto& each) { return std::ranges::all_of(each.second, is_unused); });
+  std::erase_if(links_,
+                [&](const auto& each) { return std::ranges::all_of(each.second, is_unused); });
 }
 
 }  // namespace millpond::pool

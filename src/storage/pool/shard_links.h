@@ -4,9 +4,8 @@
 // or if a firewall stands in its way, reads go to the pool's own port.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <array>
+#include <map>
 
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
@@ -33,7 +32,7 @@ class ShardLinks {
   void forget_unused();
 
   rpc::Network& network_;
-  absl::node_hash_map<std::string, std::array<Link, 2>> links_;
+  std::map<std::string, std::array<Link, 2>> links_;
   TaskGroup dials_;
 };
 

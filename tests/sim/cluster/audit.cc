@@ -30,7 +30,9 @@ Task<> require_health(Stage& stage) {
   const auto up = [](const auto& members) {
     return static_cast<size_t>(std::ranges::count_if(members, [](auto& one) { return one.up(); }));
   };
-  if (up(status.nodes()) != stage.cluster.members(Role::kNode).size() ||
+  size_t drives = 0;
+  for (const Member* node : stage.cluster.members(Role::kNode)) drives += node->drives.size();
+  if (up(status.nodes()) != drives ||
       up(status.hosts()) != stage.cluster.members(Role::kHost).size()) {
     throw Error(Code::kUnavailable, "{} nodes and {} hosts are up", up(status.nodes()),
                 up(status.hosts()));

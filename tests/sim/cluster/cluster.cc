@@ -44,7 +44,41 @@ void log_commit(Revision revision, const pb::CommitRequest& commit) {
   }
 }
 
+// Only its own drives may stop a role. An operator erases those that it cannot start from.
+void answer_stop(const Member& member, size_t drive, const Error& error) {
+  if (!member.damaged && !member.retired) throw Error(error);
+  probe("sim.node_gave_up");
+  if (error.code() != Code::kDamaged && error.code() != Code::kInvalid) return;
+  if (member.log(drive).is_open() || member.pool(drive).is_open()) return;
+  member.log(drive).wipe();
+  member.pool(drive).wipe();
+}
+
+// What an operator does for a node while it runs.
+Task<> tend(Member& node) {
+  Env& env = node.process.env();
+  for (std::vector<node::DriveOptions> taken = node.drives;;) {
+    co_await node.reconfigured.wait_until(env.now() + kRestartDelay);
+    if (std::exchange(taken, node.drives) != node.drives) {
+      co_await node.controls.call_once_served(
+          env, [taken](node::Controls& running) { running.set_drives(taken); });
+    }
+    for (size_t i = 0; taken.size() > 1 && i < taken.size(); ++i) {
+      const auto error = co_await node.controls.call_once_served(
+          env,
+          [name = taken[i].name](node::Controls& running) { return running.stopped_by(name); });
+      if (error) answer_stop(node, i, *error);
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<Drive*> Member::files() const {
+  std::vector<Drive*> all;
+  for (size_t i = 0; i < drives.size(); ++i) all.insert(all.end(), {&log(i), &pool(i)});
+  return all;
+}
 
 Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   store_.on_commit = [this](const pb::CommitRequest& commit) {
@@ -58,14 +92,36 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
 
 Member& Cluster::add(Role role) {
   const size_t index = std::ranges::count(members_, role, &Member::role);
-  Member& member = members_.emplace_back(
-      Member{.role = role, .process = world_.process(member_name(role, index))});
-  if (role == Role::kNode) {
-    member.log().on_durable = member.pool().on_durable =
-        std::bind_front(&Cluster::note_durable, this, members_.size() - 1);
-  }
+  Member& member = members_.emplace_back(role, world_.process(member_name(role, index)));
+  for (int i = 0; role == Role::kNode && i <= plan_.more_drives; ++i) add_drive(member);
   start(member);
   return member;
+}
+
+void Cluster::add_drive(Member& node) {
+  const size_t number = node.drives.size();
+  node::DriveOptions& drive = node.drives.emplace_back(node::DriveOptions{
+      .name = node.name(), .log_bytes = plan_.log_bytes, .pool_bytes = plan_.pool_bytes});
+  if (number == 0) {
+    drive.log_address = node.name() + ":1";
+    drive.pool_address = node.name() + ":2";
+  }
+  const std::string suffix = number == 0 ? "" : fmt::format(".{}", number);
+  drive.name += suffix;
+  fit_blank_drive(node, number, suffix);
+}
+
+void Cluster::replace_drive(Member& node, size_t drive) {
+  fit_blank_drive(node, drive, fmt::format(".{}.at{}", drive, world_.now().count()));
+}
+
+void Cluster::fit_blank_drive(Member& node, size_t drive, const std::string& suffix) {
+  node.drives[drive].log_path = "log" + suffix;
+  node.drives[drive].pool_path = "pool" + suffix;
+  const size_t index = std::ranges::find(members_, node.name(), &Member::name) - members_.begin();
+  node.log(drive).on_durable = node.pool(drive).on_durable =
+      std::bind_front(&Cluster::note_durable, this, index);
+  node.reconfigured.notify_all();
 }
 
 void Cluster::start(Member& member) { member.process.spawn(supervise(member)); }
@@ -100,14 +156,8 @@ Task<> Cluster::supervise(Member& member) {
   for (;;) {
     const Result<> result = co_await attempt(run_role(member));
     if (!result) {
-      // Only its own drives may stop a role. An operator replaces those that it cannot start from.
-      if (!member.damaged && !member.retired) throw Error(result.error());
-      probe("sim.node_gave_up");
       spdlog::warn("stopped: {}", result.error().what());
-      if (result.error().code() == Code::kDamaged || result.error().code() == Code::kInvalid) {
-        member.log().wipe();
-        member.pool().wipe();
-      }
+      answer_stop(member, 0, result.error());
     }
     co_await member.process.env().sleep(kRestartDelay);
   }
@@ -138,20 +188,20 @@ Task<> Cluster::run_role(Member& member) {
 }
 
 Task<> Cluster::run_node(Member& member, rpc::Network& network) {
-  return node::serve(network, {.name = member.name(),
+  std::vector<Task<>> tasks;
+  tasks.push_back(node::serve(network,
+                              {.name = member.name(),
                                .managers = manager_addresses(),
                                .domain = member.name(),
                                .address = member.name() + ":10",
-                               .drives = {{.name = member.name(),
-                                           .log_path = "log",
-                                           .pool_path = "pool",
-                                           .log_bytes = plan_.log_bytes,
-                                           .pool_bytes = plan_.pool_bytes,
-                                           .log_address = member.name() + ":1",
-                                           .pool_address = member.name() + ":2"}},
-                               .shards = 2,
+                               .drives = member.drives,
+                               .shards = 1 + plan_.more_shards,
+                               .thread_pairs = 1 + plan_.more_thread_pairs,
                                .cache_bytes = plan_.cache_bytes,
-                               .destage_limit = plan_.destage_limit});
+                               .destage_limit = plan_.destage_limit},
+                              member.controls));
+  tasks.push_back(tend(member));
+  return run_all(network.env(), std::move(tasks));
 }
 
 void Cluster::note_durable(size_t node, ByteSpan block) {

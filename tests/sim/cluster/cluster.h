@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "node/role/node.h"
 #include "runtime/io/sync.h"
 #include "sim/checker/stamp.h"
 #include "sim/cluster/plan.h"
@@ -17,15 +18,20 @@ enum class Role : uint8_t { kNode, kHost, kManager };
 
 struct Member {
   const std::string& name() const { return process.name(); }
-  Drive& log() const { return process.drive("log"); }
-  Drive& pool() const { return process.drive("pool"); }
+  Drive& log(size_t drive = 0) const { return process.drive(drives[drive].log_path); }
+  Drive& pool(size_t drive = 0) const { return process.drive(drives[drive].pool_path); }
+  // Every log and pool.
+  std::vector<Drive*> files() const;
 
   Role role;
   Process& process;
-  bool struck = false;   // a fault is at work on its process
-  bool damaged = false;  // its drives may not hold all that it was trusted with
-  bool retired = false;  // it is leaving the cluster, or has left
-  Promise<> stop;        // ends a host's present run in good order
+  bool struck = false;                       // a fault is at work on its process
+  bool damaged = false;                      // its drives may not hold all that it was trusted with
+  bool retired = false;                      // it is leaving the cluster, or has left
+  Promise<> stop{};                          // ends a host's present run in good order
+  std::vector<node::DriveOptions> drives{};  // a node's configuration
+  Remote<node::Controls> controls{};
+  Condition reconfigured{};
 };
 
 class Cluster {
@@ -36,6 +42,9 @@ class Cluster {
   Member& add(Role role);
   // Runs the member's role, and runs it again if it ends.
   void start(Member& member);
+  // Both change a node's configuration, which it takes at once if it runs. The drive is blank.
+  void add_drive(Member& node);
+  void replace_drive(Member& node, size_t drive);
 
   // Those that have not retired.
   std::vector<Member*> members();
@@ -57,6 +66,7 @@ class Cluster {
   Task<> supervise(Member& member);
   Task<> run_role(Member& member);
   Task<> run_node(Member& member, rpc::Network& network);
+  void fit_blank_drive(Member& node, size_t drive, const std::string& suffix);
   void note_durable(size_t node, ByteSpan block);
 
   World& world_;

@@ -39,6 +39,9 @@ Task<> Nemesis::run() {
                               &Nemesis::fill_file_system,
                               &Nemesis::replace_node,
                               &Nemesis::add_node,
+                              &Nemesis::replace_drive,
+                              &Nemesis::add_drive,
+                              &Nemesis::stick_thread,
                               &Nemesis::drain_node}) {
       if (random_.chance(stage_.plan.fault_share)) enabled.push_back(fault);
     }
@@ -60,7 +63,7 @@ void Nemesis::set_weather() {
     if (drifting) member->process.set_drift(random_.one_of({-kMaxDrift, 0.0, kMaxDrift}));
     member->process.offload_latency = {20us, 500us, straggler_rate, 100ms};
     if (member->role != Role::kNode) continue;
-    for (Drive* drive : {&member->log(), &member->pool()}) {
+    for (Drive* drive : member->files()) {
       drive->read_latency = {50us, 200us, straggler_rate, 50ms};
       drive->write_latency = {100us, 600us, straggler_rate, 50ms};
     }
@@ -205,16 +208,28 @@ Task<> Nemesis::slow_network() {
 Task<> Nemesis::slow_drive() {
   const std::vector<Member*> nodes = cluster_.members(Role::kNode);
   Member& node = *random_.pick(nodes);
-  Drive& drive = random_.chance(0.5) ? node.log() : node.pool();
+  const std::vector<Drive*> files = node.files();
+  Drive& drive = *random_.pick(files);
   const auto delay = random_.one_of<Duration>({10ms, 200ms, 3s});
-  spdlog::warn("fault: the {} of {} is slower by up to {} ms",
-               &drive == &node.log() ? "log" : "pool", node.name(), delay / 1ms);
+  spdlog::warn("fault: a log or a pool of {} is slower by up to {} ms", node.name(), delay / 1ms);
   drive.read_latency.most += delay;
   drive.write_latency.most += delay;
   co_await hold();
   spdlog::warn("fault over: a drive of {} is quick again", node.name());
   drive.read_latency.most -= delay;
   drive.write_latency.most -= delay;
+}
+
+Task<> Nemesis::stick_thread() {
+  Member* node = idle_member(Role::kNode);
+  if (node == nullptr) co_return;
+  node->struck = true;
+  node->process.stuck_thread = random_.one_of({"main", "log0", "pool0", "shard0"});
+  spdlog::warn("fault: the thread {} of {} is stuck", node->process.stuck_thread, node->name());
+  co_await hold();
+  spdlog::warn("fault over: the threads of {} run", node->name());
+  node->process.stuck_thread.clear();
+  node->struck = false;
 }
 
 Task<> Nemesis::store_outage() {

@@ -39,6 +39,7 @@ class Nemesis {
   Task<> reset_connections();
   Task<> slow_network();
   Task<> slow_drive();
+  Task<> stick_thread();
   Task<> store_outage();
   Task<> flaky_store();
   Task<> compact_store();
@@ -51,6 +52,8 @@ class Nemesis {
   Task<> replace_node();
   Task<> add_node();
   Task<> drain_node();
+  Task<> replace_drive();
+  Task<> add_drive();
 
   // Takes them down together, calls `meanwhile`, and starts them again one by one.
   Task<> outage(std::vector<Member*> members, bool power, std::function<void()> meanwhile = {});
@@ -70,6 +73,7 @@ class Nemesis {
   Random& random_;
   int victims_ = 0;
   int nodes_added_ = 0;
+  int drives_added_ = 0;
   int store_outages_ = 0;
 };
 

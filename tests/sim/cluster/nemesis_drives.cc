@@ -9,6 +9,7 @@ namespace millpond::sim {
 namespace {
 
 constexpr int kMaxNodesAdded = 2;
+constexpr int kMaxDrivesAdded = 2;
 constexpr Duration kPollInterval = 500ms;
 // Longer than it takes the managers to notice that a node has gone or restarted.
 constexpr Duration kNoticeTime = 4s;
@@ -26,11 +27,12 @@ Member* Nemesis::victim() {
 
 std::vector<Drive*> Nemesis::some_drives(Member& node) {
   const int choice = random_.one_of({1, 2, 3});
-  spdlog::warn("fault: ... on {}: {}", node.name(),
+  const size_t drive = random_.below(node.drives.size());
+  spdlog::warn("fault: ... on {}: {}", node.drives[drive].name,
                std::array{"its log", "its pool", "both drives"}[choice - 1]);
   std::vector<Drive*> drives;
-  if ((choice & 1) != 0) drives.push_back(&node.log());
-  if ((choice & 2) != 0) drives.push_back(&node.pool());
+  if ((choice & 1) != 0) drives.push_back(&node.log(drive));
+  if ((choice & 2) != 0) drives.push_back(&node.pool(drive));
   return drives;
 }
 
@@ -103,7 +105,7 @@ Task<> Nemesis::rot() {
       Drive* drive = random_.pick(drives);
       if (const std::optional<uint64_t> offset = drive->rot()) {
         spdlog::debug("a bit flips at {} of the {}", *offset,
-                      drive == &node->log() ? "log" : "pool");
+                      drive == drives.front() ? "first" : "second");
       }
     }
     if (random_.chance(0.4) && !node->struck) {
@@ -135,11 +137,12 @@ Task<> Nemesis::fill_file_system() {
   Member* node = victim();
   if (node == nullptr) co_return;
   spdlog::warn("fault: the file system of {} is full", node->name());
-  node->log().full = node->pool().full = true;
+  const std::vector<Drive*> files = node->files();
+  for (Drive* file : files) file->full = true;
   Interval& full = stage_.history.full_file_systems.emplace_back(Interval{.start = stage_.tick()});
   co_await hold();
   spdlog::warn("fault over: the file system of {} has room", node->name());
-  node->log().full = node->pool().full = false;
+  for (Drive* file : files) file->full = false;
   // A node looks for room every few seconds, and a fault may keep its news from a host.
   full.end = stage_.tick() + Duration(10s + stage_.plan.longest_fault).count();
   co_await await_recovery(*node);
@@ -163,16 +166,42 @@ Task<> Nemesis::add_node() {
   spdlog::warn("{} joins", cluster_.add(Role::kNode).name());
 }
 
+// The node runs throughout, unless another fault strikes it.
+Task<> Nemesis::replace_drive() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  const size_t drive = random_.below(node->drives.size());
+  spdlog::warn("fault: the drive {} dies", node->drives[drive].name);
+  for (Drive* file : {&node->log(drive), &node->pool(drive)}) {
+    file->read_error_rate = file->write_error_rate = 1;
+  }
+  co_await hold();
+  spdlog::warn("fault over: the drive {} is replaced", node->drives[drive].name);
+  probe("sim.drive_replaced");
+  cluster_.replace_drive(*node, drive);
+  co_await await_recovery(*node);
+}
+
+Task<> Nemesis::add_drive() {
+  Member* node = idle_member(Role::kNode);
+  if (node == nullptr || drives_added_ == kMaxDrivesAdded) co_return;
+  ++drives_added_;
+  cluster_.add_drive(*node);
+  spdlog::warn("the drive {} joins", node->drives.back().name);
+}
+
 Task<> Nemesis::drain_node() {
   const bool one_to_spare = std::ssize(cluster_.members(Role::kNode)) > stage_.plan.copies + 1;
   Member* node = idle_member(Role::kNode);
   if (!one_to_spare || stage_.plan.pool_may_fill || node == nullptr || node->damaged) co_return;
   spdlog::warn("{} is drained", node->name());
   node->retired = true;
-  pb::MemberRequest request;
-  request.set_name(node->name());
-  while (!co_await attempt(stage_.admin.call(admin::kDrainNode, request))) {
-    co_await stage_.env.sleep(kPollInterval);
+  for (const node::DriveOptions& drive : node->drives) {
+    pb::MemberRequest request;
+    request.set_name(drive.name);
+    while (!co_await attempt(stage_.admin.call(admin::kDrainNode, request))) {
+      co_await stage_.env.sleep(kPollInterval);
+    }
   }
   co_await remove_node(*node);
   node->process.cut_power();
@@ -180,15 +209,17 @@ Task<> Nemesis::drain_node() {
 
 // The cluster refuses until it can do without the node.
 Task<> Nemesis::remove_node(Member& node) {
-  pb::MemberRequest request;
-  request.set_name(node.name());
-  // Only an operator can say that a node is gone for good, whose partners have restarted since.
-  request.set_force(!node.process.powered());
-  for (;;) {
-    co_await stage_.env.sleep(2 * kPollInterval);
-    const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));
-    if (removed || removed.error().code() == Code::kNotFound) break;
-    spdlog::info("{} cannot be removed yet: {}", node.name(), removed.error().what());
+  for (const node::DriveOptions& drive : node.drives) {
+    pb::MemberRequest request;
+    request.set_name(drive.name);
+    // Only an operator can say that a node is gone for good, whose partners have restarted since.
+    request.set_force(!node.process.powered());
+    for (;;) {
+      co_await stage_.env.sleep(2 * kPollInterval);
+      const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));
+      if (removed || removed.error().code() == Code::kNotFound) break;
+      spdlog::info("{} cannot be removed yet: {}", drive.name, removed.error().what());
+    }
   }
   spdlog::warn("{} has been removed", node.name());
   probe("sim.node_removed");

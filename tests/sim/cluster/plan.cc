@@ -50,15 +50,21 @@ Plan Plan::draw(Random& random) {
   // The times hold for logs that are sized as the design says, for about a minute of writes.
   if (plan.drill) plan.log_bytes = 32 * kMiB;
   plan.transfers = random.chance(0.15) ? random.between(1, 6) : 0;
+  plan.more_shards = random.one_of({0, 1, 2});
+  if (random.chance(0.25) && !plan.pool_may_fill && !plan.drill) {
+    plan.more_drives = random.one_of({1, 1, 2});
+    plan.more_thread_pairs = random.one_of({0, 1});
+  }
   return plan;
 }
 
 std::string Plan::describe() const {
   return fmt::format(
-      "{} copies on {} nodes, {} hosts, {} managers; logs of {} MiB, pools of {} MiB, hosts of {} "
+      "{} copies on {} nodes with {} drives each, {} hosts, {} managers; logs of {} MiB, pools of "
+      "{} MiB, hosts of {} "
       "MiB; destage limit {}; repair after {} s; {} streams of faults for {} ms",
-      copies, nodes, hosts, managers, log_bytes / kMiB, pool_bytes / kMiB, host_bytes / kMiB,
-      destage_limit, repair_delay / 1s, fault_streams, chaos / 1ms);
+      copies, nodes, 1 + more_drives, hosts, managers, log_bytes / kMiB, pool_bytes / kMiB,
+      host_bytes / kMiB, destage_limit, repair_delay / 1s, fault_streams, chaos / 1ms);
 }
 
 }  // namespace millpond::sim

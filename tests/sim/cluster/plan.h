@@ -14,6 +14,9 @@ struct Plan {
 
   int copies;
   int nodes;
+  int more_drives;  // that each node has beside its first
+  uint32_t more_shards;
+  uint32_t more_thread_pairs;
   int hosts;
   int managers;
   uint64_t log_bytes;

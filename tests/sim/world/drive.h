@@ -36,6 +36,7 @@ class Drive {
   Task<std::unique_ptr<File>> open(uint64_t size_if_new);
   // It works until close().
   Task<std::unique_ptr<File>> open_to_read();
+  bool is_open() const { return holder_ != nullptr; }
   // Ends the open File's use of the drive. Each write in flight happens now, or never.
   void close();
   // Each unsynced sector keeps any of its versions, or turns to garbage.

@@ -15,9 +15,10 @@ Duration scaled(Duration duration, double factor) {
 
 }  // namespace
 
-Loop::Loop(Process& process)
+Loop::Loop(Process& process, std::string name)
     : process_(process),
       world_(process.world()),
+      name_(std::move(name)),
       mailbox_(std::make_shared<Mailbox>([this] { has_mail_ = true; })) {
   world_.loops_.push_back(this);
 }
@@ -58,10 +59,10 @@ Task<> Loop::offload(std::function<void()> work) {
   work();
 }
 
-Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)> main) {
+Task<> Loop::run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) {
   std::optional<Result<>> result;
   Condition done;
-  Loop thread(process_);
+  Loop thread(process_, std::move(name));
   TaskGroup tasks(thread);
   tasks.spawn(deliver(main(thread), result, done));
   co_await done.wait();
@@ -69,7 +70,7 @@ Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)>
 }
 
 Duration Loop::next_turn() const {
-  if (process_.paused()) return Duration::max();
+  if (process_.paused() || process_.stuck_thread == name_) return Duration::max();
   const Duration earliest = std::max(world_.now(), busy_until_);
   if (has_ready() || has_mail_) return earliest;
   const Time deadline = next_deadline();

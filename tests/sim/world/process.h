@@ -18,7 +18,7 @@ class World;
 // One thread of a process.
 class Loop final : public Env {
  public:
-  explicit Loop(Process& process);
+  explicit Loop(Process& process, std::string name = "main");
   ~Loop() override;
 
   Time now() const override;
@@ -41,6 +41,7 @@ class Loop final : public Env {
  private:
   Process& process_;
   World& world_;
+  std::string name_;
   // A turn takes time, so that work gathers meanwhile and a spinning task cannot stop the clock.
   Duration busy_until_{};
   bool has_mail_ = false;
@@ -86,6 +87,7 @@ class Process {
 
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
+  std::string stuck_thread;  // the name of one that runs nothing
   Duration network_delay{};  // added to all that it sends or receives
 
  private:

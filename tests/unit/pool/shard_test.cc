@@ -1,0 +1,111 @@
+#include "protocol/pool/shard_of.h"
+#include "unit/pool/rig.h"
+#include "unit/probe_count.h"
+
+namespace millpond::pool {
+namespace {
+
+class ShardTest : public testing::Test, protected Rig {
+ protected:
+  ShardTest() {
+    repair_delay = 1h;
+    start_cluster(3);
+    segment = write(100);
+    holder = holders(segment)[0];
+  }
+
+  Bytes ask_at(const std::string& address, uint32_t slot) {
+    Rope request{
+        encode_transfer({.node = holder->id, .address = segment.address + slot, .count = 1})};
+    return world.run(host, network.peer(address).call(kRead, std::move(request), 1s));
+  }
+  Bytes ask_shard(uint32_t slot) {
+    const auto shard = static_cast<int>(shard_of(segment.address, 2));
+    return ask_at(node_view(*holder)->node().shard_addresses(shard), slot);
+  }
+  bool is_block(const Bytes& answer, uint32_t slot) const {
+    return answer.size() > kBlockBytes &&
+           answer.slice(sizeof(Seal)) == content_of(segment.seed, slot);
+  }
+
+  Written segment;
+  Node* holder = nullptr;
+};
+
+TEST_F(ShardTest, ABlockCostsItsOwnBytesOnceWhicheverPortIsAsked) {
+  ASSERT_TRUE(is_block(ask_shard(0), 0));
+  const uint64_t before = holder->drive().counts().bytes_read;
+  EXPECT_TRUE(is_block(ask_shard(7), 7));
+  EXPECT_TRUE(is_block(ask_at(node_view(*holder)->node().pool_address(), 7), 7));
+  EXPECT_TRUE(is_block(ask_shard(7), 7));
+  EXPECT_EQ(holder->drive().counts().bytes_read - before, kBlockBytes);
+}
+
+TEST_F(ShardTest, WhatHasBeenErasedAndWrittenOverIsMissingAndNotDamaged) {
+  ASSERT_TRUE(is_block(ask_shard(0), 0));
+  corrupt(*holder, segment, 5);
+  world.run(host, client.erase({{segment.address.segment, segment.address.group}}));
+  EXPECT_EQ(ask_shard(5).text(), holder->boot);
+}
+
+TEST_F(ShardTest, HasDamageMendedAndThenFindsTheNewCopy) {
+  corrupt(*holder, segment, 5);
+  EXPECT_TRUE(ask_shard(5) == Bytes::zeros(sizeof(Seal) + kBlockBytes));
+  world.run_for(3s);
+  const ProbeCount outdated("shard.location_outdated");
+  EXPECT_TRUE(is_block(ask_shard(5), 5));
+  EXPECT_EQ(outdated(), 1);
+}
+
+TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
+  const std::vector<Node*> both = holders(segment);
+  const Node& other = *std::ranges::find_if(
+      nodes, [&](Node& node) { return std::ranges::count(both, &node) == 0; });
+  Env& env = holder->process.env();
+  shard::Shard shard(env, kMiB, "");
+  for (const Node* node : {&other, static_cast<const Node*>(holder)}) {
+    shard.attach({node->id, node->boot, "pool", "", node->options.reads});
+  }
+  std::vector<Task<SealedRuns>> reads;
+  reads.push_back(shard.read(other.id, segment.address, 1));
+  reads.push_back(shard.read(holder->id, segment.address, 1));
+  const std::vector<SealedRuns> runs = world.run(holder->process, gather(env, std::move(reads)));
+  EXPECT_TRUE(runs[0].empty());
+  ASSERT_EQ(runs[1].size(), 1);
+  EXPECT_TRUE(runs[1][0].data == content_of(segment.seed, 0));
+}
+
+TEST_F(ShardTest, NoReadWaitsForAShardBehindAFirewall) {
+  Peers peers(network, directory);
+  for (const Node& node : nodes) {
+    world.run(host, peers.ping(node.id, 1s));
+    world.wires().block_new(host, node.process);
+  }
+  const ProbeCount warned("pool.shard_out_of_reach");
+  for (uint32_t slot = 0; slot < segment.count; ++slot, world.run_for(500ms)) {
+    const Duration start = world.now();
+    world.run(host, read_and_compare(segment, slot, 1, Purpose::kPage));
+    EXPECT_LT(world.now() - start, 3ms);
+  }
+  EXPECT_EQ(warned(), 1);
+}
+
+TEST(Locations, KeepWhatIsUsedWithinTheirMemory) {
+  constexpr uint32_t kSegments = 1000;
+  shard::Locations locations(kMiB);
+  const auto key = [](uint32_t number) {
+    return shard::Locations::Key{1, {1, {.counter = number}}};
+  };
+  for (uint32_t i = 0; i < kSegments; ++i) {
+    locations.learn(key(i), std::make_shared<poolstore::Location>(
+                                poolstore::Location{.serial = i, .blocks = kMaxSegmentBlocks}));
+    ASSERT_NE(locations.find(key(0)), nullptr);
+  }
+  uint64_t kept = 0;
+  for (uint32_t i = 0; i < kSegments; ++i) kept += locations.find(key(i)) ? 1 : 0;
+  EXPECT_THAT(kept * kMaxSegmentBlocks * sizeof(Seal),
+              testing::AllOf(testing::Gt(kMiB / 2), testing::Le(kMiB)));
+}
+
+}  // namespace
+}  // namespace millpond::pool
