@@ -4,14 +4,14 @@
 #include <span>
 #include <vector>
 
-#include "host/disk/layer_view.h"
+#include "host/disk/salvage.h"
 #include "storage/pool/client.h"
 
 namespace millpond::disk {
 
 // The contents of `blocks`, which are in order. It works through them a few hundred at a time, and
-// lets the loop turn in between.
-Task<std::vector<Bytes>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
-                                    std::span<const uint64_t> blocks);
+// lets the loop turn in between. It gives a block up only after some seconds without a good copy.
+Task<std::vector<Remains>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
+                                      std::span<const uint64_t> blocks);
 
 }  // namespace millpond::disk

@@ -27,7 +27,7 @@ void split_at_blocks(Piece piece, Visit visit) {
 // Builds a Batch from parts that come in order.
 class Assembler {
  public:
-  Assembler(const Survivors& survivors, const std::vector<Bytes>& bases)
+  Assembler(const Survivors& survivors, const std::vector<Remains>& bases)
       : survivors_(survivors), bases_(bases) {}
 
   void add(Piece part) {
@@ -53,11 +53,13 @@ class Assembler {
     if (patched_.data.empty()) {
       const std::vector<uint64_t>& partial = survivors_.partial_blocks;
       const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
-      patched_ = {block,
-                  has_base ? Bytes::copy(bases_[next_base_++]) : Bytes::allocate(kBlockBytes)};
+      const Remains* base = has_base ? &bases_[next_base_++] : nullptr;
+      patched_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
+      lost_ = has_base ? base->lost : 0;
     }
     const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
     std::memcpy(patched_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
+    lost_ &= ~pool::sectors_of(part.offset, part.length);
     if (!record.zero) number_of(record);
   }
 
@@ -76,7 +78,8 @@ class Assembler {
 
   void close_patched() {
     patched_.checksum = checksum(patched_.data);
-    add_block(std::exchange(patched_, {}), true);
+    patched_.tag = pool::tag_of(patched_.tag, lost_);
+    add_block(std::exchange(patched_, {}), lost_ == 0);
   }
 
   void add_whole(Piece part, const TailRecord& record) {
@@ -90,7 +93,8 @@ class Assembler {
   }
 
   void add_block(pool::Block block, bool cacheable) {
-    if (block.checksum == zero_checksum_ && block.data == zero_block_) {
+    if (block.checksum == zero_checksum_ && block.data == zero_block_ &&
+        pool::lost_in(block.tag) == 0) {
       return add_zeros({block.tag, 1});
     }
     batch_.blocks.push_back(std::move(block));
@@ -100,12 +104,13 @@ class Assembler {
   void add_zeros(map::BlockRange range) { map::append(batch_.zeros, {range, std::nullopt}); }
 
   const Survivors& survivors_;
-  const std::vector<Bytes>& bases_;
+  const std::vector<Remains>& bases_;
   const Bytes zero_block_ = Bytes::zeros(kBlockBytes);
   const uint32_t zero_checksum_ = checksum(zero_block_);
   absl::flat_hash_map<Seq, uint32_t> numbers_;
   size_t next_base_ = 0;
   pool::Block patched_;
+  pool::Sectors lost_ = 0;  // of it
   Batch batch_;
 };
 
@@ -128,7 +133,7 @@ Survivors find_survivors(const std::vector<TailRecord>& records) {
   return survivors;
 }
 
-Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases) {
+Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases) {
   Assembler assembler(survivors, bases);
   for (const Piece& piece : survivors.pieces) {
     split_at_blocks(piece, [&](Piece part) { assembler.add(part); });
@@ -139,7 +144,7 @@ Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases) {
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments) {
   map::Extents data;
   for (size_t i = 0; i < batch.blocks.size(); ++i) {
-    map::append(data, {{batch.blocks[i].tag, 1}, address_of(segments, i)});
+    map::append(data, {{pool::block_of(batch.blocks[i].tag), 1}, address_of(segments, i)});
   }
   return map::overlay(batch.zeros, data);
 }

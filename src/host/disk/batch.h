@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/disk/log_data.h"
+#include "host/disk/salvage.h"
 #include "protocol/pool/reference.h"
 #include "storage/map/extent.h"
 
@@ -29,7 +30,7 @@ struct Batch {
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.
 // Throws kDamaged if that data is no longer what the guest wrote.
-Batch assemble(const Survivors& survivors, const std::vector<Bytes>& bases);
+Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases);
 
 // The map entries for `batch`, whose blocks fill the segments at `segments` in order.
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments);

@@ -207,7 +207,7 @@ Task<Batch> Destager::build(const Flight& flight) {
       context_.env, [records = std::move(records)] { return find_survivors(records); });
   co_await load_data(context_, tenure_, survivors.records);
 
-  std::vector<Bytes> bases;
+  std::vector<Remains> bases;
   if (!survivors.partial_blocks.empty()) {
     // What lies under them may be in the batch before.
     co_await flight.earlier.get();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/disk/salvage.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::disk {
@@ -44,8 +45,22 @@ Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   co_return extents;
 }
 
+// Only a block that the range covers in part can be of use with lost sectors.
 Task<Rope> LayerView::read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                            pool::Favour favour) const {
+  if ((offset | length) % kBlockBytes == 0) return read_intact(env, pool, offset, length, favour);
+  return read_or_salvage(env, pool, offset, length, favour);
+}
+
+Task<Rope> LayerView::read_or_salvage(Env& env, pool::Client& pool, uint64_t offset,
+                                      uint64_t length, pool::Favour favour) const {
+  Result<Rope> read = co_await attempt(read_intact(env, pool, offset, length, favour));
+  if (read || read.error().code() != Code::kDamaged) co_return unwrap(std::move(read));
+  co_return co_await salvage_range(env, pool, *this, offset, length);
+}
+
+Task<Rope> LayerView::read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                                  pool::Favour favour) const {
   const map::BlockRange range = blocks_of(offset, length);
   const map::Extents extents = co_await locate(range);
   const auto read_extent = [&](const map::Extent& extent) {

@@ -25,6 +25,12 @@ struct LayerView {
   // At once, if all that it needs is cached. It allocates nothing once `scratch` has grown.
   std::optional<Rope> try_read(pool::Client& pool, uint64_t offset, uint64_t length,
                                map::Extents& scratch) const;
+
+ private:
+  Task<Rope> read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                         pool::Favour favour) const;
+  Task<Rope> read_or_salvage(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                             pool::Favour favour) const;
 };
 
 // The blocks that a range of bytes touches.

@@ -1,5 +1,6 @@
 #include "storage/cleaner/mover.h"
 
+#include "protocol/pool/lost_sectors.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -73,7 +74,7 @@ Task<> Mover::keep_live(pool::Address first, std::vector<pool::Block> blocks) {
     if (blocks[i].tag >= pool::kPageTag) {
       with_pages_.insert(first.segment);
     } else {
-      lookups.push_back(find_out(blocks[i].tag, first + i, live[i]));
+      lookups.push_back(find_out(pool::block_of(blocks[i].tag), first + i, live[i]));
     }
   }
   co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
@@ -92,9 +93,12 @@ Task<> Mover::find_out(uint64_t block, pool::Address address, uint8_t& live) {
 Task<> Mover::write_survivors() {
   if (survivors_.empty()) co_return;
   std::vector<pool::Block> blocks = std::exchange(survivors_, {});
-  std::ranges::sort(blocks, {}, &pool::Block::tag);
+  const auto block_of = [](const pool::Block& block) { return pool::block_of(block.tag); };
+  std::ranges::sort(blocks, {}, block_of);
   const pool::Address first = co_await sink_.write(blocks);
-  for (size_t i = 0; i < blocks.size(); ++i) map::append(moves_, {{blocks[i].tag, 1}, first + i});
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    map::append(moves_, {{block_of(blocks[i]), 1}, first + i});
+  }
   *cleaned_.add_survivors() =
       to_message({first.segment, first.group, static_cast<uint32_t>(blocks.size())});
 }

@@ -122,7 +122,11 @@ Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag,
 bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {
   SealedRuns runs;
   if (cache().find(address, count, runs) < count) return false;
-  check_tags(address, runs, tag);
+  try {
+    check_tags(address, runs, tag);
+  } catch (const Error&) {
+    return false;
+  }
   append_data(data, runs);
   return true;
 }

@@ -46,7 +46,7 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
     const Survivors survivors = find_survivors(records);
     const Bytes old_block = Bytes::copy(ByteSpan(disk).first(kBlockBytes));
     const Batch batch =
-        assemble(survivors, std::vector(survivors.partial_blocks.size(), old_block));
+        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}));
     for (const map::Extent& extent : extents_of(batch, {pool::Address{}})) {
       for (uint64_t i = 0; i < extent.blocks.count; ++i) {
         const uint64_t block = extent.blocks.first + i;
@@ -68,7 +68,7 @@ TEST(Batch, NoticesABitThatHasFlippedInMemory) {
     RC_PRE(!data.empty());
     data.mutable_data()[*rc::gen::inRange<size_t>(0, data.size())] ^= 4;
     const Survivors survivors = find_survivors(records);
-    const std::vector bases(survivors.partial_blocks.size(), Bytes::zeros(kBlockBytes));
+    const std::vector bases(survivors.partial_blocks.size(), Remains{Bytes::zeros(kBlockBytes)});
     RC_ASSERT_THROWS_AS(assemble(survivors, bases), Error);
   }));
 }

@@ -1,0 +1,21 @@
+// The slow way to read, after an ordinary read has met a block that is bad on every copy, or that
+// has lost sectors.
+#pragma once
+
+#include "host/disk/layer_view.h"
+#include "protocol/pool/lost_sectors.h"
+
+namespace millpond::disk {
+
+struct Remains {
+  Bytes data;  // a block
+  pool::Sectors lost = 0;
+};
+
+Task<Remains> salvage_block(pool::Client& pool, const LayerView& view, uint64_t block);
+
+// Throws kDamaged if the range has a lost sector.
+Task<Rope> salvage_range(Env& env, pool::Client& pool, const LayerView& view, uint64_t offset,
+                         uint64_t length);
+
+}  // namespace millpond::disk
