@@ -28,6 +28,9 @@ install(FILES systemd/tmpfiles.conf RENAME millpond.conf DESTINATION lib/tmpfile
 # A unit is the part that all roles share, with the role's own lines.
 function(install_unit role description)
   list(JOIN ARGN "\n" settings)
+  if(role STREQUAL host)
+    set(also_wanted " millpond-libvirt.service")
+  endif()
   configure_file(systemd/role.service.in millpond-${role}.service @ONLY)
   install(FILES ${made}/millpond-${role}.service DESTINATION lib/systemd/system)
 endfunction()
@@ -37,6 +40,12 @@ install_unit(manager "manager" "PrivateDevices=yes")
 install_unit(node "storage node" "ExecReload=kill -HUP $MAINPID")
 install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"
              "RuntimeDirectoryPreserve=yes" "OOMScoreAdjust=-500")
+install(FILES systemd/millpond-libvirt.service DESTINATION lib/systemd/system)
+# libvirt looks for hooks nowhere else, so an installation in a user's own folder goes without.
+install(CODE "if(CMAKE_INSTALL_PREFIX MATCHES \"^/usr\")
+  file(INSTALL \"${CMAKE_CURRENT_SOURCE_DIR}/libvirt/qemu-hook\" TYPE PROGRAM RENAME millpond
+       DESTINATION /etc/libvirt/hooks/qemu.d)
+endif()")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Millpond project")

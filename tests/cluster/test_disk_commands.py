@@ -92,7 +92,7 @@ def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
 
     disk = ElementTree.fromstring(cluster.cli("disk", "attach", "vm-1", "--libvirt").stdout)
     assert disk.findall("source[@name='vm-1']/host")[0].get("socket") == cluster.socket("host0")
-    assert disk.findall("source/reconnect")
+    assert disk.findall("source/reconnect") or disk.findall("driver[@rerror_policy='stop']")
 
 
 def test_resize_shows_zeros_and_only_grows(shared_cluster: Cluster) -> None:

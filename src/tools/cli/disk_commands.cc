@@ -110,12 +110,6 @@ void attach(Context& context, AttachArguments& arguments) {
     if (!context.json) fmt::print("{}\n", text);
   }
   if (context.json) print_json(json);
-  if (arguments.libvirt && libvirt_ignores_reconnect()) {
-    complain(
-        "warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
-        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead, with a "
-        "free PCI address, such as ,addr=0x10, added to each -device: see vms.md");
-  }
 }
 
 void add_attach(CLI::App& family, Context& context) {

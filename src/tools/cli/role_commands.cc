@@ -1,4 +1,5 @@
 #include "tools/cli/commands.h"
+#include "tools/cli/libvirt_commands.h"
 #include "tools/cli/roles.h"
 
 namespace millpond::cli {
@@ -27,6 +28,7 @@ void add_role_commands(CLI::App& app, Context& context) {
                        "Run a member of etcd in the foreground; it catches up before it votes",
                        {"etcd --name a"}),
            context, run_etcd);
+  add_libvirt_commands(app, context);
 }
 
 }  // namespace millpond::cli

@@ -25,6 +25,19 @@ std::string drive_letters(size_t index) {
   return (index < 26 ? "" : drive_letters(index / 26 - 1)) + static_cast<char>('a' + index % 26);
 }
 
+// Whether this machine has a libvirt that knows <reconnect>.
+bool libvirt_can_wait() {
+  std::istringstream text;
+  try {
+    text.str(process::output_of({"virsh", "--version"}));
+  } catch (const Error&) {
+    return false;
+  }
+  std::pair<int, int> version;
+  char dot = 0;
+  return text >> version.first >> dot >> version.second && version >= std::pair(9, 2);
+}
+
 }  // namespace
 
 std::string qemu_arguments(const Attachment& disk, size_t index) {
@@ -38,28 +51,18 @@ std::string qemu_arguments(const Attachment& disk, size_t index) {
 }
 
 std::string libvirt_xml(const Attachment& disk, size_t index) {
+  static const bool waits = libvirt_can_wait();
   return fmt::format(R"(<disk type='network' device='disk'>
-  <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+  <driver name='qemu' type='raw' cache='none' discard='unmap'{}/>
   <source protocol='nbd' name='{}'>
-    <host transport='unix' socket='{}'/>
-    <reconnect delay='{}'/>
+    <host transport='unix' socket='{}'/>{}
   </source>
   <target dev='vd{}' bus='virtio'/>{}
 </disk>)",
-                     xml_text(disk.name), xml_text(disk.socket), kReconnectSeconds,
+                     waits ? "" : " error_policy='stop' rerror_policy='stop'", xml_text(disk.name),
+                     xml_text(disk.socket),
+                     waits ? fmt::format("\n    <reconnect delay='{}'/>", kReconnectSeconds) : "",
                      drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
-}
-
-bool libvirt_ignores_reconnect() {
-  std::istringstream text;
-  try {
-    text.str(process::output_of({"virsh", "--version"}));
-  } catch (const Error&) {
-    return false;
-  }
-  std::pair<int, int> version;
-  char dot = 0;
-  return text >> version.first >> dot >> version.second && version < std::pair(9, 2);
 }
 
 std::string nbd_uri(const Attachment& disk) { return admin::nbd_uri(disk.name, disk.socket); }

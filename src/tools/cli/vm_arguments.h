@@ -13,9 +13,8 @@ struct Attachment {
 
 // `index` tells a VM's disks apart, from zero.
 std::string qemu_arguments(const Attachment& disk, size_t index);
+// Unless this machine's libvirt can have QEMU wait, the VM pauses, for `libvirt resume` to find.
 std::string libvirt_xml(const Attachment& disk, size_t index);
-// Whether this machine has a libvirt so old that it drops the wait from the XML.
-bool libvirt_ignores_reconnect();
 std::string nbd_uri(const Attachment& disk);
 
 }  // namespace millpond::cli

@@ -1,0 +1,156 @@
+#include "tools/libvirt/resumer.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "runtime/base/units.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/process/spawn.h"
+#include "tools/libvirt/domain.h"
+
+namespace millpond::libvirt {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// QEMU fails one request before it reconnects, and others while it waits to try again.
+constexpr Duration kFirstRetry = 100ms;
+constexpr Duration kSlowestRetry = 2s;
+constexpr Duration kEpisode = 10s;   // a pause within this of the last is the same trouble
+constexpr Duration kRecheck = 10s;   // in case an event was missed
+constexpr Duration kPatience = 30s;  // with one command, since libvirt waits for a frozen QEMU
+
+// In English, since what it prints is read.
+process::Command virsh(std::initializer_list<std::string> words) {
+  process::Command command{"env", "LC_ALL=C", "virsh", "--quiet"};
+  command.insert(command.end(), words);
+  return command;
+}
+
+std::string ask(std::initializer_list<std::string> words) {
+  std::string answer;
+  process::run(virsh(words), [&, deadline = Clock::now() + kPatience](std::string_view piece) {
+    answer += piece;
+    if (Clock::now() > deadline) throw Error(Code::kUnavailable, "libvirt does not answer");
+  });
+  return answer;
+}
+
+std::vector<std::string> lines_of(const std::string& text) {
+  return absl::StrSplit(text, '\n', absl::SkipWhitespace());
+}
+
+bool is_listening(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  const os::Descriptor fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  return connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+// The sockets that the VM waits for. None if it is paused for any other reason.
+std::vector<std::string> awaited(const std::string& vm, const std::vector<std::string>& sockets) {
+  if (!ask({"domstate", "--reason", vm}).starts_with("paused (I/O error)")) return {};
+  const std::vector<NbdDisk> disks = nbd_disks(ask({"dumpxml", vm}));
+  std::vector<std::string> found;
+  for (const std::string& line : lines_of(ask({"domblkerror", vm}))) {
+    const auto socket = std::ranges::find_if(sockets, [&](const std::string& each) {
+      return std::ranges::any_of(disks, [&](const NbdDisk& disk) {
+        return line == disk.target + ": unspecified error" && disk.is_served_at(each);
+      });
+    });
+    if (socket == sockets.end()) return {};
+    found.push_back(*socket);
+  }
+  return found;
+}
+
+// One paused VM at a time, on a thread of its own, so that none waits for another.
+class Attendant {
+ public:
+  bool is_busy() const { return work_.valid() && work_.wait_for(0s) != std::future_status::ready; }
+  bool is_done() const { return !is_busy() && Clock::now() > last_ + kEpisode; }
+
+  void start(const std::string& vm, const std::vector<std::string>& sockets) {
+    work_ = std::async(std::launch::async, &Attendant::attend, this, vm, sockets);
+  }
+
+ private:
+  void attend(const std::string& vm, const std::vector<std::string>& sockets) try {
+    // The event for a pause that follows at once may come while this is still busy.
+    for (std::vector<std::string> hosts; !(hosts = awaited(vm, sockets)).empty();) {
+      if (!std::ranges::all_of(hosts, is_listening)) {
+        while (!std::ranges::all_of(hosts, is_listening)) std::this_thread::sleep_for(kFirstRetry);
+        continue;
+      }
+      if (Clock::now() > last_ + kEpisode) {
+        spdlog::info("resuming the VM {}, which paused at a failed request", vm);
+        delay_ = kFirstRetry;
+      }
+      ask({"resume", vm});
+      last_ = Clock::now();
+      std::this_thread::sleep_for(std::exchange(delay_, std::min(2 * delay_, kSlowestRetry)));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("cannot resume the VM {}: {}", vm, error.what());
+  }
+
+  Clock::time_point last_ = Clock::now() - kEpisode;  // of the latest resume
+  Duration delay_ = kFirstRetry;
+  std::future<void> work_;
+};
+
+class Resumer {
+ public:
+  explicit Resumer(std::vector<std::string> sockets) : sockets_(std::move(sockets)) {}
+
+  // Until libvirt goes away.
+  void watch() {
+    due_ = Clock::now() + 1s;  // by when events are heard
+    look();
+    process::run(virsh({"event", "--loop", "--event", "lifecycle"}), [&](std::string_view event) {
+      if (event.empty() && Clock::now() < due_) return;
+      due_ = Clock::now() + kRecheck;
+      look();
+    });
+  }
+
+ private:
+  void look() {
+    std::erase_if(attendants_, [](const auto& entry) { return entry.second.is_done(); });
+    for (const std::string& line : lines_of(ask({"list", "--state-paused", "--uuid"}))) {
+      const std::string vm = line.substr(0, line.find(' '));
+      if (Attendant& attendant = attendants_[vm]; attendant.is_busy()) {
+        due_ = std::min(due_, Clock::now() + 1s);
+      } else {
+        attendant.start(vm, sockets_);
+      }
+    }
+  }
+
+  const std::vector<std::string> sockets_;
+  std::map<std::string, Attendant> attendants_;  // by UUID
+  Clock::time_point due_;
+};
+
+}  // namespace
+
+void resume_vms(const std::vector<std::string>& sockets) {
+  Resumer resumer(sockets);
+  for (std::string complaint;; std::this_thread::sleep_for(1s)) {
+    try {
+      resumer.watch();
+    } catch (const Error& error) {
+      if (std::exchange(complaint, error.what()) == error.what()) continue;
+      spdlog::warn("waiting for libvirt: {}", error.what());
+    }
+  }
+}
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,16 @@
+// Resumes the VMs that libvirt has paused because their host was away.
+//
+// Before 9.2, libvirt cannot tell QEMU to wait for an NBD server. It can have QEMU pause the VM at
+// a failed request, and send the request again when the VM is resumed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace millpond::libvirt {
+
+// Watches the libvirt that `virsh` reaches by default, through its restarts, for ever. A VM is left
+// paused if a disk that failed is not served at one of `sockets`, or has no space.
+[[noreturn]] void resume_vms(const std::vector<std::string>& sockets);
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,193 @@
+"""VMs under the real libvirt, with the package's hook. Each of two machines is a host and a
+libvirtd that has its own /etc, /run and /var."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import uuid
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from cluster import MILLPOND, Cluster, run, wait_until
+
+HERE = Path(__file__).parent
+SOCKET = "/run/millpond/nbd.sock"
+QEMU_SETTINGS = """
+user = "root"
+group = "root"
+security_driver = "none"
+remember_owner = 0
+cgroup_controllers = []
+namespaces = []
+stdio_handler = "file"
+"""
+START = """
+set -e
+for folder in etc/libvirt etc/passwd etc/group etc/hosts run var/lib var/log var/cache; do
+  mount --bind "$0/$folder" "/$folder"
+done
+hostname "$(basename "$0")"
+exec libvirtd
+"""
+DOMAIN = """
+<domain type='qemu'>
+  <name>vm</name>
+  <uuid>5bd1e2a0-0000-4000-8000-000000000001</uuid>
+  <memory unit='MiB'>16</memory>
+  <os><type arch='x86_64' machine='pc'>hvm</type></os>
+  <devices>
+    {disks}
+    <serial type='file'><source path='/var/log/serial' append='on'/></serial>
+  </devices>
+</domain>
+"""
+
+
+class Machine:
+    def __init__(self, cluster: Cluster, host: str, root: Path) -> None:
+        self.host, self.root = host, root
+        for folder in ("etc/libvirt/hooks/qemu.d", "run/millpond", "var/lib", "var/log"):
+            (root / folder).mkdir(parents=True)
+        (root / "var/cache").mkdir()
+        (root / SOCKET[1:]).symlink_to(cluster.socket(host))
+        (root / "etc/passwd").write_text("root:x:0:0::/:\nlibvirt-qemu:x:1:1::/:\n")
+        (root / "etc/group").write_text("root:x:0:\nlibvirt-qemu:x:1:\n")
+        (root / "etc/hosts").write_text(f"127.0.0.1 localhost\n127.0.0.1 {root.name}\n")
+        (root / "etc/libvirt/qemu.conf").write_text(QEMU_SETTINGS)
+        (root / "etc/libvirt/libvirtd.conf").write_text(
+            f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\nauth_unix_ro = "none"\n'
+        )
+        hook = HERE.parents[1] / "packaging/libvirt/qemu-hook"
+        shutil.copy(hook, root / "etc/libvirt/hooks/qemu.d/millpond")
+        # libvirt passes its hooks little but $PATH.
+        program = root / "millpond"
+        program.write_text(f'#!/bin/sh\nexec "{MILLPOND}" --config "{cluster.config}" "$@"\n')
+        program.chmod(0o755)
+        self.uri = f"qemu+unix:///system?socket={root}/run/libvirt/libvirt-sock"
+        path = f"{root}:/usr/sbin:/usr/bin"
+        self.env = dict(cluster.env, PATH=path, LIBVIRT_DEFAULT_URI=self.uri)
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator["Machine"]:
+        with contextlib.ExitStack() as stack:
+            command = ["unshare", "--mount", "--uts", "sh", "-c", START, self.root]
+            daemon = stack.enter_context(subprocess.Popen(command, env=self.env))
+            stack.callback(daemon.terminate)
+            wait_until(
+                lambda: daemon.poll() is not None or self.virsh("list", status=None), "libvirtd"
+            )
+            command = ["nsenter", "--mount", f"--target={daemon.pid}", "millpond", "libvirt"]
+            resumer = stack.enter_context(subprocess.Popen([*command, "resume"], env=self.env))
+            stack.callback(resumer.terminate)
+            stack.callback(self.virsh, "destroy", "vm", status=None)
+            yield self
+
+    def virsh(self, *words: object, status: int | None = 0) -> str:
+        result = run("virsh", *words, env=self.env, status=status)
+        return result.stderr if status else result.stdout.strip()
+
+    def console(self) -> str:
+        serial = self.root / "var/log/serial"
+        said = serial.read_text() if serial.exists() else ""
+        assert set(said) <= {"."}, f"the guest saw an error or a wrong read: {said}"
+        return said
+
+    def wait_for_work(self) -> None:
+        before = len(self.console())
+        wait_until(lambda: len(self.console()) > before + 3, f"the guest working on {self.host}")
+
+    def wait_for_state(self, state: str) -> None:
+        wait_until(lambda: self.virsh("domstate", "--reason", "vm") == state, state)
+
+    def migrate(self, to: "Machine", *options: str, status: int = 0) -> str:
+        words = ["migrate", "--live", *options, "vm", to.uri, "tcp://127.0.0.1"]
+        return self.virsh(*words, "--listen-address", "127.0.0.1", status=status)
+
+    def kill_qemu(self) -> None:
+        pid = (self.root / "run/libvirt/qemu/vm.pid").read_text()
+        os.kill(int(pid), signal.SIGKILL)
+        self.wait_for_state("shut off (crashed)")
+
+
+@pytest.fixture(scope="module")
+def machines(
+    shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[tuple[Machine, Machine]]:
+    if os.geteuid() != 0:
+        pytest.skip("a libvirt with hooks needs root")
+    a, b = (
+        Machine(shared_cluster, host, tmp_path_factory.mktemp(host)) for host in ("host0", "host1")
+    )
+    with a.running(), b.running():
+        yield a, b
+
+
+@pytest.fixture
+def vm(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], tmp_path: Path
+) -> Iterator[str]:
+    """Defined on both machines, and running on the first. Gives the name of its disk."""
+    cluster, disk = shared_cluster, f"vm-{uuid.uuid4().hex[:8]}"
+    run("as", "-o", tmp_path / "guest.o", HERE / "counting_guest.s")
+    run("objcopy", "-O", "binary", "-j", ".text", tmp_path / "guest.o", tmp_path / "guest")
+    cluster.create(disk, "4M")
+    cluster.write(disk, 0, (tmp_path / "guest").read_bytes())
+    cluster.cli("snapshot", "create", f"{disk}@new")
+    cluster.cli("clone", f"{disk}@new", f"{disk}-idle")
+    names = [disk, f"{disk}-idle", f"{disk}@new"]
+    disks = cluster.cli("disk", "attach", *names, "--host", "host0", "--libvirt")
+    assert disks.stderr == ""
+    domain = tmp_path / "vm.xml"
+    domain.write_text(DOMAIN.format(disks=disks.stdout.replace(cluster.socket("host0"), SOCKET)))
+    for machine in machines:
+        machine.virsh("define", "--validate", domain)
+    machines[0].virsh("start", "vm")
+    machines[0].wait_for_work()
+    yield disk
+
+    for machine in machines:
+        machine.virsh("destroy", "vm", status=None)
+    counted = sum(len(machine.console()) for machine in machines)
+    for machine in machines:
+        (machine.root / "var/log/serial").unlink(missing_ok=True)
+    cluster.cli("disk", "export", disk, tmp_path / "disk")
+    assert int.from_bytes((tmp_path / "disk").read_bytes()[512:516], "little") >= counted
+
+
+def test_a_restart_of_the_host_is_a_pause(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a = machines[0]
+    for number in (signal.SIGTERM, signal.SIGKILL):
+        shared_cluster.kill("host0", number=number)
+        shared_cluster.start("host0")
+        a.wait_for_work()
+
+    # A VM that is idle learns of the restart only at its next request.
+    a.virsh("suspend", "vm")
+    shared_cluster.kill("host0")
+    shared_cluster.start("host0")
+    assert a.virsh("domstate", "--reason", "vm") == "paused (user)"
+    a.virsh("resume", "vm")
+    a.wait_for_work()
+
+
+def test_migration_there_and_back(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    for source, destination in ((a, b), (b, a), (a, b)):
+        source.migrate(destination)
+        destination.wait_for_work()
+        assert shared_cluster.owner(vm) == destination.host
+
+
+def test_the_hook_leaves_other_vms_alone(tmp_path: Path) -> None:
+    disk = "<disk><source protocol='nbd'><host transport='unix' socket='/a'/></source></disk>"
+    words = [MILLPOND, "--config", tmp_path / "missing.toml", "libvirt", "incoming"]
+    assert run(*words, input=DOMAIN.format(disks=disk)).stdout == ""
+    assert "not libvirt's XML" in run(*words, input="<domain>", status=1).stderr
