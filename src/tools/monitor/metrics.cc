@@ -1,6 +1,7 @@
 #include "tools/monitor/metrics.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
 #include <google/protobuf/reflection.h>
 #include <prometheus/text_serializer.h>
 
@@ -68,7 +69,11 @@ void Metrics::add_field(const std::string& prefix, const Message& message,
   if (field.is_repeated() || (field.has_presence() && !fields.HasField(message, &field))) return;
 
   const std::string name = prefix + "_" + field.name();
-  if (marks.HasExtension(pb::gauge)) {
+  if (absl::string_view stem = name;
+      absl::ConsumeSuffix(&stem, "_microseconds") && marks.HasExtension(pb::gauge)) {
+    add_gauge(absl::StrCat(stem, "_seconds"), marks.GetExtension(pb::gauge),
+              value_of(message, field) / 1e6, labels);
+  } else if (marks.HasExtension(pb::gauge)) {
     add_gauge(name, marks.GetExtension(pb::gauge), value_of(message, field), labels);
   } else if (marks.HasExtension(pb::counter)) {
     add_sample(name + "_total", marks.GetExtension(pb::counter), MetricType::Counter, labels)
