@@ -1,9 +1,12 @@
 #include "manager/etcd/http.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <array>
+#include <optional>
 
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
@@ -18,6 +21,14 @@ constexpr long kIdleConnections = 16;
 
 size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* text) {
   static_cast<std::string*>(text)->append(data, size);
+  return size;
+}
+
+size_t add_field(const char* data, size_t /*one*/, size_t size, void* response) {
+  const std::pair<std::string, std::string> field =
+      absl::StrSplit(absl::string_view(data, size), absl::MaxSplits(':', 1));
+  static_cast<Http::Response*>(response)->fields[field.first] =
+      std::string(absl::StripAsciiWhitespace(field.second));
   return size;
 }
 
@@ -37,6 +48,8 @@ struct Http::Transfer {
   Transfer(const Transfer&) = delete;
   Transfer& operator=(const Transfer&) = delete;
   ~Transfer() {
+    // HTTP/2 would keep a connection that may well be dead.
+    if (!result) set(CURLOPT_FORBID_REUSE, 1L);
     curl_multi_remove_handle(multi, easy);
     curl_easy_cleanup(easy);
   }
@@ -48,12 +61,13 @@ struct Http::Transfer {
   CURLM* multi;
   CURL* easy = curl_easy_init();
   std::array<char, CURL_ERROR_SIZE> error{};
-  CURLcode result = CURLE_OK;
+  std::optional<CURLcode> result;
   Condition finished;
 };
 
-Http::Http(Env& env, Credentials credentials, const std::vector<std::string>& headers)
-    : env_(env), credentials_(std::move(credentials)), pump_(env) {
+Http::Http(Env& env, Credentials credentials, const std::vector<std::string>& headers,
+           Version version)
+    : env_(env), credentials_(std::move(credentials)), version_(version), pump_(env) {
   os::read_private_file(credentials_.key);
   for (const std::string& path : {credentials_.authority, credentials_.certificate}) {
     os::must(access(path.c_str(), R_OK), "read", path);
@@ -68,6 +82,7 @@ Http::Http(Env& env, Credentials credentials, const std::vector<std::string>& he
   curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, on_timer);
   curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
   curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kIdleConnections);
+  curl_multi_setopt(multi_, CURLMOPT_PIPELINING, long{CURLPIPE_NOTHING});
   pump_.spawn(pump());
 }
 
@@ -77,18 +92,15 @@ Http::~Http() {
   curl_slist_free_all(headers_);
 }
 
-Task<Http::Response> Http::request(const std::string& url, const std::string* body,
-                                   Duration timeout) {
-  Response response;
-  Transfer transfer(multi_);
+void Http::set_up(Transfer& transfer, Response& response) const {
   transfer.set(CURLOPT_PRIVATE, &transfer);
-  transfer.set(CURLOPT_URL, url.c_str());
   transfer.set(CURLOPT_PROXY, "");
-  transfer.set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  transfer.set(CURLOPT_HTTP_VERSION,
+               long{version_ == Version::k1 ? CURL_HTTP_VERSION_1_1 : CURL_HTTP_VERSION_2TLS});
   transfer.set(CURLOPT_HTTPHEADER, headers_);
-  if (body != nullptr) {
-    transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
-    transfer.set(CURLOPT_POSTFIELDS, body->data());
+  if (version_ == Version::k2) {
+    transfer.set(CURLOPT_HEADERFUNCTION, add_field);
+    transfer.set(CURLOPT_HEADERDATA, &response);
   }
   transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
   transfer.set(CURLOPT_WRITEDATA, &response.body);
@@ -105,17 +117,30 @@ Task<Http::Response> Http::request(const std::string& url, const std::string* bo
   transfer.set(CURLOPT_QUICK_EXIT, 1L);
   transfer.set(CURLOPT_TCP_KEEPALIVE, 1L);
   transfer.set(CURLOPT_CONNECTTIMEOUT_MS, long{kConnectTimeout / 1ms});
-  transfer.set(CURLOPT_TIMEOUT_MS, long{timeout / 1ms});
-  CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
-  co_await transfer.finished.wait();
+}
 
-  if (transfer.result == CURLE_OK) {
+Task<Http::Response> Http::request(const std::string& url, const std::string* body,
+                                   Duration timeout) {
+  Response response;
+  Transfer transfer(multi_);
+  set_up(transfer, response);
+  transfer.set(CURLOPT_URL, url.c_str());
+  if (body != nullptr) {
+    transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
+    transfer.set(CURLOPT_POSTFIELDS, body->data());
+  }
+  CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
+  co_await transfer.finished.wait_until(env_.now() + timeout);
+
+  if (!transfer.result) {
+    response.body = fmt::format("timed out after {} ms", timeout / 1ms);
+  } else if (transfer.result == CURLE_OK) {
     curl_easy_getinfo(transfer.easy, CURLINFO_RESPONSE_CODE, &response.status);
   } else if (transfer.result == CURLE_ABORTED_BY_CALLBACK) {
     response.body = "the connection broke";
   } else {
     response.body =
-        transfer.error[0] != 0 ? transfer.error.data() : curl_easy_strerror(transfer.result);
+        transfer.error[0] != 0 ? transfer.error.data() : curl_easy_strerror(*transfer.result);
   }
   co_return response;
 }

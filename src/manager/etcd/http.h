@@ -20,10 +20,13 @@ class Http {
     long status = 0;        // zero if there was no answer
     bool was_sent = false;  // otherwise the server cannot have acted on the request
     std::string body;       // or why there was no answer
+    std::map<std::string, std::string> fields;  // the headers and trailers of HTTP/2
   };
+  enum class Version : uint8_t { k1, k2 };
 
   // Throws if the credentials cannot be read, or the key is open to other users.
-  Http(Env& env, Credentials credentials, const std::vector<std::string>& headers);
+  Http(Env& env, Credentials credentials, const std::vector<std::string>& headers,
+       Version version = Version::k1);
   Http(const Http&) = delete;
   Http& operator=(const Http&) = delete;
   // No request may be in flight.
@@ -48,12 +51,14 @@ class Http {
   static int on_socket(CURL* easy, int fd, int what, void* self, void* unused);
   static int on_timer(CURLM* multi, long milliseconds, void* self);
   Task<Response> request(const std::string& url, const std::string* body, Duration timeout);
+  void set_up(Transfer& transfer, Response& response) const;
   Task<> wait_for(int fd, int events);
   Task<> pump();
   void finish_transfers();
 
   Env& env_;
   Credentials credentials_;
+  Version version_;
   curl_slist* headers_ = nullptr;
   CURLM* multi_ = nullptr;
   Time timer_ = kNever;

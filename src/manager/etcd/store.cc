@@ -8,6 +8,8 @@
 
 #include "manager/etcd/attendance.h"
 #include "manager/etcd/gateway.h"
+#include "manager/etcd/kv.pb.h"
+#include "manager/etcd/succession.h"
 #include "manager/etcd/transactions.h"
 #include "runtime/base/probe.h"
 
@@ -15,12 +17,12 @@ namespace millpond::etcd {
 
 namespace {
 
-// Enough to overlap JSON, the network and etcd's sync, and few enough for batches to fill.
+// Enough to overlap the network and etcd's sync, and few enough for batches to fill.
 constexpr int kBatchesInFlight = 3;
 // How far past the head of a queue a batch looks for requests that do not conflict.
 constexpr int kLookAhead = 256;
-// Handling more JSON than this, about 100 us of work, is left to another thread.
-constexpr size_t kInlineBytes = 8 * kKiB;
+// A message larger than this, about 100 us of work, is left to another thread.
+constexpr size_t kInlineBytes = 64 * kKiB;
 
 // A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
 // guest waits for an ordinary commit, so a few of those wait this long for company.
@@ -67,6 +69,7 @@ struct Shared {
   Env& env;
   std::string prefix;
   Gateway gateway;
+  Succession succession;
   Witness witness;
 };
 
@@ -168,17 +171,28 @@ class Lane {
   Task<std::vector<Reply>> exchange(std::shared_ptr<const Batch> batch) {
     const std::string& prefix = shared_.prefix;
     std::string text =
-        co_await run(2 * batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
+        co_await run(batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
     const Revision floor = shared_.witness.highest();
-    text = co_await shared_.gateway.call("kv/txn", std::move(text), timeout_);
+    const Time sent = shared_.env.now();
+    Result<std::string> reply =
+        co_await attempt(shared_.gateway.call("KV/Txn", std::move(text), timeout_));
+    if constexpr (std::same_as<Batch, CommitBatch>)
+      shared_.succession.note_commit(shared_.env.now() - sent);
+    text = unwrap(std::move(reply));
     const size_t size = text.size();
     Answer<Reply> answer = co_await run(
         size, [batch, prefix, text = std::move(text)] { return batch->decode(prefix, text); });
+    // Only what has been through etcd's log can show that it has gone back.
+    if (std::same_as<Batch, ReadBatch> && answer.revision < floor &&
+        co_await commit_nothing(shared_.gateway, timeout_) >= floor) {
+      probe("etcd.stale_read");
+      throw Error(Code::kUnavailable, "etcd answered from an old revision");
+    }
     shared_.witness.saw(answer.cluster, answer.revision, floor);
     if constexpr (std::same_as<Reply, pb::ReadReply>) {
-      for (Reply& reply : answer.replies) {
-        reply.set_store_id(answer.cluster);
-        reply.set_went_back(shared_.witness.went_back());
+      for (Reply& each : answer.replies) {
+        each.set_store_id(answer.cluster);
+        each.set_went_back(shared_.witness.went_back());
       }
     }
     co_return std::move(answer.replies);
@@ -204,7 +218,8 @@ class EtcdStore final : public meta::Store {
   EtcdStore(Env& env, Options options)
       : shared_{.env = env,
                 .prefix = std::move(options.prefix),
-                .gateway = {env, options.endpoints, options.credentials}},
+                .gateway = {env, options.endpoints, options.credentials, Gateway::Dialect::kGrpc},
+                .succession = {env, options, shared_.gateway}},
         attendance_(env, options),
         compactor_(env) {
     if (shared_.prefix.empty()) throw Error(Code::kInvalid, "the prefix of etcd's keys is empty");
@@ -235,8 +250,9 @@ class EtcdStore final : public meta::Store {
       const Revision oldest = samples.front();
       samples.pop_front();
       if (std::exchange(compacted, oldest) == oldest) continue;
-      co_await attempt(shared_.gateway.call(
-          "kv/compaction", fmt::format(R"({{"revision":"{}"}})", oldest), kTimeout));
+      wire::Compaction request;
+      request.set_revision(oldest);
+      co_await attempt(shared_.gateway.call("KV/Compact", request.SerializeAsString(), kTimeout));
     }
   }
 

@@ -1,18 +1,13 @@
 #include "manager/etcd/transactions.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
+#include "manager/etcd/kv.pb.h"
 #include "protocol/meta/store.h"
 
 namespace millpond::etcd {
 
 namespace {
-
-using nlohmann::json;
 
 // A nested transaction may have as many operations as its parent has left over.
 constexpr int kEtcdOperations = 128;
@@ -38,82 +33,49 @@ std::vector<std::string> keys_written_by(const pb::CommitRequest& request) {
   return keys;
 }
 
-// The gateway writes bytes in base64 and 64-bit numbers as strings, and omits what is zero or
-// empty.
-std::string base64_in(const json& object, const char* name) {
-  std::string bytes;
-  const auto field = object.find(name);
-  if (field != object.end() &&
-      !absl::Base64Unescape(field->get_ref<const std::string&>(), &bytes)) {
-    throw std::invalid_argument(name);
-  }
-  return bytes;
-}
-
-template <class T>
-T number_in(const json& object, const char* name) {
-  T number = 0;
-  if (!absl::SimpleAtoi(object.at(name).get_ref<const std::string&>(), &number)) {
-    throw std::invalid_argument(name);
-  }
-  return number;
-}
-
-// `fill(responses, answer)` adds the replies.
+// `fill(verdict, answer)` adds the replies.
 template <class Reply, class Fill>
-Answer<Reply> decode_answer(const std::string& text, Fill fill) {
-  try {
-    const json whole = json::parse(text);
-    Answer<Reply> answer{.cluster = number_in<uint64_t>(whole.at("header"), "cluster_id"),
-                         .revision = number_in<Revision>(whole.at("header"), "revision")};
-    fill(whole.at("responses"), answer);
-    return answer;
-  } catch (const std::exception& error) {
-    throw Error(Code::kUnavailable, "etcd's answer is malformed: {}", error.what());
+Answer<Reply> decode_answer(const std::string& bytes, size_t operations, Fill fill) {
+  wire::Verdict verdict;
+  if (!verdict.ParseFromString(bytes) || !verdict.has_header() ||
+      std::cmp_not_equal(verdict.outcomes_size(), operations)) {
+    throw Error(Code::kUnavailable, "etcd's answer is malformed");
   }
+  Answer<Reply> answer{.cluster = verdict.header().cluster(),
+                       .revision = verdict.header().revision()};
+  fill(verdict, answer);
+  return answer;
 }
 
-json operation(const char* kind, json body) {
-  json object;
-  object[kind] = std::move(body);
-  return object;
-}
-
-json with_key(const std::string& prefix, const std::string& key) {
-  return operation("key", absl::Base64Escape(prefix + key));
-}
-
-void decode_range(const json& range, size_t prefix_size, pb::RangeResult& result) {
-  result.set_more(range.value("more", false));
-  if (range.contains("count")) result.set_count(number_in<uint64_t>(range, "count"));
-  if (!range.contains("kvs")) return;
-  for (const json& pair : range["kvs"]) {
+void decode_range(wire::Outcome& outcome, size_t prefix_size, pb::RangeResult& result) {
+  if (!outcome.has_range()) throw Error(Code::kUnavailable, "etcd's answer lacks a range");
+  wire::Found& found = *outcome.mutable_range();
+  result.set_more(found.more());
+  result.set_count(found.count());
+  for (wire::Pair& pair : *found.mutable_pairs()) {
     pb::Entry& entry = *result.add_entries();
-    entry.set_key(base64_in(pair, "key").substr(prefix_size));
-    entry.set_value(base64_in(pair, "value"));
-    entry.set_revision(number_in<Revision>(pair, "mod_revision"));
+    entry.set_key(std::move(pair.mutable_key()->erase(0, prefix_size)));
+    entry.set_value(std::move(*pair.mutable_value()));
+    entry.set_revision(pair.last_change());
   }
 }
 
-json encode_commit(const std::string& prefix, const pb::CommitRequest& request) {
-  json compares = json::array();
+void encode_commit(const std::string& prefix, const pb::CommitRequest& request,
+                   wire::Transaction& transaction) {
   for (const pb::Compare& compare : request.compares()) {
-    json& added = compares.emplace_back(with_key(prefix, compare.key()));
-    added["target"] = "MOD";
-    added["mod_revision"] = std::to_string(compare.revision());
+    wire::Condition& condition = *transaction.add_conditions();
+    condition.set_target(wire::Condition::LAST_CHANGE);
+    condition.set_key(prefix + compare.key());
+    condition.set_last_change(compare.revision());
   }
-  json changes = json::array();
-  for (const pb::Entry& put : request.puts()) {
-    json body = with_key(prefix, put.key());
-    body["value"] = absl::Base64Escape(put.value());
-    changes.push_back(operation("request_put", std::move(body)));
+  for (const pb::Entry& entry : request.puts()) {
+    wire::Put& put = *transaction.add_operations()->mutable_put();
+    put.set_key(prefix + entry.key());
+    put.set_value(entry.value());
   }
   for (const std::string& key : request.erases()) {
-    changes.push_back(operation("request_delete_range", with_key(prefix, key)));
+    transaction.add_operations()->mutable_erase()->set_key(prefix + key);
   }
-  json transaction = operation("compare", std::move(compares));
-  transaction["success"] = std::move(changes);
-  return operation("request_txn", std::move(transaction));
 }
 
 }  // namespace
@@ -131,34 +93,31 @@ bool ReadBatch::try_add(Request& request) {
 }
 
 std::string ReadBatch::encode(const std::string& prefix) const {
-  json operations = json::array();
+  wire::Transaction transaction;
   for (const Request& request : requests_) {
-    const auto add = [&](const pb::KeyRange& range) {
-      json body = with_key(prefix, range.begin());
-      if (!range.end().empty()) body["range_end"] = absl::Base64Escape(prefix + range.end());
-      if (range.limit() != 0) body["limit"] = std::to_string(range.limit());
-      if (range.changed_after() != 0) {
-        body["min_mod_revision"] = std::to_string(range.changed_after() + 1);
-      }
-      if (request.revision() != 0) body["revision"] = std::to_string(request.revision());
-      operations.push_back(operation("request_range", std::move(body)));
+    const auto add = [&](const pb::KeyRange& wanted) {
+      wire::Range& range = *transaction.add_operations()->mutable_range();
+      range.set_key(prefix + wanted.begin());
+      if (!wanted.end().empty()) range.set_end(prefix + wanted.end());
+      range.set_limit(wanted.limit());
+      if (wanted.changed_after() != 0) range.set_least_change(wanted.changed_after() + 1);
+      range.set_revision(request.revision());
     };
     std::ranges::for_each(request.ranges(), add);
     // Any member would answer an empty transaction, from however old a state.
     if (request.ranges().empty()) add({});
   }
-  return operation("success", std::move(operations)).dump();
+  return transaction.SerializeAsString();
 }
 
-Answer<pb::ReadReply> ReadBatch::decode(const std::string& prefix, const std::string& text) const {
-  return decode_answer<Reply>(text, [&](const json& responses, Answer<Reply>& answer) {
-    size_t next = 0;
+Answer<pb::ReadReply> ReadBatch::decode(const std::string& prefix, const std::string& bytes) const {
+  return decode_answer<Reply>(bytes, ranges_, [&](wire::Verdict& verdict, Answer<Reply>& answer) {
+    int next = 0;
     for (const Request& request : requests_) {
       Reply& reply = answer.replies.emplace_back();
       reply.set_revision(request.revision() != 0 ? request.revision() : answer.revision);
       for (int i = 0; i < request.ranges_size(); ++i) {
-        decode_range(responses.at(next++).at("response_range"), prefix.size(),
-                     *reply.add_results());
+        decode_range(*verdict.mutable_outcomes(next++), prefix.size(), *reply.add_results());
       }
       if (request.ranges().empty()) ++next;
     }
@@ -196,20 +155,31 @@ bool CommitBatch::try_add(Request& request) {
 }
 
 std::string CommitBatch::encode(const std::string& prefix) const {
-  json operations = json::array();
-  for (const Request& request : requests_) operations.push_back(encode_commit(prefix, request));
-  return operation("success", std::move(operations)).dump();
+  wire::Transaction transaction;
+  for (const Request& request : requests_) {
+    encode_commit(prefix, request, *transaction.add_operations()->mutable_nested());
+  }
+  return transaction.SerializeAsString();
 }
 
 Answer<pb::CommitReply> CommitBatch::decode(const std::string& /*prefix*/,
-                                            const std::string& text) const {
-  return decode_answer<Reply>(text, [&](const json& responses, Answer<Reply>& answer) {
-    for (size_t i = 0; i < requests_.size(); ++i) {
+                                            const std::string& bytes) const {
+  const auto fill = [](const wire::Verdict& verdict, Answer<Reply>& answer) {
+    for (const wire::Outcome& outcome : verdict.outcomes()) {
+      if (!outcome.has_nested()) throw Error(Code::kUnavailable, "etcd's answer lacks a commit");
       Reply& reply = answer.replies.emplace_back();
-      reply.set_applied(responses.at(i).at("response_txn").value("succeeded", false));
+      reply.set_applied(outcome.nested().succeeded());
       reply.set_revision(answer.revision);
     }
-  });
+  };
+  return decode_answer<Reply>(bytes, requests_.size(), fill);
+}
+
+Task<Revision> commit_nothing(Gateway& gateway, Duration timeout) {
+  CommitBatch batch;
+  pb::CommitRequest nothing;
+  batch.try_add(nothing);
+  co_return batch.decode({}, co_await gateway.call("KV/Txn", batch.encode({}), timeout)).revision;
 }
 
 }  // namespace millpond::etcd

@@ -1,4 +1,4 @@
-// Batches of reads or of commits, as one etcd transaction in JSON. Any thread may call these.
+// Batches of reads or of commits, as one etcd transaction. Any thread may work on a batch.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "manager/etcd/gateway.h"
 #include "protocol/meta/store.pb.h"
 #include "runtime/base/ids.h"
 
@@ -34,8 +35,8 @@ class ReadBatch {
   size_t bytes() const { return bytes_; }
 
   std::string encode(const std::string& prefix) const;
-  // Throws kUnavailable if `text` is not the answer to this batch.
-  Answer<Reply> decode(const std::string& prefix, const std::string& text) const;
+  // Throws kUnavailable if `bytes` is not the answer to this batch.
+  Answer<Reply> decode(const std::string& prefix, const std::string& bytes) const;
 
  private:
   std::vector<Request> requests_;
@@ -43,8 +44,9 @@ class ReadBatch {
   size_t bytes_ = 0;
 };
 
-// Each commit is a nested transaction. etcd evaluates every compare against the state before the
-// batch, so no commit shares a batch with one that writes a key which it compares or writes.
+// Each commit is a nested transaction, which etcd puts through its log even if it is empty. etcd
+// evaluates every compare against the state before the batch, so no commit shares a batch with one
+// that writes a key which it compares or writes.
 class CommitBatch {
  public:
   using Request = pb::CommitRequest;
@@ -57,7 +59,7 @@ class CommitBatch {
   size_t bytes() const { return bytes_; }
 
   std::string encode(const std::string& prefix) const;
-  Answer<Reply> decode(const std::string& prefix, const std::string& text) const;
+  Answer<Reply> decode(const std::string& prefix, const std::string& bytes) const;
 
  private:
   std::vector<Request> requests_;
@@ -66,5 +68,8 @@ class CommitBatch {
   int widest_ = 0;
   size_t bytes_ = 0;
 };
+
+// An empty commit by itself, through a Gateway that speaks gRPC. Gives the latest revision.
+Task<Revision> commit_nothing(Gateway& gateway, Duration timeout);
 
 }  // namespace millpond::etcd

@@ -16,6 +16,7 @@
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/cli/roles.h"
+#include "tools/setup/backup.h"
 
 namespace millpond::cli {
 namespace {
@@ -91,6 +92,7 @@ bool get_first_log(const process::Command& command, const etcd::MemberOptions& m
 void run_etcd(Context& context, const std::string& name) {
   etcd::MemberOptions member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
+  setup::check_etcd();
   member.founding = !fs::exists(founded_mark(member));
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);

@@ -34,9 +34,9 @@ void forget_etcdctl_variables() {
 }
 
 // etcdctl logs its steps before it says what went wrong.
-void etcdctl(process::Command arguments) {
+void etcdctl(process::Command arguments, const char* program = "etcdctl") {
   forget_etcdctl_variables();
-  arguments.insert(arguments.begin(), "etcdctl");
+  arguments.insert(arguments.begin(), program);
   try {
     process::output_of(arguments);
   } catch (const Error& error) {
@@ -83,6 +83,24 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
 
 }  // namespace
 
+etcd::Version installed_etcd() {
+  return etcd::supported_version(process::output_of({"etcd", "--version"}));
+}
+
+void check_etcd() {
+  const etcd::Version version = installed_etcd();
+  if (!etcd::is_tested(version)) {
+    spdlog::warn("etcd {}.{} should work, but Millpond is tested only with 3.4", version.major,
+                 version.minor);
+  }
+  try {
+    etcdctl({"version"}, etcd::restorer_for(version));
+  } catch (const Error& error) {
+    spdlog::warn("a backup could not be restored here: install {} ({})",
+                 etcd::restorer_for(version), error.what());
+  }
+}
+
 void back_up(const etcd::Options& etcd, const fs::path& file) {
   if (fs::exists(file)) throw Error(Code::kExists, "{} exists: choose another name", file.string());
   // A member gives its status and a backup from its own state, however far behind that is. Its
@@ -102,6 +120,7 @@ void back_up(const etcd::Options& etcd, const fs::path& file) {
 }
 
 fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
+  const char* const restorer = etcd::restorer_for(installed_etcd());
   const etcd::MemberAddress& self = member.self();
   os::run([&](Env& env) { return require_stopped(env, self); });
   const fs::path directory = member.directory;
@@ -111,11 +130,12 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
     std::error_code ignored;
     fs::remove_all(unfinished, ignored);
   };
-  etcdctl({"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
-           "--data-dir=" + unfinished.string(),
-           "--initial-advertise-peer-urls=https://" + self.peer,
-           "--initial-cluster=" + etcd::initial_cluster(member.members),
-           fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))});
+  etcdctl(
+      {"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
+       "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
+       "--initial-cluster=" + etcd::initial_cluster(member.members),
+       fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))},
+      restorer);
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);
   const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));

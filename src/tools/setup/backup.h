@@ -3,9 +3,15 @@
 
 #include <filesystem>
 
+#include "manager/etcd/version.h"
 #include "tools/config/config.h"
 
 namespace millpond::setup {
+
+// Of the `etcd` in $PATH. Throws if there is none, or it is not supported.
+etcd::Version installed_etcd();
+// Throws likewise, and warns if that release is untested or its backups could not be restored.
+void check_etcd();
 
 // Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
 // `file`.

@@ -1,6 +1,8 @@
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "manager/etcd/gateway.h"
+#include "manager/etcd/version.h"
 #include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
 
@@ -84,6 +86,27 @@ Task<> check_strangers_are_refused(Env& env, Options options) {
   }
 }
 
+// That is what makes its revision certain.
+Task<> check_an_empty_commit_is_logged(Env& env, meta::Store& store, const Options& options) {
+  Gateway gateway(env, options.endpoints, options.credentials);
+  const auto raft_index = [](const std::string& status) {
+    return std::stoull(nlohmann::json::parse(status).at("raftIndex").get<std::string>());
+  };
+  const int64_t revision = (co_await store.read({})).revision();
+  const uint64_t before = raft_index(co_await gateway.call("maintenance/status", "{}", 10s));
+  EXPECT_EQ((co_await store.commit({})).revision(), revision);
+  EXPECT_GT(raft_index(co_await gateway.call("maintenance/status", "{}", 10s)), before);
+}
+
+TEST(Version, OnlySupportedReleasesPass) {
+  for (const char* good : {"3.4.16", "3.4.23", "3.5.20", "3.6.0-rc.1"}) {
+    EXPECT_NO_THROW(supported_version(fmt::format("etcd Version: {}\nGit SHA: x\n", good))) << good;
+  }
+  for (const char* bad : {"3.3.25", "3.4.9", "3.5.19", "3.7.0", "4.0.0", "3.4", ""}) {
+    EXPECT_THROW(supported_version(fmt::format("etcd Version: {}\n", bad)), Error) << bad;
+  }
+}
+
 LOOP_TEST(Store, KeepsItsContract) {
   TestCluster cluster(env, 1);
   co_await cluster.start_all();
@@ -91,6 +114,7 @@ LOOP_TEST(Store, KeepsItsContract) {
   co_await check_reads_and_commits(*store);
   co_await check_limits(env, *store);
   co_await check_a_stale_read_fails_alone(env, *store, cluster.options());
+  co_await check_an_empty_commit_is_logged(env, *store, cluster.options());
   co_await check_strangers_are_refused(env, cluster.options());
 }
 

@@ -1,0 +1,29 @@
+// Which releases of etcd may hold the metadata.
+#pragma once
+
+#include <compare>
+#include <string>
+
+namespace millpond::etcd {
+
+struct Version {
+  int major = 0;
+  int minor = 0;
+  int patch = 0;
+
+  auto operator<=>(const Version&) const = default;
+};
+
+// Of what `etcd --version` prints. Throws kInvalid, with the reason and what to install, unless
+// that release is supported.
+Version supported_version(const std::string& output);
+
+// Whether Millpond's tests run on that series of releases.
+inline bool is_tested(Version version) { return version < Version{3, 5, 0}; }
+
+// The program of that release that restores a backup.
+inline const char* restorer_for(Version version) {
+  return version < Version{3, 5, 0} ? "etcdctl" : "etcdutl";
+}
+
+}  // namespace millpond::etcd
