@@ -73,7 +73,7 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
 }
 
 Task<std::set<NodeId>> registered_nodes(meta::Client meta) {
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  meta::Reader reader = meta::Reader::certain(meta, meta::Urgency::kUrgent);
   std::set<NodeId> nodes;
   for (const auto& node : co_await reader.list(meta::nodes())) nodes.insert(node.record.id());
   co_return nodes;

@@ -108,7 +108,7 @@ Task<> check_log_is_spare(meta::Reader& reader, const Witnesses& witnesses, pb::
 
 Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   const meta::Key<pb::Node> key = meta::nodes() / seen.name();
-  meta::Reader reader(context.meta);
+  meta::Reader reader = meta::Reader::certain(context.meta);
   const auto node = co_await reader.get(key);
   if (!node || node->record.id() != seen.id()) co_return true;
   co_await context.roster.refresh(kOperatorPatience);

@@ -58,6 +58,10 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
   pb::ReadReply reply = co_await store_.read(std::move(request));
   last_read_ = env_.now();
   if (reply.revision() < floor) {
+    if ((co_await store_.commit({})).revision() >= floor) {
+      probe("manager.stale_read");
+      throw Error(Code::kUnavailable, "etcd answered from an old revision");
+    }
     suspect("its revision has fallen");
     highest_ = 0;
   }

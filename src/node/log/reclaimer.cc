@@ -141,13 +141,15 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   std::vector<meta::Key<pb::Disk>> keys;
   for (const DiskId disk : disks) keys.push_back(meta::disks() / disk);
   meta::Reader reader(meta);
-  const auto records = co_await reader.get_all(std::move(keys));
+  auto records = co_await reader.get_all(keys);
 
   // A disk's record is made before its first append, and this read began after one. So a disk with
   // no record has been deleted, unless it is the store that has lost it.
   bool trust_absence = false;
   if (!std::ranges::all_of(records, [](const auto& record) { return record.has_value(); })) {
-    const auto cluster = co_await reader.get(meta::cluster_key());
+    meta::Reader certain = meta::Reader::certain(meta);
+    records = co_await certain.get_all(std::move(keys));
+    const auto cluster = co_await certain.get(meta::cluster_key());
     trust_absence = cluster && !cluster->record.deletion_stopped();
   }
   const uint64_t live_before = space_.live_bytes();

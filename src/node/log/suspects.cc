@@ -18,7 +18,7 @@ constexpr Duration kLeastWait = 1s;
 
 Task<> Suspects::refresh(meta::Client meta) {
   if (!writer_.damaged()) co_return;
-  meta::Reader reader(meta);
+  meta::Reader reader = meta::Reader::certain(meta);
   // A blank log may have replaced a lost one, but not on a node that has never been registered.
   const auto is_this_node = [this](const auto& node) { return node.record.id() == node_; };
   if (!disks_ && std::ranges::none_of(co_await reader.list(meta::nodes()), is_this_node)) {

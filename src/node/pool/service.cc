@@ -146,7 +146,7 @@ bool includes(const pb::Group& group, NodeId node) {
 
 // The node reads the record itself, so no order that was delayed can make it drop a group.
 Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
-  meta::Reader reader(meta);
+  meta::Reader reader = meta::Reader::certain(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
   if (!cluster || cluster->record.deletion_stopped() || !group ||

@@ -43,6 +43,15 @@ class Reader {
   explicit Reader(Client client, Urgency urgency = Urgency::kNormal, Revision revision = 0)
       : client_(client), urgency_(urgency), revision_(revision) {}
 
+  // One that is sure to see every commit made before its first read, which costs the store a sync.
+  // After a pause, etcd can answer a plain read from an older state. So whatever deletes something
+  // for the want of a record, with no commit to check that, reads through one of these.
+  static Reader certain(Client client, Urgency urgency = Urgency::kNormal) {
+    Reader reader(client, urgency);
+    reader.certain_ = true;
+    return reader;
+  }
+
   Revision revision() const { return revision_; }
 
   template <class Record>
@@ -97,6 +106,7 @@ class Reader {
   Client client_;
   Urgency urgency_;
   Revision revision_;
+  bool certain_ = false;
 };
 
 // One atomic change. It must expect the revision of every record that it was computed from, and of

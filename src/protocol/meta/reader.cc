@@ -1,12 +1,24 @@
 #include "protocol/meta/client.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/retry.h"
+#include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::meta {
 namespace {
 
 constexpr size_t kParallelReads = 8;
+
+Task<pb::ReadReply> read_after_commits(Store& store, pb::ReadRequest request) {
+  pb::CommitRequest nothing;
+  nothing.set_urgent(request.urgent());
+  const Revision latest = (co_await store.commit(std::move(nothing))).revision();
+  pb::ReadReply reply = co_await store.read(std::move(request));
+  if (reply.revision() >= latest) co_return reply;
+  probe("meta.stale_read_refused");
+  throw Error(Code::kUnavailable, "etcd answered from revision {}, and is at {}", reply.revision(),
+              latest);
+}
 
 }  // namespace
 
@@ -21,7 +33,9 @@ Task<pb::ReadReply> Reader::read(pb::ReadRequest request) {
   request.set_urgent(urgency_ == Urgency::kUrgent);
   for (Retry retry(client_, urgency_);;) {
     request.set_revision(revision_);
-    Result<pb::ReadReply> reply = co_await attempt(client_.store.read(request));
+    Result<pb::ReadReply> reply =
+        co_await attempt(certain_ && revision_ == 0 ? read_after_commits(client_.store, request)
+                                                    : client_.store.read(request));
     if (!reply) {
       co_await retry.after(reply.error());
       continue;

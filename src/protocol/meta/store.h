@@ -1,4 +1,4 @@
-// The metadata store: a linearizable, versioned map of bytes. Managers reach etcd through it, every
+// The metadata store: a versioned map of bytes. Managers reach etcd through it, every
 // other role reaches a manager through it, and the simulator keeps it in memory.
 #pragma once
 
@@ -18,9 +18,11 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  // Throws kStale if the revision asked for is no longer kept.
+  // Throws kStale if the revision asked for is no longer kept. Very rarely, a read of the latest
+  // revision gives an earlier one: see Reader::certain.
   virtual Task<pb::ReadReply> read(pb::ReadRequest request) = 0;
   // After kUnavailable the commit may have been applied, or may be applied at any later time.
+  // Even an empty one is ordered after all that were answered before it, and gives that revision.
   virtual Task<pb::CommitReply> commit(pb::CommitRequest request) = 0;
 
   struct Member {

@@ -138,7 +138,7 @@ Task<pb::Compare> Transaction::take_ticket() {
 // Makes sure that the witness no longer holds. The expectation that failed may be one of absence,
 // which can come true again while a copy of the commit is still on its way.
 Task<> Transaction::spoil(pb::Compare witness) {
-  Reader reader(client_, urgency_);
+  Reader reader = Reader::certain(client_, urgency_);
   const std::optional<pb::Entry> entry = co_await read_key(reader, witness.key());
   if (!holds(witness, entry)) co_return;
   pb::CommitRequest request;
@@ -162,7 +162,7 @@ Task<std::optional<Revision>> Transaction::find_in_history(pb::Compare witness) 
     return entry && commit_of(*entry) == id_;
   };
   try {
-    Reader now(client_, urgency_);
+    Reader now = Reader::certain(client_, urgency_);
     const auto latest = co_await now.get_entries({stamped, witness.key()});
     std::optional<pb::Entry> entry = latest[0];
     if (!ours(entry)) {

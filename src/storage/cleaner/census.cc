@@ -30,7 +30,7 @@ Task<> add_group(pool::Client& pool, GroupId group, Inventory& inventory) {
 }  // namespace
 
 Task<Census> take_census(meta::Client meta) {
-  meta::Reader reader(meta);
+  meta::Reader reader = meta::Reader::certain(meta);
   Census census;
   const auto cluster = co_await reader.get(meta::cluster_key());
   census.revision = reader.revision();

@@ -36,6 +36,7 @@ Task<> MemoryStore::travel(double loss_rate) {
 
 Task<pb::ReadReply> MemoryStore::read(pb::ReadRequest request) {
   co_await travel(lost_request_rate);
+  if (stale_at && request.revision() == 0) request.set_revision(*stale_at);
   pb::ReadReply reply = read_now(request);
   co_await travel(lost_reply_rate);
   co_return reply;
@@ -114,7 +115,7 @@ pb::CommitReply MemoryStore::commit_now(const pb::CommitRequest& request) {
     for (const std::string& key : request.erases()) {
       if (last_change(key) != 0) change(key, std::nullopt);
     }
-    if (on_commit) on_commit(request);
+    if (on_commit && revision_ == next) on_commit(request);
   }
   reply.set_revision(revision_);
   return reply;

@@ -50,7 +50,9 @@ class MemoryStore final : public meta::Store {
   // How often a commit times out, and is applied up to `lateness` after that.
   double late_commit_rate = 0;
   Duration lateness = 5s;
-  // Called after each commit that was applied.
+  // While set, reads of the latest revision are answered from this one, as by a paused member.
+  std::optional<Revision> stale_at;
+  // Called after each commit that changed something.
   std::function<void(const pb::CommitRequest&)> on_commit;
 
  private:

@@ -149,6 +149,19 @@ TEST(Cleaner, SparesTheSegmentsOfALayerThatIsNewerThanItsCensus) {
   site.expect_contents();
 }
 
+TEST(Cleaner, SparesTheSegmentsOfALayerThatAStaleReadMisses) {
+  Site site;
+  const Revision before = site.store.revision();
+  site.create("a");
+  site.write("a", {1});
+  site.store.stale_at = before;
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  site.store.stale_at.reset();
+  EXPECT_THAT(site.segments(), Not(IsEmpty()));
+  site.expect_contents();
+}
+
 TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
   Site site;
   site.create("a");

@@ -166,6 +166,15 @@ TEST_F(ReclaimTest, AStoreThatWentBackInTimeDeletesNoDisk) {
   EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{}));
 }
 
+TEST_F(ReclaimTest, AStaleReadDeletesNoDisk) {
+  put(meta::cluster_key().text, pb::Cluster());
+  store.stale_at = store.revision();
+  put_disk(1);
+  append({});
+  world.run_for(1min);
+  EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{}));
+}
+
 TEST_F(ReclaimTest, ARestartedLogIsEmptyBeforeItServes) {
   pb::Disk disk = put_disk(1);
   disk.set_destaged(fill(1));

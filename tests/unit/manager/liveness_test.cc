@@ -297,6 +297,17 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
   EXPECT_FALSE(deletion_stopped());
 }
 
+TEST_F(Restore, IsNotSuspectedForAStaleRead) {
+  start(1, 3, 1);
+  const Revision old = store.revision();
+  create("a");
+  store.stale_at = old;
+  world.run_for(2s);
+  store.stale_at.reset();
+  world.run_for(3s);
+  EXPECT_FALSE(deletion_stopped());
+}
+
 TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
   const ProbeCount reached("manager.metadata_went_back");
   start(1, 3, 1);

@@ -175,6 +175,19 @@ TEST_F(MetaTest, ALostReplyIsFoundUnderLaterChanges) {
   EXPECT_EQ(revision, applied);
 }
 
+// Whoever is told that a commit failed deletes the segments that it named.
+TEST_F(MetaTest, ALostReplyIsFoundThoughReadsAreStale) {
+  Transaction transaction = change(a, rival_puts(a));
+  Revision applied = 0;
+  store.instead_of_answering = [&](const pb::CommitRequest& request) {
+    memory.stale_at = memory.revision();
+    applied = memory.commit_now(request).revision();
+    world.after(1s, [&] { memory.stale_at.reset(); });
+  };
+  const std::optional<Revision> revision = commit(transaction);
+  EXPECT_EQ(revision, applied);
+}
+
 TEST_F(MetaTest, ARivalsIdenticalChangeIsNotMistakenForOurs) {
   Transaction transaction = change(a, rival_puts(a));
   store.instead_of_answering = [&](const pb::CommitRequest&) { rival_puts(a, 42); };
