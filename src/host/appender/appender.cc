@@ -197,9 +197,17 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     return;
   }
   const MemberSet overtaken = pending.first_choices & ~pending.durable;
+  NodeId awaited = link.node();
   for (size_t i = 0; i < members_.size(); ++i) {
-    if (overtaken[i]) members_[i].link->mark_late();
+    if (!overtaken[i]) continue;
+    members_[i].link->mark_late();
+    awaited = members_[i].link->node();
   }
+  links_.env().waits().note({.queue = Queue::kLog,
+                             .disk = disk_,
+                             .peer = awaited,
+                             .began = pending.sent_at,
+                             .ended = now});
   advance();
 }
 
@@ -257,6 +265,7 @@ Task<> Appender::keep_hedging() {
         pending.hedge_at = now + links_.hedge_delay() / 2;
       } else if (pending.hedge_at <= now) {
         probe("appender.hedged");
+        if (pending.sent.count() == copies_) links_.appending().note_hedge();
         send_until(pending, members_.size());
         pending.hedge_at = now + kResendEvery;
       }

@@ -6,6 +6,7 @@
 #include "host/appender/links.h"
 #include "host/disk/budget.h"
 #include "host/disk/meter.h"
+#include "host/disk/slow_requests.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/pool_guard.h"
 #include "storage/map/chain.h"
@@ -42,7 +43,8 @@ struct Context {
         chains(pages),
         tails{.limit = budget.tails},
         destaging(budget.destaging()),
-        cleaning(budget.cleaning) {}
+        cleaning(budget.cleaning),
+        slow(network, directory) {}
 
   Env& env;
   const meta::Client meta;
@@ -61,6 +63,7 @@ struct Context {
   Totals totals;
   Traffic reads;
   Traffic writes;
+  SlowRequests slow;
 };
 
 }  // namespace millpond::disk

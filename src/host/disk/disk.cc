@@ -12,9 +12,9 @@ namespace millpond::disk {
 Disk::Disk(Context& context, Claim claim)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
-      meter_(context.env, context.reads, context.writes),
-      turnstile_(context.env, context.links.credits(), context.pool_guard),
+      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
       tenure_(context, std::move(claim.disk), [this] { on_end(); }),
+      meter_(context.env, record(), context.reads, context.writes, context.slow),
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
       destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),
@@ -50,7 +50,10 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
     co_await turnstile_.admit_read(length);
     request.note_admitted();
   }
-  if (!appender_->has_lease()) co_await appender_->wait_for_lease();
+  if (!appender_->has_lease()) {
+    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
+    co_await appender_->wait_for_lease();
+  }
   Rope data = co_await reading_.read(offset, length);
   request.finish(length);
   co_return data;
@@ -94,7 +97,10 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
     co_await turnstile_.admit_write(record.header, position);
     request.note_admitted();
   }
+  std::optional<TimedWait> timed;
   while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
+    if (!timed)
+      timed.emplace(context_.env, Wait{.queue = Queue::kTail, .disk = this->record().id()});
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();

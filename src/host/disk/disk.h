@@ -26,7 +26,7 @@ class Disk {
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
   bool has_ended() const { return tenure_.has_ended(); }
-  pb::DiskFigures figures() const { return meter_.figures(record()); }
+  pb::DiskFigures figures() const { return meter_.figures(); }
   Task<Error> ended() { return tenure_.ended(); }
 
   Task<Rope> read(uint64_t offset, uint64_t length);
@@ -68,11 +68,11 @@ class Disk {
 
   Context& context_;
   const bool needs_recovery_;
-  Meter meter_;
   bool leaving_ = false;
   bool paused_ = false;
   admission::Turnstile turnstile_;
   Tenure tenure_;
+  Meter meter_;
   Stack stack_;
   Tail tail_;
   Destager destager_;

@@ -35,13 +35,17 @@ void Meter::Request::finish(uint64_t bytes) {
   ++count_;
   meter_.total_ += took;
   meter_.bytes_ += bytes;
+  const bool write = &traffic_ == &meter_.host_writes_;
+  if (meter_.slow_.would_keep(write, took)) {
+    meter_.slow_.keep(meter_.disk_, write, bytes, began_, began_ + took);
+  }
 }
 
-pb::DiskFigures Meter::figures(const pb::Disk& disk) const {
+pb::DiskFigures Meter::figures() const {
   pb::DiskFigures figures;
-  figures.set_id(disk.id());
-  figures.set_term(disk.term());
-  figures.set_name(disk.name());
+  figures.set_id(disk_.id());
+  figures.set_term(disk_.term());
+  figures.set_name(disk_.name());
   figures.set_reads(reads_);
   figures.set_writes(writes_);
   figures.set_bytes(bytes_);

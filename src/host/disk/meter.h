@@ -1,6 +1,7 @@
 // Counts guests' requests, for a disk and for its host. Owned by the host's thread.
 #pragma once
 
+#include "host/disk/slow_requests.h"
 #include "protocol/cluster/figures.pb.h"
 #include "runtime/base/histogram.h"
 #include "runtime/io/scheduler.h"
@@ -44,18 +45,21 @@ class Meter {
     bool finished_ = false;
   };
 
-  Meter(const Scheduler& clock, Traffic& reads, Traffic& writes)
-      : clock_(clock), host_reads_(reads), host_writes_(writes) {}
+  Meter(const Scheduler& clock, const pb::Disk& disk, Traffic& reads, Traffic& writes,
+        SlowRequests& slow)
+      : clock_(clock), disk_(disk), host_reads_(reads), host_writes_(writes), slow_(slow) {}
 
   Request begin_read() { return {*this, host_reads_, reads_}; }
   Request begin_write() { return {*this, host_writes_, writes_}; }
 
-  pb::DiskFigures figures(const pb::Disk& disk) const;
+  pb::DiskFigures figures() const;
 
  private:
   const Scheduler& clock_;
+  const pb::Disk& disk_;
   Traffic& host_reads_;
   Traffic& host_writes_;
+  SlowRequests& slow_;
   uint64_t reads_ = 0;
   uint64_t writes_ = 0;
   uint64_t bytes_ = 0;

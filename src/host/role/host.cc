@@ -6,6 +6,7 @@
 #include "host/role/orders.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
+#include "protocol/control/slow.h"
 
 namespace millpond::host {
 namespace {
@@ -27,6 +28,8 @@ class Host {
         orders_(context_, attachments_, exports_),
         tasks_(network.env()) {
     context_.pool.pace_writes(options_.destage_pace);
+    orders_.router().on(control::kSlowRequests,
+                        std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
   }
 

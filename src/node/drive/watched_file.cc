@@ -37,6 +37,7 @@ pb::Vitals WatchedFile::vitals() const {
 Task<> WatchedFile::timed(Task<> operation) {
   if (failure_.empty()) {
     const Waits::Timing timing(writes_);
+    const TimedWait wait(env_, {.queue = Queue::kDriveWrite});
     written_ = true;
     Result<> result = co_await attempt(std::move(operation));
     refused_ = !result && result.error().code() != Code::kNoSpace;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/base/units.h"
+#include "runtime/io/wait_log.h"
 
 namespace millpond {
 
@@ -80,6 +81,7 @@ class Scheduler {
   virtual ~Scheduler() = default;
 
   virtual Time now() const = 0;
+  WaitLog& waits() { return waits_; }
 
   Waiter sleep_until(Time deadline) { return {nullptr, deadline}; }
   Waiter sleep(Duration duration) { return sleep_until(now() + duration); }
@@ -107,6 +109,24 @@ class Scheduler {
   // A heap whose entries know their places, since nearly all are withdrawn before they fire.
   std::vector<Timer> timers_;
   uint64_t timers_set_ = 0;
+  WaitLog waits_;
+};
+
+// Notes the time until it is destroyed as a wait, even one that is cancelled.
+class [[nodiscard]] TimedWait {
+ public:
+  TimedWait(Scheduler& scheduler, Wait wait) : scheduler_(scheduler), wait_(wait) {
+    wait_.began = scheduler.now();
+  }
+  TimedWait(const TimedWait&) = delete;
+  ~TimedWait() {
+    wait_.ended = scheduler_.now();
+    scheduler_.waits().note(wait_);
+  }
+
+ private:
+  Scheduler& scheduler_;
+  Wait wait_;
 };
 
 // Lets coroutines wait for a change of state. Wait in a loop that tests the state.

@@ -158,6 +158,9 @@ class DirectFile final : public File {
 
   Task<> transfer(std::string_view action, FileCall call) {
     call.offset += start_;
+    // Writes are noted by the node's WatchedFile, which the simulator runs too.
+    std::optional<TimedWait> timed;
+    if (call.kind == FileCall::Kind::kRead) timed.emplace(loop_, Wait{.queue = Queue::kDriveRead});
     while (!call.buffer.empty()) {
       const ssize_t result = co_await loop_.driver().perform(call);
       // io_uring passes on the EAGAIN of a busy device, where a system call would have waited.

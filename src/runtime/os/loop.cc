@@ -73,10 +73,15 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     tasks.spawn(open_mail());
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
-    while (true) {
+    for (Time due = kNever;;) {
+      const Time woken = now();
+      if (due < woken) waits().note({.queue = Queue::kWaking, .began = due, .ended = woken});
       if (heap) heap->watch();
       run();
       if (outcome.ended) break;
+      const Time done = now();
+      waits().note({.queue = Queue::kThread, .began = woken, .ended = done});
+      due = std::max(next_deadline(), done);
       driver_->turn(next_deadline());
     }
   }

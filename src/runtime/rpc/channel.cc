@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
+#include "runtime/rpc/inquiry.h"
 
 namespace millpond::rpc {
 
@@ -172,21 +173,26 @@ void Channel::settle(uint32_t call, Result<Bytes> result) {
 
 void Channel::start_handler(const FrameHeader& header, Bytes request) {
   try {
+    if (header.subject == kInquire.id) {
+      return send(Kind::kReply, 0, header.call, testify(env_, request));
+    }
     if (router_ == nullptr || !router_->calls.contains(header.subject)) {
       throw Error(Code::kInvalid, "method {:#06x} is not served here", header.subject);
     }
     const size_t cost = std::max(request.size(), kLeastHandlerCost);
     Task<Rope> handler = router_->calls.at(header.subject)(std::move(request));
     handling_ += cost;
-    handlers_.spawn(answer(shared_from_this(), header.call, cost, std::move(handler)));
+    handlers_.spawn(
+        answer(shared_from_this(), header.subject, header.call, cost, std::move(handler)));
   } catch (const Error& error) {
     send_failure(header.call, error);
   }
 }
 
-Task<> Channel::answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
-                       Task<Rope> handler) {
+Task<> Channel::answer(std::shared_ptr<Channel> channel, uint16_t method, uint32_t call,
+                       size_t cost, Task<Rope> handler) {
   try {
+    const TimedWait timed(channel->env_, {.queue = Queue::kHandler, .method = method});
     Rope reply = co_await handler;
     if (total_size(reply) > kMaxMessageBytes) throw Error(Code::kInvalid, "a reply is too large");
     channel->send(Kind::kReply, 0, call, std::move(reply));

@@ -38,8 +38,8 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   Task<> receive();
   void dispatch(const FrameHeader& header, Bytes body, const std::shared_ptr<Connection>& self);
   void start_handler(const FrameHeader& header, Bytes request);
-  static Task<> answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
-                       Task<Rope> handler);
+  static Task<> answer(std::shared_ptr<Channel> channel, uint16_t method, uint32_t call,
+                       size_t cost, Task<Rope> handler);
   void settle(uint32_t call, Result<Bytes> result);
 
   void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});

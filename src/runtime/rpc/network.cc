@@ -28,10 +28,17 @@ Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
 // the next attempt is due.
 class Peer final : public Caller {
  public:
-  Peer(Network& network, std::string address, uint64_t pace)
-      : network_(network), env_(network.env()), address_(std::move(address)), pace_(pace) {}
+  Peer(Network& network, std::string address, uint64_t pace, uint64_t number)
+      : network_(network),
+        env_(network.env()),
+        address_(std::move(address)),
+        pace_(pace),
+        number_(number) {}
+
+  const std::string& address() const { return address_; }
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
+    const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = number_});
     if (!connected()) {
       const Time start = env_.now();
       co_await reconnect(start + std::min(timeout, kNever - start));
@@ -74,6 +81,7 @@ class Peer final : public Caller {
   Env& env_;
   std::string address_;
   uint64_t pace_;
+  uint64_t number_;
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
@@ -89,6 +97,7 @@ struct Network::State {
 
   TaskGroup tasks;
   std::map<std::string, std::map<int, Peer>> peers;
+  std::vector<Peer*> numbered;
 };
 
 Network::Network(Env& env, const Handshake& handshake)
@@ -113,7 +122,15 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
 }
 
 Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
-  return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
+  const auto [entry, is_new] =
+      state_->peers[address].try_emplace(lane, *this, address, pace, state_->numbered.size());
+  if (is_new) state_->numbered.push_back(&entry->second);
+  return entry->second;
+}
+
+std::pair<std::string, Caller*> Network::numbered_peer(uint64_t number) const {
+  Peer* peer = state_->numbered.at(number);
+  return {peer->address(), peer};
 }
 
 struct Server::State {

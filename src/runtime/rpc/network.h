@@ -40,6 +40,8 @@ class Network {
   // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
   // `pace` of its first use.
   Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
+  // The address and the caller that a Wait names.
+  std::pair<std::string, Caller*> numbered_peer(uint64_t number) const;
 
  private:
   struct State;

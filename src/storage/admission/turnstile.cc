@@ -34,15 +34,28 @@ bool Turnstile::try_admit_write(const log::RecordHeader& header) {
   return true;
 }
 
+Task<> Turnstile::admit_read(uint64_t bytes) {
+  const TimedWait wait = timed(Queue::kLimit);
+  co_await limiter_.pass(Limiter::kRead, 1, bytes);
+}
+
 Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
-  co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
-  co_await pacer_.pass();
+  {
+    const TimedWait wait = timed(Queue::kLimit);
+    co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
+  }
+  {
+    const TimedWait wait = timed(Queue::kPace);
+    co_await pacer_.pass();
+  }
   if (position.before % kPaidAtOnce == 0) {
+    const TimedWait wait = timed(Queue::kCredits);
     co_await account_.spend(
         credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
   }
   // Last, so that the room is used as soon as it is taken.
   if (stores_blocks(header)) {
+    const TimedWait wait = timed(Queue::kRoom);
     co_await pool_.take(room_for(header));
   } else {
     pool_.overdraw(room_for(header));

@@ -20,8 +20,8 @@ struct Position {
 
 class Turnstile {
  public:
-  Turnstile(Env& env, Credits& credits, PoolGuard& pool)
-      : limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
+  Turnstile(Env& env, Credits& credits, PoolGuard& pool, DiskId disk)
+      : env_(env), disk_(disk), limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
 
   void set_limits(const pb::Limits& limits);
   void note_destaged(Seq destaged, double tail_fill) { pacer_.note_destaged(destaged, tail_fill); }
@@ -29,7 +29,7 @@ class Turnstile {
   void close();
 
   bool reads_are_free() const { return limiter_.is_free(); }
-  Task<> admit_read(uint64_t bytes) { return limiter_.pass(Limiter::kRead, 1, bytes); }
+  Task<> admit_read(uint64_t bytes);
 
   // One of these for each record, before it is numbered. The first is the usual way, and fails
   // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
@@ -38,6 +38,10 @@ class Turnstile {
   Task<> admit_write(log::RecordHeader header, Position position);
 
  private:
+  TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
+
+  Env& env_;
+  const DiskId disk_;
   Limiter limiter_;
   Pacer pacer_;
   Account account_;

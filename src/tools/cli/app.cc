@@ -30,6 +30,7 @@ void define(CLI::App& app, Context& context) {
   add_snapshot_commands(app, context);
   add_cluster_commands(app, context);
   add_top_command(app, context);
+  add_slow_command(app, context);
   add_role_commands(app, context);
   add_setup_commands(app, context);
   add_manual_commands(app, context);

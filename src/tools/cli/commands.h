@@ -14,6 +14,7 @@ void add_cluster_commands(CLI::App& app, Context& context);
 // Comes after add_cluster_commands: `node` and `host` with no subcommand run that role.
 void add_role_commands(CLI::App& app, Context& context);
 void add_top_command(CLI::App& app, Context& context);
+void add_slow_command(CLI::App& app, Context& context);
 void add_setup_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);

@@ -65,7 +65,7 @@ class TurnstileTest : public testing::Test {
   cluster::Directory directory;
   Credits credits{env};
   PoolGuard pool{env, directory};
-  Turnstile turnstile{env, credits, pool};
+  Turnstile turnstile{env, credits, pool, 1};
   uint64_t written = 0;
 };
 

@@ -1,0 +1,57 @@
+// Keeps the slowest read and the slowest write of each half second, with where their time went.
+// Owned by the host's thread.
+//
+// A request is explained backwards from its end, by the long waits of this thread that can have
+// been its own. The node behind each such wait is then asked what it was doing at the time.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+
+#include "protocol/cluster/directory.h"
+#include "protocol/control/slow.pb.h"
+#include "runtime/rpc/inquiry.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::disk {
+
+class SlowRequests {
+ public:
+  SlowRequests(rpc::Network& network, const cluster::Directory& directory);
+
+  bool would_keep(bool write, Duration took) const { return took > worst_[write].to_beat; }
+  // A request that has just ended, and that would be kept.
+  void keep(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended);
+
+  Task<pb::SlowRequests> list(pb::SlowQuery query) const;
+
+ private:
+  static constexpr Duration kSlow = 2ms;
+
+  struct Candidate {
+    Duration to_beat = kSlow;
+    Time ended;
+    pb::SlowRequest request;
+    std::vector<Wait> path;    // cut so that they do not overlap
+    std::vector<Wait> stalls;  // of this thread
+  };
+  struct Kept {
+    Time ended;
+    std::string request;  // serialized, which takes a quarter of the memory
+  };
+
+  Task<> keep_explaining();
+  Task<> explain(Candidate candidate);
+  Task<> explain_remote(Candidate& candidate, Wait wait);
+
+  rpc::Network& network_;
+  const cluster::Directory& directory_;
+  std::array<Candidate, 2> worst_;  // a read and a write
+  Condition found_;
+  std::map<const rpc::Caller*, rpc::Inquiry> inquiries_;  // only looked up
+  std::deque<Kept> kept_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::disk

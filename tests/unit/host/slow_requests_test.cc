@@ -1,0 +1,59 @@
+// Whether a slow request is blamed on the queue and the machine that held it.
+#include "protocol/control/slow.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class SlowRequests : public Site {
+ protected:
+  // The longest step of the slowest request of late, as "MACHINE QUEUE".
+  std::string blamed(Duration least) {
+    world.run_for(2s);
+    pb::SlowQuery query;
+    query.set_last_ms(3000);
+    const pb::SlowRequests slow = world.run(
+        stage.process, stage.network.peer("host0:1").call(control::kSlowRequests, query, 1s));
+    if (slow.requests().empty()) return "nothing";
+    const pb::SlowRequest& worst =
+        *std::ranges::max_element(slow.requests(), {}, &pb::SlowRequest::us);
+    EXPECT_EQ(worst.disk(), "d");
+    EXPECT_GE(worst.steps().at(0).us(), least / 1us);
+    return fmt::format("{} {}", worst.steps(0).machine(), worst.steps(0).queue());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowRequests, kSeeds);
+
+TEST_P(SlowRequests, QuickOnesAreNotKept) {
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100us);
+  client->write(0, 1);
+  client->read(0);
+  EXPECT_EQ(blamed(0ms), "nothing");
+}
+
+TEST_P(SlowRequests, ASlowDriveIsToldFromASlowLink) {
+  spare->process.kill();
+  world.run_for(3s);
+  const sim::Latency usual = second->log().write_latency;
+  delay_writes(second->log(), 40ms);
+  client->write(0, 1);
+  EXPECT_EQ(blamed(35ms), second->name() + " drive write");
+
+  second->log().write_latency = usual;
+  world.run_for(3s);
+  first->process.network_delay = 20ms;
+  client->write(0, 2);
+  EXPECT_EQ(blamed(10ms), first->name() + " network");
+}
+
+TEST_P(SlowRequests, AnOperatorsLimitIsNamed) {
+  pb::LimitsRequest request;
+  request.set_name("d");
+  request.set_operations_per_second(5);
+  command(admin::kSetLimits, request);
+  for (int i = 0; i < 4; ++i) client->write(0, 1);
+  EXPECT_EQ(blamed(100ms), " limit");
+}
+
+}  // namespace
+}  // namespace millpond::host
