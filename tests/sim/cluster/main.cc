@@ -6,6 +6,7 @@
 
 #include "runtime/base/probe.h"
 #include "sim/cluster/campaign.h"
+#include "sim/cluster/load_drills.h"
 #include "sim/cluster/scenario.h"
 
 namespace {
@@ -48,7 +49,21 @@ int main(int argc, char** argv) try {
       ->check(CLI::IsMember({"off", "warn", "info", "debug", "trace"}))
       ->capture_default_str();
 
+  std::vector<std::string> drills = millpond::sim::load_drill_names();
+  uint64_t drill_seed = 1;
+  bool by_second = false;
+  CLI::App* drill = app.add_subcommand("drill", "Hold a busy cluster against its targets");
+  drill->add_option("name", drills, "All of them by default")->check(CLI::IsMember(drills));
+  drill->add_option("--seed", drill_seed)->capture_default_str();
+  drill->add_flag("--seconds", by_second, "Print each second's figures");
+
   CLI11_PARSE(app, argc, argv);
+  if (drill->parsed()) {
+    const auto is_met = [&](const std::string& name) {
+      return millpond::sim::run_load_drill(name, drill_seed, by_second);
+    };
+    return std::ranges::count_if(drills, is_met) == std::ssize(drills) ? 0 : 1;
+  }
   return (run->parsed() ? campaign.run() : replay(seed, level)) ? 0 : 1;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());

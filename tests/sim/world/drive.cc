@@ -52,15 +52,15 @@ class Drive::Handle final : public File {
     CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0);
     ++drive_.counts_.writes;
     drive_.counts_.bytes_written += bytes.size();
+    const Duration takes = drive_.time_to_write(bytes.size());
     const uint64_t id = ++drive_.issued_;
     drive_.in_flight_.emplace(id, Write{offset, std::move(bytes)});
     // The write goes ahead even if this task is cancelled.
     const Promise<Result<>> done;
-    world_.after(
-        world_.random().draw(drive_.write_latency), [&drive = drive_, id, durability, done] {
-          const auto write = drive.in_flight_.extract(id);
-          done.set(write ? drive.finish(write.mapped(), durability) : std::unexpected(closed()));
-        });
+    world_.after(takes, [&drive = drive_, id, durability, done] {
+      const auto write = drive.in_flight_.extract(id);
+      done.set(write ? drive.finish(write.mapped(), durability) : std::unexpected(closed()));
+    });
     unwrap(co_await done.get());
   }
 
@@ -113,6 +113,12 @@ Task<std::unique_ptr<File>> Drive::open_to_read() {
   co_await world_.sleep(world_.random().draw(read_latency));
   if (holder_ == nullptr) throw Error(Code::kNotFound, "the file is not open");
   co_return std::make_unique<Handle>(*this);
+}
+
+Duration Drive::time_to_write(uint64_t bytes) {
+  busy_until_ = std::max(busy_until_, world_.now());
+  if (write_speed != 0) busy_until_ += Duration(bytes * (1s / 1ns) / write_speed);
+  return busy_until_ - world_.now() + world_.random().draw(write_latency);
 }
 
 void Drive::close() {

@@ -58,6 +58,8 @@ class Drive {
 
   Latency read_latency{50us, 200us};
   Latency write_latency{100us, 600us};
+  // In bytes a second, or zero for any. Writes queue for it, and reads do not.
+  uint64_t write_speed = 0;
   double read_error_rate = 0;
   // Covers syncs too. A failed write may have happened in part, and a failed sync loses data.
   double write_error_rate = 0;
@@ -79,6 +81,7 @@ class Drive {
   };
 
   Bytes block(uint64_t index) const;
+  Duration time_to_write(uint64_t bytes);
   // Returns the number by which make_durable() knows this write.
   uint64_t apply(const Write& write);
   void make_durable(uint64_t through, uint64_t offset, uint64_t size);
@@ -94,6 +97,7 @@ class Drive {
   uint64_t applied_ = 0;
   const Handle* holder_ = nullptr;
   uint64_t closings_ = 0;
+  Duration busy_until_{};
   Counts counts_;
 };
 

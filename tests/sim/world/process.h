@@ -89,6 +89,7 @@ class Process {
   Latency offload_latency{20us, 500us};
   std::string stuck_thread;  // the name of one that runs nothing
   Duration network_delay{};  // added to all that it sends or receives
+  double loss_rate = 0;      // of that, the share that TCP must send again
 
  private:
   void set_clock(Time time);

@@ -121,7 +121,9 @@ bool Wires::reaches(const Process& from, const Process& to) const {
 }
 
 Duration Wires::delay(const Process& from, const Process& to) {
-  return world_.random().draw(latency) + from.network_delay + to.network_delay;
+  const bool lost = world_.random().chance(from.loss_rate + to.loss_rate);
+  return world_.random().draw(latency) + from.network_delay + to.network_delay +
+         (lost ? 200ms : 0ms);
 }
 
 std::vector<std::shared_ptr<Socket>> Wires::sockets_of(const Process& process) {

@@ -1,0 +1,128 @@
+#include "sim/cluster/crowd.h"
+
+#include <cmath>
+
+#include "protocol/admin/methods.h"
+
+namespace millpond::sim {
+namespace {
+
+// Guests read the image's data, and write beyond it.
+constexpr uint64_t kImageDataBytes = 32 * kMiB;
+constexpr uint64_t kImageBytes = 4 * kGiB;
+constexpr size_t kOpenedAtOnce = 64;
+
+}  // namespace
+
+Duration Tally::percentile(double share) const {
+  if (latencies.empty()) return 1h;
+  return latencies[static_cast<size_t>(share * static_cast<double>(latencies.size() - 1))];
+}
+
+double Tally::fairness() const {
+  double squares = 0;
+  for (const auto& [disk, count] : by_disk) squares += std::pow(count, 2);
+  return std::pow(latencies.size(), 2) / static_cast<double>(by_disk.size()) / squares;
+}
+
+std::string Crowd::disk_name(std::string_view habit, size_t index) {
+  return fmt::format("{}-{:04}", habit, index + 1);
+}
+
+Task<> Crowd::make_image() {
+  data_ = Bytes::allocate(kMiB);
+  std::memset(data_.mutable_data(), 1, data_.size());
+  pb::CreateDiskRequest disk;
+  disk.set_name("image");
+  disk.set_size(kImageBytes);
+  co_await stage_.admin.call(admin::kCreateDisk, disk);
+  NbdClient client = co_await NbdClient::open(stage_.env, Cluster::socket_of(Cluster::host_name(0)),
+                                              "image", false);
+  for (uint64_t offset = 0; offset < kImageDataBytes; offset += kMiB) {
+    client.send({.command = nbd::kCmdWrite, .cookie = offset, .offset = offset, .length = kMiB},
+                data_);
+    CHECK((co_await client.receive()).error == 0);
+  }
+  pb::SnapshotRequest snapshot;
+  snapshot.set_snapshot("image@gold");
+  co_await stage_.admin.call(admin::kCreateSnapshot, snapshot);
+}
+
+Task<> Crowd::add(Habit habit) {
+  if (habits_.empty()) co_await make_image();
+  pb::CloneRequest clone;
+  clone.set_snapshot("image@gold");
+  clone.set_name(habit.name);
+  clone.set_count(habit.disks);
+  co_await stage_.admin.call(admin::kClone, clone);
+  const Habit& kept = habits_.emplace_back(std::move(habit));
+  std::vector<Task<>> openings;
+  openings.reserve(kept.disks);
+  for (size_t i = 0; i < kept.disks; ++i) {
+    openings.push_back(open(desktops_.emplace_back(kept), disk_name(kept.name, i),
+                            kept.host.value_or(i % stage_.plan.hosts)));
+  }
+  co_await run_all(stage_.env, std::move(openings), kOpenedAtOnce);
+}
+
+Task<> Crowd::open(Desktop& desktop, std::string disk, size_t host) {
+  desktop.client = co_await NbdClient::open(
+      stage_.env, Cluster::socket_of(Cluster::host_name(host)), std::move(disk), false);
+}
+
+void Crowd::start() {
+  for (Desktop& desktop : desktops_) {
+    tasks_.spawn(receive(desktop));
+    if (desktop.habit.reads > 0) tasks_.spawn(send(desktop, kReads, desktop.habit.reads));
+    if (desktop.habit.writes > 0) tasks_.spawn(send(desktop, kWrites, desktop.habit.writes));
+  }
+}
+
+Task<> Crowd::send(Desktop& desktop, Kind kind, double rate) {
+  const uint32_t bytes = desktop.habit.bytes;
+  const uint64_t first = kind == kReads ? 0 : kImageDataBytes / bytes;
+  const uint64_t end = (kind == kReads ? kImageDataBytes : kImageBytes) / bytes;
+  for (Duration due = stage_.world.now();;) {
+    const double chance = std::ldexp(static_cast<double>(stage_.random() | 1), -64);
+    due += from_seconds(-std::log(chance) / rate);
+    if (due > stage_.world.now()) co_await stage_.env.sleep(due - stage_.world.now());
+    while (desktop.in_flight[kind] >= desktop.habit.depth) co_await desktop.answered.wait();
+    ++desktop.in_flight[kind];
+    desktop.due[++desktop.cookies] = {due, kind};
+    desktop.client->send({.command = kind == kReads ? nbd::kCmdRead : nbd::kCmdWrite,
+                          .cookie = desktop.cookies,
+                          .offset = stage_.random.between(first, end - 1) * bytes,
+                          .length = bytes},
+                         kind == kReads ? Bytes() : data_.slice(0, bytes));
+  }
+}
+
+// Until its host dies.
+Task<> Crowd::receive(Desktop& desktop) {
+  while (const Result<NbdClient::Reply> reply = co_await attempt(desktop.client->receive())) {
+    CHECK(reply->error == 0);
+    const auto [due, kind] = desktop.due.extract(reply->cookie).mapped();
+    desktop.answers.push_back({stage_.world.now(), stage_.world.now() - due, kind});
+    --desktop.in_flight[kind];
+    desktop.answered.notify_all();
+  }
+}
+
+Tally Crowd::tally(std::string_view habit, Kind kind, Duration from, Duration to) const {
+  Tally tally;
+  for (size_t disk = 0; disk < desktops_.size(); ++disk) {
+    const Desktop& desktop = desktops_[disk];
+    if (desktop.habit.name != habit) continue;
+    uint64_t& count = tally.by_disk[disk];
+    for (auto at = std::ranges::lower_bound(desktop.answers, from, {}, &Answer::at);
+         at != desktop.answers.end() && at->at < to; ++at) {
+      if (at->kind != kind) continue;
+      tally.latencies.push_back(at->took);
+      ++count;
+    }
+  }
+  std::ranges::sort(tally.latencies);
+  return tally;
+}
+
+}  // namespace millpond::sim

@@ -1,0 +1,317 @@
+#include "sim/cluster/load_drills.h"
+
+#include <fmt/core.h>
+
+#include "protocol/admin/methods.h"
+#include "protocol/meta/keys.h"
+#include "sim/cluster/audit.h"
+#include "sim/cluster/crowd.h"
+
+namespace millpond::sim {
+namespace {
+
+// The pools are what gives out. All else follows from their speed, which keeps a drill cheap.
+constexpr uint64_t kPoolSpeed = 2 * kMiB;
+constexpr uint64_t kLogSpeed = 64 * kMiB;
+
+using Fault = std::function<void(World&, Member&)>;
+
+class Score {
+ public:
+  Score(uint64_t drawn, bool verbose) : seed(drawn), by_second(verbose) {}
+
+  void at_most(std::string_view what, double figure, double most) {
+    note(what, figure, figure <= most, "at most", most);
+  }
+  void at_least(std::string_view what, double figure, double least) {
+    note(what, figure, figure >= least, "at least", least);
+  }
+  bool is_met() const { return met_; }
+
+  const uint64_t seed;
+  const bool by_second;
+
+ private:
+  void note(std::string_view what, double figure, bool met, std::string_view how, double bound) {
+    fmt::print("  {:<58} {:>9.3f}  {} {:.3f}{}\n", what, figure, how, bound, met ? "" : "  MISSED");
+    met_ &= met;
+  }
+
+  bool met_ = true;
+};
+
+Plan busy_plan(int nodes, int hosts, uint64_t log_bytes) {
+  Plan plan{};
+  plan.copies = 2;
+  plan.nodes = nodes;
+  plan.hosts = hosts;
+  plan.managers = 1;
+  plan.log_bytes = log_bytes;
+  plan.pool_bytes = 4 * kGiB;
+  plan.cache_bytes = 4 * kMiB;
+  plan.host_bytes = 32 * kMiB;
+  plan.repair_delay = 5s;
+  return plan;
+}
+
+// A cluster with a crowd on it. Times count from the crowd's start.
+class Trial {
+ public:
+  Trial(const Score& score, const Plan& drawn, const std::vector<Habit>& habits)
+      : world(score.seed), plan_(drawn), by_second_(score.by_second), habits_(habits) {
+    world.run(stage.process, await_health(stage));
+    for (const Habit& habit : habits) world.run(stage.process, crowd_.add(habit));
+    world.run_for(10s);
+    for (const Member* node : stage.cluster.members(Role::kNode)) {
+      node->log().write_speed = kLogSpeed;
+      node->pool().write_speed = kPoolSpeed;
+    }
+    start_ = world.now();
+    crowd_.start();
+  }
+
+  // The writes of a block that the pools can take in a second.
+  static double capacity(int nodes) { return static_cast<double>(kPoolSpeed) * nodes / 2 / 4400; }
+
+  Member& node(size_t index) { return *stage.cluster.members(Role::kNode).at(index); }
+  Duration now() const { return world.now() - start_; }
+  void run_until(Duration time) {
+    while (now() < time) {
+      world.run_for(std::min<Duration>(1s, time - now()));
+      if (by_second_) print_last_second();
+    }
+  }
+  Tally writes(std::string_view habit, Duration from, Duration to) const {
+    return crowd_.tally(habit, Crowd::kWrites, start_ + from, start_ + to);
+  }
+  Tally reads(std::string_view habit, Duration from, Duration to) const {
+    return crowd_.tally(habit, Crowd::kReads, start_ + from, start_ + to);
+  }
+  double speed(std::string_view habit, Duration from, Duration to) const {
+    return static_cast<double>(writes(habit, from, to).latencies.size()) / in_seconds(to - from);
+  }
+  pb::ClusterStatus status() {
+    return world.run(stage.process, stage.admin.call(admin::kStatus, admin::health_request()));
+  }
+
+  World world;
+
+ private:
+  const Plan plan_;
+
+ public:
+  Stage stage{world, plan_};
+
+ private:
+  void print_last_second() {
+    fmt::print("{:4} s", now() / 1s);
+    for (const Habit& habit : habits_) {
+      const Tally wrote = writes(habit.name, now() - 1s, now());
+      fmt::print(" | {} {:5} p99 {:7.1f}", habit.name, wrote.latencies.size(),
+                 in_ms(wrote.percentile(0.99)));
+      if (habit.reads == 0) continue;
+      fmt::print(" reads {:5.1f}", in_ms(reads(habit.name, now() - 1s, now()).percentile(0.99)));
+    }
+    fmt::print("\n");
+  }
+
+  const bool by_second_;
+  const std::vector<Habit> habits_;
+  Crowd crowd_{stage};
+  Duration start_{};
+};
+
+// Disks that ask for `load` times what `nodes` pools can take.
+Habit asking(std::string name, size_t disks, double load, int nodes, double reads = 0) {
+  return {std::move(name), disks, load * Trial::capacity(nodes) / static_cast<double>(disks),
+          reads};
+}
+
+void kill_node(World& /*world*/, Member& node) { node.process.kill(); }
+
+// The best that a node's fault can cost is what its death does. Hogs show the throughput, and a
+// load that the others can carry shows the latency.
+void drill_slow_node(Score& score, const Fault& slow_down) {
+  constexpr int kNodes = 4;
+  struct Outcome {
+    double speed;
+    double write_ms;
+    double read_ms;
+  };
+  const auto outcome = [&](const Fault& fault) {
+    Plan plan = busy_plan(kNodes, 6, 32 * kMiB);
+    plan.repair_delay = 1h;
+    Outcome found{};
+    {
+      Trial hogs(score, plan, {asking("hog", 60, 3, kNodes)});
+      hogs.run_until(20s);
+      fault(hogs.world, hogs.node(0));
+      hogs.run_until(90s);
+      found.speed = hogs.speed("hog", 35s, 90s);
+    }
+    Trial calm(score, plan, {asking("desktop", 60, 0.6, kNodes - 1, 10)});
+    calm.run_until(10s);
+    fault(calm.world, calm.node(0));
+    calm.run_until(50s);
+    found.write_ms = in_ms(calm.writes("desktop", 15s, 50s).percentile(0.99));
+    found.read_ms = in_ms(calm.reads("desktop", 15s, 50s).percentile(0.99));
+    return found;
+  };
+  const Outcome dead = outcome(kill_node);
+  const Outcome slow = outcome(slow_down);
+  score.at_least("writes a second, against those with the node dead", slow.speed, 0.9 * dead.speed);
+  score.at_most("p99 of writes in ms, likewise", slow.write_ms, 1.1 * dead.write_ms);
+  score.at_most("p99 of reads in ms, likewise", slow.read_ms, 1.1 * dead.read_ms);
+}
+
+Fault slower_drive(Drive& (Member::*which)() const, int times) {
+  return [=](World& /*world*/, Member& node) {
+    Drive& drive = (node.*which)();
+    drive.write_speed /= times;
+    for (Latency* latency : {&drive.read_latency, &drive.write_latency}) {
+      *latency = {latency->least * times, latency->most * times};
+    }
+  };
+}
+
+// At 80% of what the others can carry, through the rebuilding of its copies.
+void drill_stopped_node(Score& score, const Fault& stop) {
+  constexpr int kNodes = 4;
+  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB), {asking("desktop", 60, 0.8, kNodes - 1, 20)});
+  trial.run_until(20s);
+  stop(trial.world, trial.node(0));
+  trial.run_until(60s);
+  for (const auto& [kind, tally] :
+       {std::pair("writes", &Trial::writes), {"reads", &Trial::reads}}) {
+    const Tally before = (trial.*tally)("desktop", 5s, 20s);
+    Duration worst{};
+    for (Duration at = 20s; at < 60s; at += 1s) {
+      worst = std::max(worst, (trial.*tally)("desktop", at, at + 1s).percentile(0.99));
+    }
+    score.at_most(fmt::format("the worst second's p99 of {} in ms", kind), in_ms(worst),
+                  2 * in_ms(before.percentile(0.99)));
+    score.at_most(fmt::format("the longest of the {} in ms", kind),
+                  in_ms((trial.*tally)("desktop", 20s, 60s).longest()),
+                  in_ms(before.longest() + 100ms));
+  }
+}
+
+double worst_swing(const Trial& trial, std::string_view habit, Duration from, Duration to) {
+  const double mean = trial.speed(habit, from, to);
+  double worst = 0;
+  for (Duration at = from; at < to; at += 1s) {
+    worst = std::max(worst, std::abs(trial.speed(habit, at, at + 1s) / mean - 1));
+  }
+  return worst;
+}
+
+void drill_overload(Score& score, double load) {
+  constexpr int kNodes = 4;
+  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB),
+              {asking("hog", 60, load, kNodes), asking("light", 30, 0.1, kNodes, 10)});
+  trial.run_until(100s);
+  score.at_least(
+      "writes a second, as a part of what the pools can take",
+      (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) / Trial::capacity(kNodes),
+      0.95);
+  score.at_least("Jain's index of the hogs", trial.writes("hog", 40s, 100s).fairness(), 0.98);
+  score.at_most("p99 of light disks' writes in ms",
+                in_ms(trial.writes("light", 0s, 100s).percentile(0.99)), 20);
+  score.at_most("p99 of their reads in ms", in_ms(trial.reads("light", 0s, 100s).percentile(0.99)),
+                20);
+}
+
+void drill_crowd(Score& score, size_t disks) {
+  constexpr int kNodes = 3;
+  // As many bytes of log and of destage for each disk as 9,000 have from 512 MiB and 32 MiB/s.
+  const uint64_t scale = 9000 / disks;
+  Trial trial(score, busy_plan(kNodes, 24, 512 * kMiB / scale),
+              {asking("desktop", disks, 3.0 * 16 / static_cast<double>(scale), kNodes, 0.2)});
+  for (size_t i = 0; i < kNodes; ++i) {
+    trial.node(i).pool().write_speed *= 16 / scale;
+    trial.node(i).log().write_speed *= 16 / scale;
+  }
+  trial.run_until(130s);
+  score.at_most("the worst second's distance from the mean",
+                worst_swing(trial, "desktop", 30s, 130s), 0.25);
+  score.at_most("p99 of reads in ms, against that in the first second",
+                in_ms(trial.reads("desktop", 30s, 130s).percentile(0.99)),
+                2 * in_ms(trial.reads("desktop", 0s, 1s).percentile(0.99)));
+}
+
+// As a guest that was restarted on whichever host the disk has moved to.
+Task<> serve_again(Stage& stage, std::string name) {
+  std::string owner = Cluster::host_name(0);
+  while (owner == Cluster::host_name(0)) {
+    co_await stage.env.sleep(10ms);
+    const std::vector<pb::Disk> disks = stage.cluster.store().records(meta::disks());
+    owner = std::ranges::find(disks, name, &pb::Disk::name)->owner();
+  }
+  NbdClient client = co_await NbdClient::open(stage.env, Cluster::socket_of(owner), name, false);
+  client.send({.command = nbd::kCmdRead, .length = kBlockBytes}, {});
+  CHECK((co_await client.receive()).error == 0);
+}
+
+void drill_takeover(Score& score) {
+  constexpr int kNodes = 4;
+  constexpr size_t kLost = 30;
+  Habit lost = asking("lost", kLost, 1, kNodes);
+  lost.host = 0;
+  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB), {lost, asking("hog", 60, 2, kNodes)});
+  trial.run_until(40s);
+  trial.stage.cluster.members(Role::kHost).front()->process.kill();
+  trial.node(score.seed % kNodes).process.kill();
+  std::vector<Task<>> guests;
+  guests.reserve(kLost);
+  for (size_t i = 0; i < kLost; ++i) {
+    guests.push_back(serve_again(trial.stage, Crowd::disk_name("lost", i)));
+  }
+  trial.world.run(trial.stage.process, run_all(trial.stage.env, std::move(guests)));
+  score.at_most("seconds until all the host's disks serve", in_seconds(trial.now() - 40s), 3);
+}
+
+using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
+
+Drills all_drills() {
+  const auto slow = [](Fault fault) {
+    return [=](Score& score) { drill_slow_node(score, fault); };
+  };
+  const auto stopped = [](Fault fault) {
+    return [=](Score& score) { drill_stopped_node(score, fault); };
+  };
+  return {
+      {"overload-1.5", [](Score& score) { drill_overload(score, 1.5); }},
+      {"overload-3", [](Score& score) { drill_overload(score, 3); }},
+      {"crowd-1125", [](Score& score) { drill_crowd(score, 1125); }},
+      {"takeover", drill_takeover},
+      {"killed", stopped(kill_node)},
+      {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},
+      {"cut-off", stopped([](World& world, Member& node) { world.wires().isolate(node.process); })},
+      {"no-power", stopped([](World&, Member& node) { node.process.cut_power(); })},
+      {"slow-pool-10", slow(slower_drive(&Member::pool, 10))},
+      {"slow-pool-100", slow(slower_drive(&Member::pool, 100))},
+      {"slow-log-10", slow(slower_drive(&Member::log, 10))},
+      {"slow-log-100", slow(slower_drive(&Member::log, 100))},
+      {"slow-link-10", slow([](World&, Member& node) { node.process.network_delay = 800us; })},
+      {"slow-link-100", slow([](World&, Member& node) { node.process.network_delay = 8ms; })},
+      {"lossy-link", slow([](World&, Member& node) { node.process.loss_rate = 0.02; })},
+  };
+}
+
+}  // namespace
+
+std::vector<std::string> load_drill_names() {
+  std::vector<std::string> names;
+  for (const auto& [name, drill] : all_drills()) names.push_back(name);
+  return names;
+}
+
+bool run_load_drill(const std::string& name, uint64_t seed, bool by_second) {
+  const Drills drills = all_drills();
+  fmt::print("{}, seed {}\n", name, seed);
+  Score score(seed, by_second);
+  std::ranges::find(drills, name, &Drills::value_type::first)->second(score);
+  return score.is_met();
+}
+
+}  // namespace millpond::sim
