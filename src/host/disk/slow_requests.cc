@@ -148,12 +148,11 @@ Task<> SlowRequests::explain_remote(Candidate& candidate, Wait wait) {
   Duration left = wait.ended - wait.began;
   const pb::NodeView* node = directory_.node(wait.peer);
   if (is_append && node == nullptr) co_return add_step(candidate.request, "no answer", "?", left);
-  const auto [address, peer] =
-      is_append ? std::pair(node->node().log_address(), &network_.peer(node->node().log_address()))
-                : network_.numbered_peer(wait.peer);
+  const std::string address =
+      is_append ? node->node().log_address() : network_.address_of(wait.peer);
   const std::string machine = machine_at(directory_.view(), address);
   const Result<rpc::Testimony> testimony =
-      co_await attempt(inquiries_[peer].ask(network_.env(), *peer, wait));
+      co_await attempt(inquiries_[address].ask(network_.env(), network_.peer(address), wait));
 
   const auto take = [&](Queue queue, const std::string& where, Duration time) {
     take_step(candidate.request, queue, where, time, left);

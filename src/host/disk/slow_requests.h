@@ -49,7 +49,7 @@ class SlowRequests {
   const cluster::Directory& directory_;
   std::array<Candidate, 2> worst_;  // a read and a write
   Condition found_;
-  std::map<const rpc::Caller*, rpc::Inquiry> inquiries_;  // only looked up
+  std::map<std::string, rpc::Inquiry> inquiries_;  // by address
   std::deque<Kept> kept_;
   TaskGroup tasks_;
 };

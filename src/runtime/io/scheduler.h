@@ -124,6 +124,8 @@ class [[nodiscard]] TimedWait {
     scheduler_.waits().note(wait_);
   }
 
+  Time began() const { return wait_.began; }
+
  private:
   Scheduler& scheduler_;
   Wait wait_;

@@ -30,7 +30,7 @@ struct Wait {
   Queue queue{};
   uint16_t method = 0;  // of a call or a handler
   uint64_t disk = 0;    // if it is one disk's
-  uint64_t peer = 0;    // a log's node, or a call's rpc::Network::numbered_peer
+  uint64_t peer = 0;    // a log's node, or for a call, see rpc::Network::address_of
   Time began;
   Time ended;
 };

@@ -48,7 +48,8 @@ struct Channel::Call {
 Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout) {
   if (total_size(request) > kMaxMessageBytes) throw Error(Code::kInvalid, "a request is too large");
   Call call(shared_from_this());
-  Time now = env_.now();
+  const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = peer_});
+  Time now = timed.began();
   const Time deadline = now + std::min(timeout, kNever - now);
   unanswered_since_ = std::min(unanswered_since_, now);
   check_silence(now);

@@ -18,9 +18,10 @@ namespace millpond::rpc {
 
 class Channel final : public Connection, public std::enable_shared_from_this<Channel> {
  public:
-  // Calls that arrive are handled in `handlers`. `router` may be null.
-  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers)
-      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers) {}
+  // Calls that arrive are handled in `handlers`. `router` may be null. `peer` is for the WaitLog.
+  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers,
+          uint64_t peer = 0)
+      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers), peer_(peer) {}
 
   // Reads and dispatches until the channel closes. Cancelling it closes the channel.
   static Task<> run(std::shared_ptr<Channel> channel);
@@ -50,6 +51,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   std::unique_ptr<Stream> stream_;
   const Router* router_;
   TaskGroup& handlers_;
+  uint64_t peer_;
   bool open_ = true;
   Condition ended_;
 

@@ -28,17 +28,10 @@ Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
 // the next attempt is due.
 class Peer final : public Caller {
  public:
-  Peer(Network& network, std::string address, uint64_t pace, uint64_t number)
-      : network_(network),
-        env_(network.env()),
-        address_(std::move(address)),
-        pace_(pace),
-        number_(number) {}
-
-  const std::string& address() const { return address_; }
+  Peer(Network& network, std::string address, uint64_t pace)
+      : network_(network), env_(network.env()), address_(std::move(address)), pace_(pace) {}
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
-    const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = number_});
     if (!connected()) {
       const Time start = env_.now();
       co_await reconnect(start + std::min(timeout, kNever - start));
@@ -81,7 +74,6 @@ class Peer final : public Caller {
   Env& env_;
   std::string address_;
   uint64_t pace_;
-  uint64_t number_;
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
@@ -97,7 +89,7 @@ struct Network::State {
 
   TaskGroup tasks;
   std::map<std::string, std::map<int, Peer>> peers;
-  std::vector<Peer*> numbered;
+  std::vector<std::string> addresses{""};  // all that it has connected to
 };
 
 Network::Network(Env& env, const Handshake& handshake)
@@ -114,7 +106,10 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }
   if (pace != 0) (*stream)->pace(pace);
-  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks);
+  std::vector<std::string>& known = state_->addresses;
+  const size_t number = std::ranges::find(known, address) - known.begin();
+  if (number == known.size()) known.push_back(address);
+  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks, number);
   state_->tasks.spawn(Channel::run(channel));
   // The caller's references are counted apart from the reader's, and the last of them closes it.
   co_return std::shared_ptr<Connection>(channel.get(),
@@ -122,16 +117,10 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
 }
 
 Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
-  const auto [entry, is_new] =
-      state_->peers[address].try_emplace(lane, *this, address, pace, state_->numbered.size());
-  if (is_new) state_->numbered.push_back(&entry->second);
-  return entry->second;
+  return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
 }
 
-std::pair<std::string, Caller*> Network::numbered_peer(uint64_t number) const {
-  Peer* peer = state_->numbered.at(number);
-  return {peer->address(), peer};
-}
+std::string Network::address_of(uint64_t peer) const { return state_->addresses.at(peer); }
 
 struct Server::State {
   Task<> accept_all() {

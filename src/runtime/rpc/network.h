@@ -40,8 +40,8 @@ class Network {
   // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
   // `pace` of its first use.
   Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
-  // The address and the caller that a Wait names.
-  std::pair<std::string, Caller*> numbered_peer(uint64_t number) const;
+  // Of the peer that a Wait for a call names. Empty if the peer made the connection.
+  std::string address_of(uint64_t peer) const;
 
  private:
   struct State;

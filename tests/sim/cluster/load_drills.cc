@@ -164,9 +164,9 @@ void drill_slow_node(Score& score, const Fault& slow_down) {
   score.at_most("p99 of reads in ms, likewise", slow.read_ms, 1.1 * dead.read_ms);
 }
 
-Fault slower_drive(Drive& (Member::*which)() const, int times) {
+Fault slower_drive(Drive& (Member::*which)(size_t) const, int times) {
   return [=](World& /*world*/, Member& node) {
-    Drive& drive = (node.*which)();
+    Drive& drive = (node.*which)(0);
     drive.write_speed /= times;
     for (Latency* latency : {&drive.read_latency, &drive.write_latency}) {
       *latency = {latency->least * times, latency->most * times};

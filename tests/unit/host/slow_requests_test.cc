@@ -1,4 +1,6 @@
 // Whether a slow request is blamed on the queue and the machine that held it.
+#include <gmock/gmock.h>
+
 #include "protocol/control/slow.h"
 #include "unit/host/site.h"
 
@@ -8,16 +10,17 @@ namespace {
 class SlowRequests : public Site {
  protected:
   // The longest step of the slowest request of late, as "MACHINE QUEUE".
-  std::string blamed(Duration least) {
+  std::string blamed(Duration least, const std::string& host = "host0",
+                     const std::string& disk = "d") {
     world.run_for(2s);
     pb::SlowQuery query;
     query.set_last_ms(3000);
     const pb::SlowRequests slow = world.run(
-        stage.process, stage.network.peer("host0:1").call(control::kSlowRequests, query, 1s));
+        stage.process, stage.network.peer(host + ":1").call(control::kSlowRequests, query, 1s));
     if (slow.requests().empty()) return "nothing";
     const pb::SlowRequest& worst =
         *std::ranges::max_element(slow.requests(), {}, &pb::SlowRequest::us);
-    EXPECT_EQ(worst.disk(), "d");
+    EXPECT_EQ(worst.disk(), disk);
     EXPECT_GE(worst.steps().at(0).us(), least / 1us);
     return fmt::format("{} {}", worst.steps(0).machine(), worst.steps(0).queue());
   }
@@ -44,6 +47,19 @@ TEST_P(SlowRequests, ASlowDriveIsToldFromASlowLink) {
   first->process.network_delay = 20ms;
   client->write(0, 2);
   EXPECT_EQ(blamed(10ms), first->name() + " network");
+}
+
+TEST_P(SlowRequests, AReadIsBlamedOnTheNodeThatItAsked) {
+  client->write(0, 1);
+  snapshot("d@s");
+  pb::CloneRequest clone;
+  clone.set_snapshot("d@s");
+  clone.set_name("clone");
+  command(admin::kClone, clone);
+  const std::unique_ptr<Client> guest = open(1, "clone");
+  for (const sim::Member* node : nodes()) node->process.network_delay = 10ms;
+  guest->read(0);
+  EXPECT_THAT(blamed(10ms, "host1", "clone"), testing::MatchesRegex("node[0-9] network"));
 }
 
 TEST_P(SlowRequests, AnOperatorsLimitIsNamed) {
