@@ -5,6 +5,8 @@
 #include "host/nbd/server.h"
 #include "host/role/orders.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/lookout.h"
+#include "protocol/control/slow.h"
 
 namespace millpond::host {
 namespace {
@@ -20,11 +22,14 @@ class Host {
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
         context_(network, uplink_.directory(), uplink_.meta(), options_.name,
                  network.env().random() | 1, options_.memory_bytes),
+        lookout_(network, uplink_.directory(), options_.name),
         attachments_(network, uplink_, context_),
         exports_(network, context_, attachments_),
         orders_(context_, attachments_, exports_),
         tasks_(network.env()) {
     context_.pool.pace_writes(options_.destage_pace);
+    orders_.router().on(control::kSlowRequests,
+                        std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
   }
 
@@ -76,6 +81,9 @@ class Host {
     report.set_written_bytes(context_.totals.written_bytes);
     report.set_destaged_bytes(context_.totals.destaged_bytes);
     report.set_cleaned_bytes(context_.totals.cleaned_bytes);
+    for (const auto& [node, sighting] : context_.links.directory().sightings()) {
+      *report.add_sightings() = sighting;
+    }
     report.set_clock_ns(network_.env().now().time_since_epoch().count());
     return heartbeat;
   }
@@ -93,6 +101,7 @@ class Host {
   const Options options_;
   cluster::Uplink uplink_;
   disk::Context context_;
+  cluster::Lookout lookout_;
   Attachments attachments_;
   Exports exports_;
   Orders orders_;

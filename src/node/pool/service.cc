@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/pool/borrower.h"
 #include "node/pool/mender.h"
-#include "node/pool/routes.h"
+#include "node/pool/settler.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/lookout.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
-#include "storage/pool/read_through.h"
 
 namespace millpond::poolstore {
 
@@ -15,29 +16,25 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
-constexpr size_t kStepsReadAtOnce = 8;
-// Routes may take 4% as much memory as the cache.
-constexpr uint64_t kCacheBytesPerStep = 2 * kKiB;
 
 // The requests of one run of Service::serve.
 class Handlers {
  public:
   Handlers(rpc::Network& network, cluster::Directory& directory, meta::Client meta, Store& store,
-           const Options& options, BootId boot)
+           Borrower& borrower, const Options& options, BootId boot)
       : env_(network.env()),
         store_(store),
+        borrower_(borrower),
         boot_(std::move(boot)),
         queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
         mender_(store, peers_, meta),
-        cache_(env_, options.cache_bytes,
-               [this](pool::Address address, uint32_t count) { return load(address, count); }),
-        routes_(options.cache_bytes / kCacheBytesPerStep) {
-    route(pool::kRead, &Handlers::read);
-    route(pool::kReadSteps, &Handlers::read_steps);
-    route(pool::kFollow, &Handlers::follow);
+        reads_(env_, store, mender_, boot_, options.shards),
+        reads_home_(options.reads, env_, reads_) {
+    reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
+    route(pool::kWriteByReference, &Handlers::write_by_reference);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
     route(pool::kErase, &Handlers::erase);
@@ -56,98 +53,32 @@ class Handlers {
   }
 
   void check_addressee(NodeId node) const {
-    if (node != store_.id()) {
-      throw Error(Code::kUnavailable, "node {:016x} is no longer at this address", node);
-    }
+    if (node != store_.id()) refuse_addressee(node);
   }
 
   bool is_backlogged() const { return store_.queued_bytes() >= queue_limit_; }
 
-  // Throws kNotFound.
-  Task<pool::SealedBlocks> load(pool::Address address, uint32_t count) {
-    std::optional<pool::SealedBlocks> blocks = co_await store_.read(address, count);
-    if (!blocks) throw Error(Code::kNotFound, "the segment has just been deleted");
-    if (!is_complete(*blocks)) mender_.suspect({address.group, address.segment});
-    co_return std::move(*blocks);
-  }
-
-  // Past the cache, and in pieces, so that guests' reads and the log get their turns.
-  Task<pool::SealedBlocks> scan(pool::Address address, uint32_t count) {
-    const Semaphore::Permit turn = co_await scans_.acquire();
-    pool::SealedBlocks blocks;
-    for (uint32_t done = 0; done < count; done += kPieceBlocks) {
-      pool::SealedBlocks piece =
-          co_await load(address + done, std::min(kPieceBlocks, count - done));
-      std::ranges::move(piece, std::back_inserter(blocks));
-    }
-    co_return blocks;
-  }
-
-  Task<Rope> read(Bytes request) {
-    const pool::Transfer transfer = pool::decode_transfer(request);
-    const pool::Address address = transfer.address;
+  NewSegment admit(const pool::Transfer& transfer) {
     check_addressee(transfer.node);
-    if (address.slot + transfer.count <= store_.blocks_in({address.group, address.segment})) {
-      const bool upkeep = transfer.purpose == pool::Purpose::kUpkeep;
-      if (!upkeep) mender_.count_guest_request();
-      try {
-        Rope reply;
-        append_blocks(reply, co_await (upkeep ? scan(address, transfer.count)
-                                              : cache_.read(address, transfer.count)));
-        co_return reply;
-      } catch (const Error& error) {
-        if (error.code() != Code::kNotFound) throw;
-      }
-    }
-    co_return Rope{Bytes::copy(boot_)};
+    if (is_backlogged()) throw Error(Code::kBusy, "too many segments are waiting to be written");
+    if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
+    return {.name = {transfer.address.group, transfer.address.segment},
+            .group_version = transfer.group_version,
+            .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose)};
   }
 
-  Task<pool::SealedBlocks> read_step(pool::Step step) {
-    const pool::Address address = step.address;
-    if (address.slot + step.count <= store_.blocks_in({address.group, address.segment})) {
-      Result<pool::SealedBlocks> blocks = co_await attempt(cache_.read(address, step.count));
-      if (blocks) co_return std::move(*blocks);
-    }
-    co_return pool::SealedBlocks(step.count);
-  }
-
-  Task<Rope> read_steps(pb::ReadStepsRequest request) {
-    check_addressee(request.node());
-    std::vector<Task<pool::SealedBlocks>> reads;
-    for (const pool::Step& step : pool::decode_steps(request.steps())) {
-      mender_.count_guest_request();
-      cache_.cache().anticipate(step.address, step.count);
-      reads.push_back(read_step(step));
-    }
-    pool::SealedBlocks blocks;
-    for (pool::SealedBlocks& part : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
-      std::ranges::move(part, std::back_inserter(blocks));
-    }
-    Rope reply;
-    append_blocks(reply, blocks);
-    co_return reply;
-  }
-
-  Task<pb::Steps> follow(pb::Steps taken) {
-    pb::Steps ahead;
-    ahead.set_steps(pool::encode_steps(routes_.follow(pool::decode_steps(taken.steps()))));
-    co_return ahead;
+  Task<pb::PoolDone> write_by_reference(Bytes request) {
+    const pool::Transfer transfer = pool::decode_transfer(request);
+    co_return co_await borrower_.put(
+        admit(transfer), pool::decode_references(request.slice(sizeof transfer), transfer.count));
   }
 
   Task<pb::PoolDone> write(Bytes request) {
     const pool::Transfer transfer = pool::decode_transfer(request);
-    check_addressee(transfer.node);
-    if (is_backlogged()) throw Error(Code::kBusy, "too many segments are waiting to be written");
-    if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
-    NewSegment segment{
-        .name = {transfer.address.group, transfer.address.segment},
-        .group_version = transfer.group_version,
-        .blocks = pool::decode_blocks(request.slice(sizeof transfer), transfer.count),
-        .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose)};
+    NewSegment segment = admit(transfer);
+    segment.blocks = pool::decode_blocks(request.slice(sizeof transfer), transfer.count);
     for (uint32_t slot = 0; slot < transfer.count; ++slot) {
-      if (!is_intact(segment.name.address(slot), segment.blocks[slot])) {
-        throw Error(Code::kDamaged, "a segment was damaged on its way to the node");
-      }
+      check_arrival(segment.name.address(slot), segment.blocks[slot]);
       if (slot % (4 * kPieceBlocks) == 4 * kPieceBlocks - 1) co_await env_.sleep(0ns);
     }
     co_await store_.put(std::move(segment));
@@ -156,7 +87,8 @@ class Handlers {
 
   Task<pb::PoolPingReply> ping(pb::PoolPingRequest request) {
     check_addressee(request.node());
-    if (store_.is_stalled()) throw Error(Code::kUnavailable, "the pool's device has stalled");
+    if (store_.drive().is_stalled())
+      throw Error(Code::kUnavailable, "the pool's device has stalled");
     pb::PoolPingReply reply;
     reply.set_backlogged(is_backlogged());
     co_return reply;
@@ -198,13 +130,13 @@ class Handlers {
 
   Env& env_;
   Store& store_;
+  Borrower& borrower_;
   BootId boot_;
   uint64_t queue_limit_;
   pool::Peers peers_;
   Mender mender_;
-  pool::ReadThrough cache_;
-  Routes routes_;
-  Semaphore scans_{2};
+  Reads reads_;
+  Remote<Reads>::Home reads_home_;
   rpc::Router router_;
 };
 
@@ -214,7 +146,7 @@ bool includes(const pb::Group& group, NodeId node) {
 
 // The node reads the record itself, so no order that was delayed can make it drop a group.
 Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
-  meta::Reader reader(meta);
+  meta::Reader reader = meta::Reader::certain(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
   if (!cluster || cluster->record.deletion_stopped() || !group ||
@@ -260,6 +192,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 }
 
 NodeId Service::id() const { return state_->store->id(); }
+logstore::Pins Service::pins() const { return state_->store->pins(); }
 
 pb::PoolReport Service::report() const {
   const Store& store = *state_->store;
@@ -268,8 +201,10 @@ pb::PoolReport Service::report() const {
   report.set_boot(state_->boot);
   report.set_used_bytes(store.used_bytes());
   report.set_capacity_bytes(store.capacity_bytes());
+  report.set_unsettled_bytes(store.unsettled_bytes());
   report.set_device_written_bytes(store.bytes_written());
-  report.set_failure(store.failure());
+  report.set_failure(store.failure().empty() ? store.drive().failure() : store.failure());
+  *report.mutable_drive() = store.drive().vitals();
   for (const auto& [id, group] : store.groups()) {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
@@ -281,7 +216,14 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   State& state = *state_;
   while (directory.view().cluster() == 0) co_await directory.changed().wait();
   co_await state.store->join_cluster(directory.view().cluster());
-  Handlers handlers(state.network, directory, meta, *state.store, state.options, state.boot);
+  Borrower borrower(meta.env, *state.store, state.options.lender, state.options.log_path);
+  co_await borrower.reconcile();
+  Handlers handlers(state.network, directory, meta, *state.store, borrower, state.options,
+                    state.boot);
+  Settler settler(meta.env, *state.store, state.options.lender,
+                  std::bind_front(&Mender::suspect, &handlers.mender()));
+  state.store->drive().watch();
+  cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();
@@ -291,6 +233,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   });
   const rpc::Server server(state.network, std::move(listener), handlers.router());
   TaskGroup background(meta.env);
+  background.spawn(borrower.return_pins());
+  background.spawn(settler.run());
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
   co_await drop_groups_left(*state.store, directory, meta);
 }

@@ -4,10 +4,13 @@
 #include <memory>
 #include <string>
 
+#include "node/log/lender.h"
+#include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/throttle.h"
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
+#include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::poolstore {
@@ -15,10 +18,14 @@ namespace millpond::poolstore {
 struct Options {
   std::string path;  // a file or a block device
   uint64_t size_if_new = 16 * kGiB;
-  uint64_t cache_bytes = kGiB;
   Pace pace = {};
   Duration scrub_period = 7 * 24h;  // in which every block is read once
   IdSource id_if_new = {};
+  ShardReader shards = {};
+  Remote<Reads> reads = {};  // which the pool answers while it serves
+  // The drive's log, which must be opened with pins(). Without one, every write is by value.
+  Remote<logstore::Lender> lender = {};
+  std::string log_path = {};
 };
 
 class Service {
@@ -28,6 +35,7 @@ class Service {
   ~Service();
 
   NodeId id() const;
+  logstore::Pins pins() const;
   pb::PoolReport report() const;
 
   // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.

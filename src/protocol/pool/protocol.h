@@ -65,6 +65,9 @@ inline constexpr rpc::Method<pb::Steps, pb::Steps> kFollow{0x0408};
 // The answer is the blocks of all the steps. One that is bad or missing is all zeros.
 inline constexpr rpc::Method<pb::ReadStepsRequest, rpc::Raw> kReadSteps{0x0409};
 
+// As kWrite, but blocks that the node has logged are only named: see reference.h.
+inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWriteByReference{0x0420};
+
 // The decoders throw kDamaged.
 Bytes encode_transfer(Transfer transfer);
 Transfer decode_transfer(const Bytes& message);
@@ -72,6 +75,7 @@ Transfer decode_transfer(const Bytes& message);
 // Blocks travel as all their seals, then all their data. Decoding does not check the seals.
 void append_blocks(Rope& message, const SealedBlocks& blocks);
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count);
+SealedRun decode_run(const Bytes& bytes, uint32_t count);
 
 std::string encode_segments(std::span<const StoredSegment> segments);
 std::vector<StoredSegment> decode_segments(const std::string& bytes);

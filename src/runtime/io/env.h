@@ -10,9 +10,12 @@
 #include <string>
 
 #include "runtime/base/bytes.h"
+#include "runtime/io/peer.h"
 #include "runtime/io/task.h"
 
 namespace millpond {
+
+class Mailbox;
 
 // A connected socket. Destroying it closes it, and drops what has not been sent.
 class Stream {
@@ -25,8 +28,20 @@ class Stream {
   // The result is a buffer of its own, fit to be kept.
   Task<Bytes> read(size_t size) { return read_some(size, size); }
 
+  // The same without a coroutine, for the path of every request:
+  //   while (!stream.has(size)) co_await stream.arrival();
+  // has() throws as read_some() does. The stream must outlive the wait.
+  virtual bool has(size_t size) = 0;
+  virtual Waiter arrival() = 0;
+  // After has(size): as read().
+  virtual Bytes take(size_t size) = 0;
+  // After has(size): the bytes where they lie, until the reader suspends or reads again.
+  virtual ByteSpan take_in_place(size_t size) = 0;
+
   // Queues `bytes`. All that one turn of the loop queues leaves together. No-op on an ended stream.
   virtual void write(Bytes bytes) = 0;
+  // For a few bytes, such as a header. Those that follow each other leave as one piece.
+  virtual void write_copy(ByteSpan bytes) { write(Bytes::copy(bytes)); }
   // Bytes queued and not yet handed to the kernel.
   virtual size_t backlog() const = 0;
   // Waits until the backlog is at most `limit`, or the stream has ended.
@@ -47,6 +62,7 @@ class Stream {
   virtual bool lost_peer() const { return false; }
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;
+  virtual Peer peer() const = 0;
 };
 
 class Listener {
@@ -69,6 +85,8 @@ class File {
   virtual uint64_t size() const = 0;
   // What was never written reads as zeros.
   virtual Task<Bytes> read(uint64_t offset, size_t size) = 0;
+  // Fills the caller's buffer. A cancelled call keeps it, and may write to it, for a while longer.
+  virtual Task<> read_into(uint64_t offset, Bytes buffer) = 0;
   virtual Task<> write(uint64_t offset, Bytes bytes, Durability durability) = 0;
   // Uninitialised memory that is quickest to write from. It is scarce, so do not keep it.
   virtual Bytes write_buffer(size_t size) { return Bytes::allocate_aligned(size); }
@@ -90,6 +108,8 @@ class Env : public Scheduler {
   virtual uint64_t random() = 0;
   // For showing to people. Never used to order events.
   virtual int64_t unix_seconds() const = 0;
+  // How long a process of this machine has run, at most. Nothing once it is surely gone.
+  virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
 
   // An address is "HOST:PORT", or the path of a unix socket if it starts with '/'. A unix socket is
   // private to its owner, and to `group` if one is named.
@@ -98,8 +118,11 @@ class Env : public Scheduler {
                                            const std::string& group = {}) = 0;
 
   // Opens `path` for this process alone (else kBusy). If nothing is there, first creates a private,
-  // sparse file of `size_if_new` bytes, durably.
+  // sparse file of `size_if_new` bytes, durably. Each Part (see part.h) of what the process has
+  // open may be opened too.
   virtual Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) = 0;
+  // A further handle, for reading only, on what some thread of this process has open.
+  virtual Task<std::unique_ptr<File>> open_to_read(std::string path) = 0;
 
   // Runs `work` off this thread, and rethrows what it throws. It owns all that it touches, since it
   // may outlive a cancelled caller.
@@ -108,6 +131,8 @@ class Env : public Scheduler {
   // Runs `main` on a new thread with its own Env, and rethrows what it throws. Cancelling this call
   // cancels `main` and joins the thread. `main` is kept alive until then.
   virtual Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) = 0;
+  // For Remote, through which threads call each other.
+  virtual const std::shared_ptr<Mailbox>& mailbox() = 0;
 };
 
 // Offloads `work` and returns its result.

@@ -4,12 +4,12 @@
 // so code between two suspensions runs undisturbed.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <coroutine>
 #include <optional>
+#include <vector>
 
 #include "runtime/base/units.h"
+#include "runtime/io/wait_log.h"
 
 namespace millpond {
 
@@ -47,7 +47,9 @@ class Link {
 class [[nodiscard]] Waiter : private Link {
  public:
   Waiter(Link* queue, Time deadline) : queue_(queue), deadline_(deadline) {}
-  ~Waiter() { disarm(); }
+  ~Waiter() {
+    if (timer_ != kNoTimer) disarm();
+  }
 
   static bool await_ready() { return false; }
   template <class P>
@@ -60,6 +62,8 @@ class [[nodiscard]] Waiter : private Link {
   friend class Scheduler;
   friend class Condition;
 
+  static constexpr uint32_t kNoTimer = UINT32_MAX;
+
   void suspend(std::coroutine_handle<> handle, Scheduler& scheduler);
   void wake();
   void disarm();
@@ -67,9 +71,9 @@ class [[nodiscard]] Waiter : private Link {
   Link* queue_;
   Time deadline_;
   bool expired_ = false;
+  uint32_t timer_ = kNoTimer;  // its place in the scheduler's heap
   std::coroutine_handle<> handle_;
   Scheduler* scheduler_ = nullptr;
-  uint64_t timer_ = 0;  // its number in the scheduler, or zero
 };
 
 class Scheduler {
@@ -77,6 +81,7 @@ class Scheduler {
   virtual ~Scheduler() = default;
 
   virtual Time now() const = 0;
+  WaitLog& waits() { return waits_; }
 
   Waiter sleep_until(Time deadline) { return {nullptr, deadline}; }
   Waiter sleep(Duration duration) { return sleep_until(now() + duration); }
@@ -86,15 +91,44 @@ class Scheduler {
   // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
   void run();
   bool has_ready() const { return !ready_.alone(); }
-  Time next_deadline() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
+  Time next_deadline() const { return timers_.empty() ? kNever : timers_.front().deadline; }
 
  private:
   friend class Waiter;
 
+  struct Timer {
+    Time deadline;
+    uint64_t number;  // timers with one deadline fire in the order that they were set
+    Waiter* waiter;
+  };
+
+  // Puts `timer` into the heap, which has a hole at `at`.
+  void place(Timer timer, size_t at);
+
   Link ready_;
-  // By deadline, and then in the order that they were set.
-  absl::btree_map<std::pair<Time, uint64_t>, Waiter*> timers_;
+  // A heap whose entries know their places, since nearly all are withdrawn before they fire.
+  std::vector<Timer> timers_;
   uint64_t timers_set_ = 0;
+  WaitLog waits_;
+};
+
+// Notes the time until it is destroyed as a wait, even one that is cancelled.
+class [[nodiscard]] TimedWait {
+ public:
+  TimedWait(Scheduler& scheduler, Wait wait) : scheduler_(scheduler), wait_(wait) {
+    wait_.began = scheduler.now();
+  }
+  TimedWait(const TimedWait&) = delete;
+  ~TimedWait() {
+    wait_.ended = scheduler_.now();
+    scheduler_.waits().note(wait_);
+  }
+
+  Time began() const { return wait_.began; }
+
+ private:
+  Scheduler& scheduler_;
+  Wait wait_;
 };
 
 // Lets coroutines wait for a change of state. Wait in a loop that tests the state.

@@ -6,6 +6,7 @@
 #include "runtime/io/task_group.h"
 #include "runtime/os/driver.h"
 #include "runtime/os/os.h"
+#include "runtime/os/processes.h"
 #include "runtime/os/workers.h"
 
 namespace millpond::os {
@@ -13,6 +14,7 @@ namespace millpond::os {
 class Loop final : public Env {
  public:
   explicit Loop(Backend backend);
+  ~Loop() override;
 
   static Loop& of(Env& env) { return dynamic_cast<Loop&>(env); }
 
@@ -29,18 +31,26 @@ class Loop final : public Env {
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
+  std::optional<Duration> age_of(const ProcessName& process) const override {
+    return os::age_of(process, now());
+  }
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
+  Task<std::unique_ptr<File>> open_to_read(std::string path) override;
   Task<> offload(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
+  const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
 
  private:
   Task<> collect_from(Workers& workers);
+  Task<> open_mail();
 
   Backend backend_;
   std::array<uint64_t, 128> entropy_{};
   size_t entropy_left_ = 0;
+  Doorbell mail_has_come_;
+  std::shared_ptr<Mailbox> mailbox_;
   Workers background_;
   Workers blocking_;
   Workers resolvers_;

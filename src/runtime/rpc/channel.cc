@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
+#include "runtime/rpc/inquiry.h"
 
 namespace millpond::rpc {
 
@@ -47,7 +48,8 @@ struct Channel::Call {
 Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout) {
   if (total_size(request) > kMaxMessageBytes) throw Error(Code::kInvalid, "a request is too large");
   Call call(shared_from_this());
-  Time now = env_.now();
+  const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = peer_});
+  Time now = timed.began();
   const Time deadline = now + std::min(timeout, kNever - now);
   unanswered_since_ = std::min(unanswered_since_, now);
   check_silence(now);
@@ -80,17 +82,18 @@ void Channel::check_silence(Time now) {
   }
 }
 
-void Channel::notify_bytes(uint16_t notice, Rope message) {
+void Channel::notify_bytes(uint16_t notice, ByteSpan head, Rope rest) {
   if (backlog() > kHopelessBacklogBytes) close();
-  send(Kind::kNotice, notice, 0, std::move(message));
+  send(Kind::kNotice, notice, 0, std::move(rest), head);
 }
 
-void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body) {
+void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head) {
   if (!open_) return;
-  const size_t size = total_size(body);
+  const size_t size = head.size() + total_size(body);
   CHECK(size <= kMaxMessageBytes);
-  stream_->write(encode_header(
-      {.kind = kind, .subject = subject, .call = call, .size = static_cast<uint32_t>(size)}));
+  stream_->write_copy(bytes_of(with_checksum(
+      {.kind = kind, .subject = subject, .call = call, .size = static_cast<uint32_t>(size)})));
+  if (!head.empty()) stream_->write_copy(head);
   for (Bytes& piece : body) {
     if (!piece.empty()) stream_->write(std::move(piece));
   }
@@ -124,10 +127,11 @@ Task<> Channel::run(std::shared_ptr<Channel> channel) {
 Task<> Channel::receive() {
   const std::shared_ptr<Connection> self = shared_from_this();
   while (open_) {
-    const FrameHeader header = decode_header(co_await stream_->read(sizeof(FrameHeader)));
+    while (!stream_->has(sizeof(FrameHeader))) co_await stream_->arrival();
+    const FrameHeader header = decode_header(stream_->take_in_place(sizeof(FrameHeader)));
     unanswered_since_ = pinged_at_ = kNever;
-    Bytes body;
-    if (header.size != 0) body = co_await stream_->read(header.size);
+    while (!stream_->has(header.size)) co_await stream_->arrival();
+    Bytes body = header.size == 0 ? Bytes() : stream_->take(header.size);
     if (header.kind == Kind::kCall || header.kind == Kind::kPing) {
       while (open_ && handling_ >= kHandlingBytes) co_await handler_ended_.wait();
       if (backlog() > kBacklogBytes) co_await stream_->drain(kBacklogBytes);
@@ -170,21 +174,26 @@ void Channel::settle(uint32_t call, Result<Bytes> result) {
 
 void Channel::start_handler(const FrameHeader& header, Bytes request) {
   try {
+    if (header.subject == kInquire.id) {
+      return send(Kind::kReply, 0, header.call, testify(env_, request));
+    }
     if (router_ == nullptr || !router_->calls.contains(header.subject)) {
       throw Error(Code::kInvalid, "method {:#06x} is not served here", header.subject);
     }
     const size_t cost = std::max(request.size(), kLeastHandlerCost);
     Task<Rope> handler = router_->calls.at(header.subject)(std::move(request));
     handling_ += cost;
-    handlers_.spawn(answer(shared_from_this(), header.call, cost, std::move(handler)));
+    handlers_.spawn(
+        answer(shared_from_this(), header.subject, header.call, cost, std::move(handler)));
   } catch (const Error& error) {
     send_failure(header.call, error);
   }
 }
 
-Task<> Channel::answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
-                       Task<Rope> handler) {
+Task<> Channel::answer(std::shared_ptr<Channel> channel, uint16_t method, uint32_t call,
+                       size_t cost, Task<Rope> handler) {
   try {
+    const TimedWait timed(channel->env_, {.queue = Queue::kHandler, .method = method});
     Rope reply = co_await handler;
     if (total_size(reply) > kMaxMessageBytes) throw Error(Code::kInvalid, "a reply is too large");
     channel->send(Kind::kReply, 0, call, std::move(reply));

@@ -18,15 +18,16 @@ namespace millpond::rpc {
 
 class Channel final : public Connection, public std::enable_shared_from_this<Channel> {
  public:
-  // Calls that arrive are handled in `handlers`. `router` may be null.
-  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers)
-      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers) {}
+  // Calls that arrive are handled in `handlers`. `router` may be null. `peer` is for the WaitLog.
+  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers,
+          uint64_t peer = 0)
+      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers), peer_(peer) {}
 
   // Reads and dispatches until the channel closes. Cancelling it closes the channel.
   static Task<> run(std::shared_ptr<Channel> channel);
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
-  void notify_bytes(uint16_t notice, Rope message) override;
+  void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) override;
   size_t backlog() const override { return stream_->backlog(); }
   bool is_open() const override { return open_; }
   void close() override;
@@ -38,11 +39,11 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   Task<> receive();
   void dispatch(const FrameHeader& header, Bytes body, const std::shared_ptr<Connection>& self);
   void start_handler(const FrameHeader& header, Bytes request);
-  static Task<> answer(std::shared_ptr<Channel> channel, uint32_t call, size_t cost,
-                       Task<Rope> handler);
+  static Task<> answer(std::shared_ptr<Channel> channel, uint16_t method, uint32_t call,
+                       size_t cost, Task<Rope> handler);
   void settle(uint32_t call, Result<Bytes> result);
 
-  void send(Kind kind, uint16_t subject, uint32_t call, Rope body);
+  void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
   void send_failure(uint32_t call, const Error& error);
   void check_silence(Time now);
 
@@ -50,6 +51,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   std::unique_ptr<Stream> stream_;
   const Router* router_;
   TaskGroup& handlers_;
+  uint64_t peer_;
   bool open_ = true;
   Condition ended_;
 

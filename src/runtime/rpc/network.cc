@@ -13,8 +13,6 @@ namespace millpond::rpc {
 namespace {
 
 constexpr Duration kConnectTimeout = 2s;
-constexpr Duration kFirstBackoff = 10ms;
-constexpr Duration kLongestBackoff = 200ms;
 
 // Until it has proved itself, a stranger gets a place for a short time only.
 constexpr Duration kHandshakeTimeout = 5s;
@@ -64,11 +62,10 @@ class Peer final : public Caller {
     if (result) {
       connection_ = std::move(*result);
       failure_.reset();
-      backoff_ = kFirstBackoff;
+      backoff_.reset();
     } else {
       failure_.emplace(result.error());
-      next_attempt_ = env_.now() + backoff_;
-      backoff_ = std::min(2 * backoff_, kLongestBackoff);
+      next_attempt_ = env_.now() + backoff_.next();
     }
     attempted_.notify_all();
   }
@@ -80,7 +77,7 @@ class Peer final : public Caller {
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
-  Duration backoff_ = kFirstBackoff;
+  Backoff backoff_{10ms, 200ms};
   Condition attempted_;
   TaskGroup dialling_{env_};
 };
@@ -92,6 +89,7 @@ struct Network::State {
 
   TaskGroup tasks;
   std::map<std::string, std::map<int, Peer>> peers;
+  std::vector<std::string> addresses{""};  // all that it has connected to
 };
 
 Network::Network(Env& env, const Handshake& handshake)
@@ -108,7 +106,10 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }
   if (pace != 0) (*stream)->pace(pace);
-  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks);
+  std::vector<std::string>& known = state_->addresses;
+  const size_t number = std::ranges::find(known, address) - known.begin();
+  if (number == known.size()) known.push_back(address);
+  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks, number);
   state_->tasks.spawn(Channel::run(channel));
   // The caller's references are counted apart from the reader's, and the last of them closes it.
   co_return std::shared_ptr<Connection>(channel.get(),
@@ -118,6 +119,8 @@ Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Ro
 Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
   return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
 }
+
+std::string Network::address_of(uint64_t peer) const { return state_->addresses.at(peer); }
 
 struct Server::State {
   Task<> accept_all() {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/io/env.h"
+#include "runtime/io/hedging.h"
 #include "runtime/rpc/connection.h"
 
 namespace millpond::rpc {
@@ -26,6 +27,8 @@ class Network {
 
   Env& env() const { return env_; }
   const Handshake& handshake() const { return handshake_; }
+  // The budget for this thread's hedges, retries and fetching ahead.
+  Extras& extras() { return extras_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
   // `router` handles what the other end sends. Gives up after a second or two. `pace` is the most
@@ -37,12 +40,15 @@ class Network {
   // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
   // `pace` of its first use.
   Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
+  // Of the peer that a Wait for a call names. Empty if the peer made the connection.
+  std::string address_of(uint64_t peer) const;
 
  private:
   struct State;
 
   Env& env_;
   const Handshake& handshake_;
+  Extras extras_{env_};
   std::unique_ptr<State> state_;
 };
 

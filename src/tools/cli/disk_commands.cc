@@ -39,7 +39,7 @@ void add_transfers(CLI::App& family, Context& context) {
   auto& transfer = context.make<Transfer>();
   const auto add_format = [&](CLI::App& command, const std::string& help) {
     command.add_option("--format", transfer.format, help)
-        ->check(CLI::IsMember(image_formats()))
+        ->check(CLI::IsMember(image::formats()))
         ->type_name("FORMAT");
   };
 
@@ -110,12 +110,6 @@ void attach(Context& context, AttachArguments& arguments) {
     if (!context.json) fmt::print("{}\n", text);
   }
   if (context.json) print_json(json);
-  if (arguments.libvirt && libvirt_ignores_reconnect()) {
-    complain(
-        "warning: libvirt before 9.2 drops <reconnect>, and a restart of the host then gives "
-        "the guest I/O errors. Pass what --qemu prints through <qemu:commandline> instead, with a "
-        "free PCI address, such as ,addr=0x10, added to each -device: see vms.md");
-  }
 }
 
 void add_attach(CLI::App& family, Context& context) {

@@ -1,5 +1,6 @@
 #include "sim/world/process.h"
 
+#include "runtime/io/mailbox.h"
 #include "sim/world/world.h"
 
 namespace millpond::sim {
@@ -14,17 +15,28 @@ Duration scaled(Duration duration, double factor) {
 
 }  // namespace
 
-Loop::Loop(Process& process) : process_(process), world_(process.world()) {
+Loop::Loop(Process& process, std::string name)
+    : process_(process),
+      world_(process.world()),
+      name_(std::move(name)),
+      mailbox_(std::make_shared<Mailbox>([this] { has_mail_ = true; })) {
   world_.loops_.push_back(this);
 }
 
-Loop::~Loop() { std::erase(world_.loops_, this); }
+Loop::~Loop() {
+  mailbox_->close();
+  std::erase(world_.loops_, this);
+}
 
 Time Loop::now() const { return process_.clock(); }
 
 uint64_t Loop::random() { return world_.random()(); }
 
 int64_t Loop::unix_seconds() const { return kUnixSecondsAtStart + world_.now() / 1s; }
+
+std::optional<Duration> Loop::age_of(const ProcessName& program) const {
+  return world_.wires().age_of(program);
+}
 
 Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
   return world_.wires().connect(process_, std::move(address));
@@ -38,15 +50,19 @@ Task<std::unique_ptr<File>> Loop::open(std::string path, uint64_t size_if_new) {
   return process_.drive(path).open(size_if_new);
 }
 
+Task<std::unique_ptr<File>> Loop::open_to_read(std::string path) {
+  return process_.drive(path).open_to_read();
+}
+
 Task<> Loop::offload(std::function<void()> work) {
   co_await sleep(world_.random().draw(process_.offload_latency));
   work();
 }
 
-Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)> main) {
+Task<> Loop::run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) {
   std::optional<Result<>> result;
   Condition done;
-  Loop thread(process_);
+  Loop thread(process_, std::move(name));
   TaskGroup tasks(thread);
   tasks.spawn(deliver(main(thread), result, done));
   co_await done.wait();
@@ -54,15 +70,16 @@ Task<> Loop::run_on_new_thread(std::string /*name*/, std::function<Task<>(Env&)>
 }
 
 Duration Loop::next_turn() const {
-  if (process_.paused()) return Duration::max();
+  if (process_.paused() || process_.stuck_thread == name_) return Duration::max();
   const Duration earliest = std::max(world_.now(), busy_until_);
-  if (has_ready()) return earliest;
+  if (has_ready() || has_mail_) return earliest;
   const Time deadline = next_deadline();
   return deadline == kNever ? Duration::max() : std::max(earliest, process_.true_time(deadline));
 }
 
 void Loop::take_turn() {
   busy_until_ = world_.now() + world_.random().draw(process_.turn_latency);
+  if (std::exchange(has_mail_, false)) mailbox_->open_all();
   run();
 }
 

@@ -18,17 +18,20 @@ class World;
 // One thread of a process.
 class Loop final : public Env {
  public:
-  explicit Loop(Process& process);
+  explicit Loop(Process& process, std::string name = "main");
   ~Loop() override;
 
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
+  std::optional<Duration> age_of(const ProcessName& program) const override;
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
+  Task<std::unique_ptr<File>> open_to_read(std::string path) override;
   Task<> offload(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
+  const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
 
   Process& process() const { return process_; }
   // The true time at which this loop next has something to do.
@@ -38,8 +41,11 @@ class Loop final : public Env {
  private:
   Process& process_;
   World& world_;
+  std::string name_;
   // A turn takes time, so that work gathers meanwhile and a spinning task cannot stop the clock.
   Duration busy_until_{};
+  bool has_mail_ = false;
+  std::shared_ptr<Mailbox> mailbox_;
 };
 
 class Process {
@@ -81,7 +87,9 @@ class Process {
 
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
+  std::string stuck_thread;  // the name of one that runs nothing
   Duration network_delay{};  // added to all that it sends or receives
+  double loss_rate = 0;      // of that, the share that TCP must send again
 
  private:
   void set_clock(Time time);

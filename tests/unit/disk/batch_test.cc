@@ -27,6 +27,7 @@ std::vector<TailRecord> random_records() {
         record.data.mutable_data()[i] = seq + i / kSectorBytes * 37;
       }
     }
+    record.checksum = checksum(record.data);
     records.push_back(record);
   }
   return records;
@@ -45,17 +46,30 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
     const Survivors survivors = find_survivors(records);
     const Bytes old_block = Bytes::copy(ByteSpan(disk).first(kBlockBytes));
     const Batch batch =
-        assemble(survivors, std::vector(survivors.partial_blocks.size(), old_block));
+        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}));
     for (const map::Extent& extent : extents_of(batch, {pool::Address{}})) {
       for (uint64_t i = 0; i < extent.blocks.count; ++i) {
         const uint64_t block = extent.blocks.first + i;
         const pool::Block stored = extent.address ? batch.blocks.at(extent.address->slot + i)
                                                   : pool::Block{block, Bytes::zeros(kBlockBytes)};
         RC_ASSERT(stored.tag == block);
+        RC_ASSERT(!extent.address || stored.checksum == checksum(stored.data));
         std::memcpy(&disk[block * kBlockBytes], stored.data.data(), kBlockBytes);
       }
     }
     RC_ASSERT(disk == model);
+  }));
+}
+
+TEST(Batch, NoticesABitThatHasFlippedInMemory) {
+  EXPECT_TRUE(rc::check([] {
+    std::vector<TailRecord> records = random_records();
+    Bytes& data = records.back().data;
+    RC_PRE(!data.empty());
+    data.mutable_data()[*rc::gen::inRange<size_t>(0, data.size())] ^= 4;
+    const Survivors survivors = find_survivors(records);
+    const std::vector bases(survivors.partial_blocks.size(), Remains{Bytes::zeros(kBlockBytes)});
+    RC_ASSERT_THROWS_AS(assemble(survivors, bases), Error);
   }));
 }
 
