@@ -103,6 +103,10 @@ Task<int> wait_ready(Env& env, int fd, int events) {
   return Loop::of(env).driver().wait_ready(fd, events);
 }
 
+std::unique_ptr<Stream> adopt(Env& env, Descriptor socket) {
+  return Socket::stream(Loop::of(env), std::move(socket), Socket::Route::kUnix);
+}
+
 std::optional<Ends> ends_of(const Stream& stream) {
   const Endpoint near = Endpoint::near_end(Socket::fd_of(stream));
   const Endpoint far = Endpoint::far_end(Socket::fd_of(stream));

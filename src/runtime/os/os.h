@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/io/env.h"
+#include "runtime/os/descriptor.h"
 
 namespace millpond::os {
 
@@ -33,6 +34,9 @@ Task<> reload_signal(Env& env);
 // those that it has at that moment, with POLLERR and POLLHUP. One waiter for a descriptor; cancel
 // it before the descriptor is closed.
 Task<int> wait_ready(Env& env, int fd, int events);
+
+// Takes over a connected, non-blocking unix socket that a library has opened.
+std::unique_ptr<Stream> adopt(Env& env, Descriptor socket);
 
 // The addresses of a TCP connection.
 struct Ends {

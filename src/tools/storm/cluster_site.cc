@@ -70,7 +70,7 @@ class ClusterSite final : public Site, public DiskMaker {
   }
 
   Task<std::unique_ptr<Link>> connect(std::string address) override {
-    return connect_nbd(network_.env(), std::move(address));
+    return connect_nbd_lightly(network_.env(), std::move(address));
   }
 
   // Only looks until the cluster has moved the disk by itself, which is what is being timed.

@@ -1,5 +1,6 @@
 #include "tools/storm/nbd_link.h"
 
+#include <fcntl.h>
 #include <libnbd.h>
 #include <poll.h>
 
@@ -9,6 +10,7 @@
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
+#include "tools/storm/transmission.h"
 
 namespace millpond::bench {
 namespace {
@@ -60,6 +62,18 @@ class NbdLink final : public Link {
     can_flush_ = nbd_can_flush(handle_.get()) == 1;
     can_trim_ = nbd_can_trim(handle_.get()) == 1;
     pump_.spawn(pump());
+  }
+
+  // Null, and nothing is done, unless transmit_on() suits the connection. It must be unused.
+  std::unique_ptr<Link> hand_over() {
+    const bool suits = durable_ != 0 && can_flush_ && can_trim_ &&
+                       nbd_can_zero(handle_.get()) == 1 &&
+                       nbd_get_tls_negotiated(handle_.get()) == 0;
+    if (!suits) return nullptr;
+    os::Descriptor socket(
+        os::must(fcntl(nbd_aio_get_fd(handle_.get()), F_DUPFD_CLOEXEC, 0), "keep", "a socket"));
+    close();
+    return transmit_on(env_, std::move(socket), size_);
   }
 
   uint64_t size() const override { return size_; }
@@ -176,6 +190,13 @@ Task<std::unique_ptr<Link>> connect_nbd(Env& env, std::string uri) {
   auto link = std::make_unique<NbdLink>(env);
   co_await link->connect(std::move(uri));
   co_return link;
+}
+
+Task<std::unique_ptr<Link>> connect_nbd_lightly(Env& env, std::string uri) {
+  auto link = std::make_unique<NbdLink>(env);
+  co_await link->connect(uri);
+  std::unique_ptr<Link> light = uri.starts_with("nbd+unix:") ? link->hand_over() : nullptr;
+  co_return light ? std::move(light) : std::move(link);
 }
 
 }  // namespace millpond::bench

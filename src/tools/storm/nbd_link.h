@@ -9,4 +9,8 @@ namespace millpond::bench {
 // that. A link that is destroyed while idle tells the server.
 Task<std::unique_ptr<Link>> connect_nbd(Env& env, std::string uri);
 
+// The same, at less CPU: on a plain unix socket to a server that offers all that a Link does,
+// libnbd makes only the handshake.
+Task<std::unique_ptr<Link>> connect_nbd_lightly(Env& env, std::string uri);
+
 }  // namespace millpond::bench
