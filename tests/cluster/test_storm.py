@@ -10,9 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
+import nbd
 import pytest
 
-from cluster import MIB, MILLPOND, PATIENCE, Cluster, wait_until
+from cluster import MIB, MILLPOND, PATIENCE, Cluster, run, wait_until
 
 MakeCluster = Callable[..., Cluster]
 
@@ -65,14 +66,23 @@ def test_a_storm_on_aged_disks_verifies_reports_and_cleans_up(cluster: Cluster) 
     assert cluster.json("disk", "ls") == []
 
 
-def test_a_wrong_byte_fails_the_storm(cluster: Cluster) -> None:
-    """Another client zeroes the disk under the desktop."""
-    cluster.create("victim", "64M")
-    intruder = cluster.open("victim")
-    storm = start_storm(cluster, "--seconds", 3, "--overwrite", cluster.uri("victim"))
-    await_boot(storm)
-    intruder.zero(64 * MIB, 0)
-    report = report_of(storm, status=1)
+def test_a_wrong_byte_fails_the_storm(cluster: Cluster, tmp_path: Path) -> None:
+    """Another client zeroes the disk under the desktop, through a server that allows that."""
+    image, socket = tmp_path / "image", tmp_path / "socket"
+    run("truncate", "--size=64M", image)
+    uri = f"nbd+unix:///?socket={socket}"
+    serve = ["qemu-nbd", "--format=raw", "--shared=0", "--persistent", f"--socket={socket}"]
+    with subprocess.Popen([*serve, image]) as server:
+        try:
+            wait_until(lambda: run("nbdinfo", uri, status=None).returncode == 0, "qemu-nbd")
+            intruder = nbd.NBD()
+            intruder.connect_uri(uri)
+            storm = start_storm(cluster, "--seconds", 3, "--overwrite", uri)
+            await_boot(storm)
+            intruder.zero(64 * MIB, 0)
+            report = report_of(storm, status=1)
+        finally:
+            server.kill()
     assert not report["right"]
     assert "the sector at byte" in report["tally"]["wrong_reads"]["first"][0]
 

@@ -31,7 +31,9 @@ class StrictExport final : public nbd::Export {
     co_return std::vector{nbd::Run{length, true}};
   }
   Task<> revoked() override { co_await never_.wait(); }
-  void disconnected(bool /*cut_off*/) override { CHECK(!std::exchange(disconnected_, true)); }
+  void disconnected(nbd::Parting /*parting*/) override {
+    CHECK(!std::exchange(disconnected_, true));
+  }
 
  private:
   static void check(uint64_t offset, uint64_t length) {
@@ -51,7 +53,7 @@ struct StrictExports final : nbd::Exports {
     if (name != "d" && name != "d@s") throw Error(Code::kNotFound, "there is no {}", name);
     co_return nbd::ExportInfo{kSize, name == "d@s"};
   }
-  Task<std::unique_ptr<nbd::Export>> open(std::string name) override {
+  Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer /*peer*/) override {
     const nbd::ExportInfo info = co_await describe(std::move(name));
     co_return std::make_unique<StrictExport>(info.read_only, opened);
   }

@@ -170,11 +170,24 @@ Task<> Disk::refresh() {
 }
 
 Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
+  co_await amend(co_await tenure_.lock(), std::move(change), era);
+}
+
+Task<> Disk::update(std::function<void(pb::Disk&)> change, meta::Era era) {
+  const Tenure::Lock lock = co_await tenure_.lock();
+  tenure_.check();
+  pb::Disk changed = record();
+  change(changed);
+  if (changed.SerializeAsString() == record().SerializeAsString()) co_return;
+  co_await amend(lock, std::move(change), era);
+}
+
+Task<> Disk::amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era) {
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
     change(disk);
     meta::expect_era(transaction, era);
   };
-  if (!co_await tenure_.commit(co_await tenure_.lock(), meta::Urgency::kUrgent, edit)) {
+  if (!co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit)) {
     throw Error(Code::kStale, "the command has been interrupted");
   }
 }

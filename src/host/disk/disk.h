@@ -33,6 +33,10 @@ class Disk {
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
   Task<> write(uint64_t offset, Bytes data);
   Task<> zero(uint64_t offset, uint64_t length);
+  // What a cancelled write has had numbered still takes effect: by the time of
+  // wait_for(numbered()).
+  Seq numbered() const { return appender_->numbered(); }
+  Task<> wait_for(Seq seq) { return appender_->wait_for(seq); }
 
   // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over.
   Task<> snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era, Time cut_by);
@@ -45,18 +49,16 @@ class Disk {
   Task<> refresh();
   // Commits a change to the record alone. Throws kStale if `era` is over.
   Task<> amend(std::function<void(pb::Disk&)> change, meta::Era era = std::nullopt);
+  // As amend, but commits nothing if the record in memory is right already.
+  Task<> update(std::function<void(pb::Disk&)> change, meta::Era era = std::nullopt);
   // Destages everything and gives up ownership. From now on writes that have no number yet are
   // refused, and the caller must start no read: another host may be writing before this returns.
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
   Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
-  // Stops serving, if it has not yet, so that its host takes it over anew. Call it after an
-  // eviction: no command can lift a bar during the term that it names.
-  void end_term() {
-    tenure_.end(Error(Code::kUndecided, "disk {} begins a new term", record().name()));
-  }
 
  private:
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});
+  Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
   Task<Tenure::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
   Task<> settle_shared_cut(const Tenure::Lock& lock);

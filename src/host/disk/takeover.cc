@@ -99,7 +99,8 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
 }  // namespace
 
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era) {
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era,
+                                 const std::function<void(pb::Disk&)>& edit) {
   Claim claim{.disk = std::move(seen)};
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
@@ -118,6 +119,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   disk.set_term(disk.term() + 1);
   disk.set_owner(context.host);
   disk.set_owner_session(context.session);
+  edit(disk);
   if (!claim.needs_recovery)
     *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());
   transaction.expect(meta::disks() / disk.id(), claim.disk.revision);

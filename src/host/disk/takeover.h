@@ -17,9 +17,10 @@ struct Claim {
 
 // Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit
 // nothing. Gives nothing if the records have changed, or `era` is over. With `by_operator`, this
-// host is no longer barred, and the old owner is barred at once.
+// host is no longer barred, and the old owner is barred at once. `edit` may add to the change.
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era);
+                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era,
+                                 const std::function<void(pb::Disk&)>& edit);
 
 // A disk's history since its last destage.
 struct Recovered {

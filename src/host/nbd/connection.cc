@@ -58,10 +58,11 @@ Task<> Connection::run() {
   }
   watchers_.cancel();
   inspections_.cancel();
-  // Mutations that were spawned reach the export before it hears that there will be no more.
+  // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
   co_await commons_.scheduler.yield();
-  if (export_) export_->disconnected(cut_off_ || stream_->lost_peer());
-  co_await mutations_.join();
+  mutations_.cancel();
+  if (parting_ == Parting::kHungUp && stream_->lost_peer()) parting_ = Parting::kLost;
+  if (export_) export_->disconnected(parting_);
 }
 
 void Connection::advance(Phase phase) {
@@ -75,12 +76,12 @@ void Connection::close() {
 }
 
 void Connection::cut_off() {
-  cut_off_ |= phase_ == Phase::kServing;
+  if (phase_ == Phase::kServing) parting_ = Parting::kCutOff;
   close();
 }
 
 void Connection::finish() {
-  cut_off_ |= phase_ == Phase::kServing;
+  if (phase_ == Phase::kServing) parting_ = Parting::kCutOff;
   advance(Phase::kFinishing);
 }
 
@@ -90,7 +91,7 @@ Task<> Connection::converse() {
                                                commons_.limits.patience, remote_);
     export_ = std::move(agreement.served);
     terms_ = agreement.terms;
-    watchers_.spawn(close_after(export_->revoked()));
+    watchers_.spawn(cut_off_once_revoked());
     co_await receive();
   } catch (const Error& error) {
     spdlog::debug("an NBD connection ends: {}", error.what());
@@ -108,7 +109,10 @@ Task<> Connection::receive() {
     }
     const auto request = load<Request>(co_await stream_->read(sizeof(Request)));
     if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");
-    if (request.command == kCmdDisconnect) co_return;
+    if (request.command == kCmdDisconnect) {
+      parting_ = Parting::kGoodbye;
+      co_return;
+    }
     if (const std::optional<Refusal> refusal = validate(request, terms_)) {
       co_await refuse(request, error_reply(request, terms_, *refusal));
       continue;
@@ -227,6 +231,11 @@ Task<> Connection::answer_and_close() {
 Task<> Connection::close_after(Task<> event) {
   (void)co_await attempt(std::move(event));
   close();
+}
+
+Task<> Connection::cut_off_once_revoked() {
+  (void)co_await attempt(export_->revoked());
+  cut_off();
 }
 
 // Runs for as long as the client keeps the server waiting with borrowed memory.

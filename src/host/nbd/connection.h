@@ -55,6 +55,7 @@ class Connection {
 
   Task<> answer_and_close();
   Task<> close_after(Task<> event);
+  Task<> cut_off_once_revoked();
   Task<> close_if_hoarding(const Allowance& allowance);
   void watch_for_hang_up();
 
@@ -65,7 +66,7 @@ class Connection {
   Terms terms_;
   Phase phase_ = Phase::kServing;
   Condition advanced_;
-  bool cut_off_ = false;  // the server has ended it
+  Parting parting_ = Parting::kHungUp;
   bool watching_hang_up_ = false;
   Allowance read_allowance_;
   Allowance write_allowance_;

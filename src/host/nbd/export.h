@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
+#include "runtime/io/peer.h"
 #include "runtime/io/task.h"
 
 namespace millpond::nbd {
@@ -23,8 +24,16 @@ struct Run {
   bool hole = false;
 };
 
-// One client's hold on a disk or snapshot. The server never cancels a write or a zeroing, short of
-// its own destruction, and destroys the Export only when all its requests have returned.
+// How a connection ended.
+enum class Parting : uint8_t {
+  kGoodbye,
+  kHungUp,
+  kLost,    // the client is out of reach, and may be alive
+  kCutOff,  // by the server, so the client may come back to send its requests again
+};
+
+// One connection's disk or snapshot. The server cancels the requests that are still running when
+// the connection closes, since nobody can be told of them, and then destroys the Export.
 //
 // kNoSpace, kDamaged, kDenied and kInvalid become error replies. Any other Error is a passing fault
 // or a lost disk: it closes the connection with no reply, so that the client reconnects.
@@ -43,9 +52,8 @@ class Export {
 
   // Returns when the export can serve no more. The server then closes the connection.
   virtual Task<> revoked() = 0;
-  // The client has gone. Requests that were already passed on may still be running. If it was
-  // `cut_off`, it did not choose to go, and may come back to send its requests again.
-  virtual void disconnected(bool cut_off) = 0;
+  // The connection has closed, and no request is running.
+  virtual void disconnected(Parting parting) = 0;
 };
 
 // Where an export may differ from some base. Its errors are treated as an Export's.
@@ -63,7 +71,7 @@ class Exports {
   virtual Task<std::vector<std::string>> list() = 0;
   // Attaches nothing.
   virtual Task<ExportInfo> describe(std::string name) = 0;
-  virtual Task<std::unique_ptr<Export>> open(std::string name) = 0;
+  virtual Task<std::unique_ptr<Export>> open(std::string name, Peer peer) = 0;
 
   // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
   virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/) { co_return {}; }

@@ -219,7 +219,7 @@ class Handshake {
     if (seats_ != nullptr && !seated.read_only) {
       seat = co_await or_reject(seats_->take(seated.id, name, scheduler_.now() + kSeatGrace));
     }
-    std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name));
+    std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name, stream_.peer()));
     if (seat && opened->info().id != seated.id) {
       throw Rejection{kRepErrUnknown, "the name has just passed to another disk: try again"};
     }

@@ -1,35 +1,40 @@
-// A disk on this host, from the first attempt to get it until it has gone, and its clients.
+// A disk on this host, from the first attempt to get it until it has gone.
+//
+//   opening ──► serving ◄──► leaving ──► gone        any state can end in `gone`, if the tenure
+//   does
+//                  └───────► yielding ──► yielded
 #pragma once
 
 #include <map>
 #include <memory>
 
 #include "host/disk/disk.h"
-#include "host/role/migration.h"
 
 namespace millpond::host {
 
-struct Attachment {
-  std::unique_ptr<disk::Disk> disk;  // set before `opened`
-  Promise<> opened;
-  Promise<> revoked;  // its clients must go, and it takes no new ones
-  Promise<> removed;  // the host may attach the disk anew, or it stays after all
-  // It has given way to a migration. Its clients stay connected, and get nothing but flushes.
-  bool yielded = false;
-  uint64_t arrived_by = 0;  // the migration that a client here has used up
-  Semaphore joining;        // keeps `arrived_by` in step with the record for the next new client
-  // The last revision of its record from which a rename may take each of these names.
-  std::map<std::string, Revision> doubtful_names;
+class Attachment {
+ public:
+  enum class State : uint8_t {
+    kOpening,
+    kServing,
+    kLeaving,   // its connections are closed, and a detach that is called off serves again
+    kYielding,  // to a migration: its connections stay open, and get nothing but flushes
+    kYielded,
+    kGone,
+  };
 
-  bool awaits_client = false;  // one was cut off, and none has come since
-  int clients = 0;
-  int broken_clients = 0;     // of those, the ones that have gone and left requests running
-  int giving_way = 0;         // commits under way that would bar this host
-  Condition clients_changed;  // any of the three
+  void enter(State state) {
+    state_ = state;
+    changed.notify_all();
+  }
+  bool is_opening() const { return state_ == State::kOpening; }
+  bool serving() const { return state_ == State::kServing && !disk->has_ended(); }
+  bool yielded() const { return state_ == State::kYielding || state_ == State::kYielded; }
+  // The host may attach the disk anew.
+  bool is_over() const { return state_ == State::kYielded || state_ == State::kGone; }
 
-  // Whether the clients that came under `migration` may use the disk.
-  bool admits(uint64_t migration) const {
-    return arrived_by == migration || is_pending(disk->record(), migration);
+  Task<> until_serving_or_over() {
+    while (!serving() && !is_over()) co_await changed.wait();
   }
 
   bool surely_has_name(const std::string& name) const {
@@ -38,15 +43,16 @@ struct Attachment {
     return doubt == doubtful_names.end() || disk->revision() > doubt->second;
   }
 
-  // After a detach that was called off. It must have no client.
-  void serve_again() {
-    revoked = {};
-    std::exchange(removed, {}).set();
-  }
+  std::unique_ptr<disk::Disk> disk;  // set before `opened`
+  Promise<> opened;
+  int connections = 0;
+  Seq orphaned_through = 0;  // the records of connections that have closed end here
+  Condition changed;         // the state, or `connections`
+  // The last revision of its record from which a rename may take each of these names.
+  std::map<std::string, Revision> doubtful_names;
 
-  bool serving() const {
-    return disk && opened.settled() && !revoked.settled() && !disk->has_ended();
-  }
+ private:
+  State state_ = State::kOpening;
 };
 
 }  // namespace millpond::host

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/role/client.h"
 #include "protocol/meta/barring.h"
+#include "protocol/meta/migration.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 
@@ -11,8 +13,6 @@ namespace {
 
 constexpr size_t kReclaimsAtOnce = 64;
 constexpr Duration kReclaimEvery = 30s;
-// A client that has just hung up may not have been noticed yet.
-constexpr Duration kClientGrace = 500ms;
 constexpr Duration kRetryPause = 10ms;
 
 Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
@@ -25,15 +25,21 @@ meta::Withdrawals withdrawals_of(const pb::DetachOrder& order) {
   return order.has_withdrawals() ? meta::Withdrawals(order.withdrawals()) : std::nullopt;
 }
 
-Error in_use(const pb::Disk& disk, const pb::DetachOrder& order) {
-  if (order.overtaken()) {
-    return {Code::kBusy,
-            "disk {} changed hands during the command, and is in use on {}. To cut that client "
-            "off, run it again",
-            disk.name(), disk.owner()};
-  }
-  return {Code::kBusy, "disk {} is in use on {}. Stop its client there first", disk.name(),
-          disk.owner()};
+Attachments::Edit unless_it_throws(Attachments::Edit edit) {
+  return [edit = std::move(edit)](pb::Disk& disk) {
+    if (!edit) return;
+    try {
+      pb::Disk edited = disk;
+      edit(edited);
+      disk = std::move(edited);
+    } catch (const Error&) {
+      probe("host.claimed_without_hold");
+    }
+  };
+}
+
+void evict(pb::Disk& disk, bool for_good) {
+  for (pb::Hold& hold : *disk.mutable_holds()) (for_good ? meta::take : meta::suspend)(disk, hold);
 }
 
 }  // namespace
@@ -56,12 +62,12 @@ std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
   return nullptr;
 }
 
-Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Promise<> unwanted) {
+Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wish wish) {
   for (;;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<Attachment>();
-      tasks_.spawn(hold(entry->second, order, unwanted));
+      tasks_.spawn(keep(entry->second, order, wish));
     }
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
@@ -73,7 +79,7 @@ Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Pro
       const bool claimed = obeyed && attachment->disk;
       throw claimed ? left_open(opened.error()) : opened.error();
     }
-    co_await attachment->removed.get();
+    co_await attachment->until_serving_or_over();
   }
 }
 
@@ -92,35 +98,31 @@ Task<std::shared_ptr<Attachment>> Attachments::owned(DiskId disk) {
 
 Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t migration) {
   const std::shared_ptr<Attachment> attachment = co_await owned(disk);
-  if (!attachment->admits(migration)) {
+  const pb::Disk& record = attachment->disk->record();
+  if (!meta::admits(record, migration)) {
     co_await see_through(attachment, attachment->disk->refresh());
-    if (!attachment->admits(migration)) throw migration_over(attachment->disk->record());
+    if (!meta::admits(record, migration)) throw meta::migration_over(record);
   }
   if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving {}", context_.host);
   co_return attachment;
 }
 
-// The commit decides between this and a cancellation. It also bars this host, so that the source
-// cannot reconnect and take the disk back before the destination has claimed it.
+// The commit decides between this and a cancellation. It takes the source's hold, so that the
+// source cannot reconnect and take the disk back before the destination has claimed it.
 Task<> Attachments::give_way(pb::DetachOrder order) {
   const uint64_t migration = order.migration();
   const std::shared_ptr<Attachment> attachment = co_await visited(order.disk(), migration);
-  ++attachment->giving_way;
-  const Result<> barred = co_await attempt(attachment->disk->amend([&](pb::Disk& record) {
-    if (!is_pending(record, migration)) throw migration_over(record);
+  co_await attachment->disk->amend([&](pb::Disk& record) {
+    if (!meta::is_pending(record, migration)) throw meta::migration_over(record);
     meta::check_not_withdrawn(record, withdrawals_of(order));
-    meta::bar(record, context_.host);
-  }));
-  --attachment->giving_way;
-  attachment->clients_changed.notify_all();
-  unwrap(barred);
+    meta::take_holds(record, record.migration().to());
+  });
   if (!attachment->serving()) {
-    co_await attachment->removed.get();
-    co_return attachment->disk->end_term();
+    co_await attachment->until_serving_or_over();
+    throw Error(Code::kStale, "the disk was leaving {}", context_.host);
   }
   probe("host.gave_way");
-  attachment->yielded = true;
-  attachment->revoked.set();
+  attachment->enter(Attachment::State::kYielding);
   co_await attachment->disk->detach();
 }
 
@@ -131,45 +133,94 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   if ((order.force() || order.has_withdrawals()) && order.term() != disk.record().term()) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
   }
-  const auto connected = [&] { return attachment->clients > attachment->broken_clients; };
-  const auto refused = [&] { return connected() && !order.force(); };
+  co_await close_connections(attachment, order);
+  const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  if (!disk.has_ended()) {
+    probe("host.detach_called_off");
+    attachment->enter(Attachment::State::kServing);
+  }
+  unwrap(done);
+}
+
+// Leaves the attachment leaving, with no connection.
+Task<> Attachments::close_connections(std::shared_ptr<Attachment> attachment,
+                                      const pb::DetachOrder& order) {
+  disk::Disk& disk = *attachment->disk;
+  const auto refused = [&] { return attachment->connections > 0 && !order.force(); };
   const Time deadline = context_.env.now() + kClientGrace;
-  while (refused() && co_await attachment->clients_changed.wait_until(deadline)) {
+  while (refused() && co_await attachment->changed.wait_until(deadline)) {
   }
   if (refused()) {
     // The refusal must not come from an owner that has been replaced without knowing it.
     co_await disk.refresh();
-    throw in_use(disk.record(), order);
+    throw in_use(disk.record(), context_.host, nullptr, true, order.overtaken());
   }
-  // Before the client is cut off: if this commit failed after that, the next try would see none.
-  const bool evicts = (connected() || attachment->awaits_client) && attachment->serving();
-  if (evicts) {
+  // Before a client is cut off, so that a command which fails here has disturbed nobody.
+  if (order.force() && attachment->serving()) {
     probe("host.evicting");
-    const auto evict = connected() && order.bar() ? meta::bar : meta::displace;
-    co_await disk.amend([&](pb::Disk& record) { evict(record, context_.host); },
-                        meta::era_of(order));
+    co_await disk.update([&](pb::Disk& record) { evict(record, order.bar()); },
+                         meta::era_of(order));
   }
   if (!attachment->serving()) {
-    co_await attachment->removed.get();
-    if (evicts) disk.end_term();
+    co_await attachment->until_serving_or_over();
     throw Error(Code::kStale, "the disk is no longer attached to {}", context_.host);
   }
-  attachment->revoked.set();
-  while (attachment->clients > 0) co_await attachment->clients_changed.wait();
-  const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
-  if (evicts) disk.end_term();
-  if (!disk.has_ended()) {
-    probe("host.detach_called_off");
-    attachment->serve_again();
+  attachment->enter(Attachment::State::kLeaving);
+  while (attachment->connections > 0) co_await attachment->changed.wait();
+}
+
+Task<std::optional<pb::Disk>> Attachments::edit(DiskId disk, Edit change, bool surely) {
+  for (;; co_await context_.env.sleep(kRetryPause)) {
+    const auto found = held_.find(disk);
+    const std::shared_ptr<Attachment> attachment = found == held_.end() ? nullptr : found->second;
+    // Its claim may be committing a hold.
+    while (attachment && attachment->is_opening()) co_await attachment->changed.wait();
+    if (attachment && !attachment->is_over() && !attachment->disk->has_ended()) {
+      Result<> done;
+      if (surely) done = co_await attempt(see_through(attachment, attachment->disk->refresh()));
+      if (done) done = co_await attempt(see_through(attachment, attachment->disk->update(change)));
+      if (done) co_return attachment->disk->record();
+      if (!attachment->disk->has_ended()) throw Error(done.error());
+      continue;
+    }
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    std::optional<meta::Versioned<pb::Disk>> seen = co_await reader.get(meta::disks() / disk);
+    if (!seen) co_return std::nullopt;
+    const std::string before = seen->record.SerializeAsString();
+    change(seen->record);
+    if (!surely && seen->record.SerializeAsString() == before) co_return seen->record;
+    meta::Transaction transaction(context_.meta, meta::Urgency::kUrgent);
+    transaction.expect(meta::disks() / disk, seen->revision);
+    transaction.put(meta::disks() / disk, seen->record);
+    const auto done = co_await attempt(transaction.commit());
+    if (done && *done) co_return seen->record;
+    if (!done && done.error().code() != Code::kUndecided) throw Error(done.error());
   }
-  unwrap(done);
 }
 
 Task<> Attachments::keep_reclaiming() {
   for (;;) {
     co_await reclaim();
+    co_await end_lapsed_migrations();
     co_await context_.env.sleep(kReclaimEvery);
   }
+}
+
+// A pending migration has its disk destaged eagerly. A leave with no time limit is given one.
+Task<> Attachments::end_lapsed_migrations() {
+  const auto lapse = [&env = context_.env](pb::Disk& record) {
+    if (record.migration().to().empty()) return;
+    pb::Migration& leave = *record.mutable_migration();
+    if (leave.lapses() == 0) leave.set_lapses(env.unix_seconds() + meta::kLeaveSeconds);
+    if (!meta::has_leave(record, env.unix_seconds())) leave.clear_to();
+  };
+  std::vector<Task<std::optional<pb::Disk>>> edits;
+  for (const auto& [id, attachment] : held_) {
+    if (attachment->serving() && !attachment->disk->record().migration().to().empty()) {
+      edits.push_back(edit(id, lapse));
+    }
+  }
+  co_await attempt(gather(context_.env, std::move(edits), kReclaimsAtOnce));
 }
 
 Task<> Attachments::reclaim() {
@@ -204,12 +255,12 @@ Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> c
 }
 
 // The whole life of an attachment.
-Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order,
-                         Promise<> unwanted) {
+Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish) {
   std::optional<Error> why;
   try {
-    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, unwanted));
+    attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
     co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
+    attachment->enter(Attachment::State::kServing);
     attachment->opened.set();
     why = co_await attachment->disk->ended();
     if (why->code() != Code::kStale) spdlog::warn("{}", why->what());
@@ -218,15 +269,15 @@ Task<> Attachments::hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder
     attachment->opened.fail(error);
   }
   held_.erase(order.disk());
-  attachment->revoked.set();
-  attachment->removed.set();
+  attachment->enter(attachment->yielded() ? Attachment::State::kYielded : Attachment::State::kGone);
   if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
 }
 
-Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted) {
-  Asking asking{.unwanted = std::move(unwanted)};
+Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Wish wish) {
+  Asking asking{.unwanted = wish.unwanted};
   for (bool may_have_claimed = false;;) {
-    Result<std::optional<disk::Claim>> claim = co_await attempt(try_to_acquire(order, asking));
+    Result<std::optional<disk::Claim>> claim =
+        co_await attempt(try_to_acquire(order, asking, wish.edit));
     if (claim && *claim) co_return std::move(**claim);
     if (!claim && claim.error().code() != Code::kUndecided) {
       if (std::exchange(asking.unanswered, 0) > 0) {
@@ -241,7 +292,7 @@ Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Promise<> unwanted
 
 // Gives nothing if the disk's record must be read again.
 Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrder& order,
-                                                             Asking& asking) {
+                                                             Asking& asking, const Edit& edit) {
   co_await context_.links.wait_for_log_set();
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto seen = co_await reader.get(meta::disks() / order.disk());
@@ -266,7 +317,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
       co_return std::nullopt;
   }
   co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before(),
-                                 meta::era_of(order));
+                                 meta::era_of(order), unless_it_throws(edit));
 }
 
 }  // namespace millpond::host

@@ -10,8 +10,22 @@
 
 namespace millpond::host {
 
+// A client that has just hung up may not have been noticed yet.
+inline constexpr Duration kClientGrace = 500ms;
+
 class Attachments {
  public:
+  using Edit = std::function<void(pb::Disk&)>;
+
+  // What a client adds to the order that fetches its disk.
+  struct Wish {
+    // Once it is set, no owner is asked to give way to the order's migration, which would cut its
+    // VM off for nobody.
+    Promise<> unwanted;
+    // Joins the commit that claims the disk, if there is one and it does not throw.
+    Edit edit;
+  };
+
   Attachments(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
       : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
 
@@ -21,9 +35,8 @@ class Attachments {
   std::shared_ptr<Attachment> find(DiskId disk) const;
   std::shared_ptr<Attachment> find(const std::string& name) const;
 
-  // Gives the disk, serving. The work goes on if the caller is cancelled. Once `unwanted` is set,
-  // no owner is asked to give way to this order's migration, which would cut its VM off for nobody.
-  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Promise<> unwanted = {});
+  // Gives the disk, serving. The work goes on if the caller is cancelled.
+  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Wish wish = {});
   // As attach, but throws kStale unless the metadata names this host as the owner.
   Task<std::shared_ptr<Attachment>> owned(DiskId disk);
   Task<> detach(pb::DetachOrder order);
@@ -34,14 +47,21 @@ class Attachments {
   // them sent may be applied at any later time.
   Task<> keep_reclaiming();
 
+  // Commits a change to any disk's holds or migration, and gives the record if there is one. If
+  // there is nothing to change, only `surely` makes sure that no earlier commit is still to come.
+  Task<std::optional<pb::Disk>> edit(DiskId disk, Edit change, bool surely = false);
+
   // Runs a call on an attachment's disk to its end, even if the caller is cancelled.
   Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
 
  private:
   Task<> give_way(pb::DetachOrder order);
-  Task<> hold(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Promise<> unwanted);
-  Task<disk::Claim> acquire(pb::AttachOrder order, Promise<> unwanted);
-  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking);
+  Task<> close_connections(std::shared_ptr<Attachment> attachment, const pb::DetachOrder& order);
+  Task<> keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish);
+  Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
+  Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,
+                                                  const Edit& edit);
+  Task<> end_lapsed_migrations();
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 

@@ -1,23 +1,24 @@
-// One NBD client's hold on an attached disk.
+// One NBD connection to an attached disk.
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/role/attachment.h"
+#include "host/role/holds.h"
 
 namespace millpond::host {
 
-// Counts as a client for as long as it exists, so the disk is not handed to another host.
+// While it exists, the disk is not handed to another host.
 class DiskExport : public nbd::Export {
  public:
-  explicit DiskExport(std::shared_ptr<Attachment> attachment)
-      : attachment_(std::move(attachment)), size_(attachment_->disk->record().size()) {
-    ++attachment_->clients;
-    attachment_->awaits_client = false;
+  DiskExport(std::shared_ptr<Attachment> attachment, Holds& holds, std::shared_ptr<Holds::Use> use)
+      : attachment_(std::move(attachment)),
+        holds_(holds),
+        use_(std::move(use)),
+        size_(attachment_->disk->record().size()) {
+    ++attachment_->connections;
   }
   ~DiskExport() override {
-    --attachment_->clients;
-    if (broken_) --attachment_->broken_clients;
-    attachment_->clients_changed.notify_all();
+    --attachment_->connections;
+    attachment_->changed.notify_all();
   }
 
   nbd::ExportInfo info() const override {
@@ -25,33 +26,46 @@ class DiskExport : public nbd::Export {
   }
   Task<Rope> read(uint64_t offset, uint32_t length) override { return disk().read(offset, length); }
   Task<> write(uint64_t offset, Bytes data) override {
-    return disk().write(offset, std::move(data));
+    return as_writer(disk().write(offset, std::move(data)));
   }
-  Task<> zero(uint64_t offset, uint64_t length) override { return disk().zero(offset, length); }
+  Task<> zero(uint64_t offset, uint64_t length) override {
+    return as_writer(disk().zero(offset, length));
+  }
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
     return disk().allocation(offset, length);
   }
 
+  // The source of a migration flushes once more as it quits, and would wait to reconnect.
   Task<> revoked() override {
-    co_await attachment_->revoked.get();
-    // The source of a migration flushes once more as it quits, and would wait to reconnect.
-    if (attachment_->yielded) co_await Promise<>().get();
+    while (attachment_->serving() || attachment_->yielded()) co_await attachment_->changed.wait();
   }
-  void disconnected(bool cut_off) override {
-    attachment_->awaits_client |= cut_off;
-    if (!std::exchange(broken_, true)) ++attachment_->broken_clients;
-    attachment_->clients_changed.notify_all();
+  void disconnected(nbd::Parting parting) override {
+    if (writes_) attachment_->orphaned_through = attachment_->disk->numbered();
+    use_->note_parting(parting, attachment_->yielded());
   }
 
  private:
   disk::Disk& disk() const {
-    if (attachment_->yielded) throw Error(Code::kDenied, "the disk has migrated to another host");
+    if (attachment_->yielded()) throw Error(Code::kDenied, "the disk has migrated to another host");
     return *attachment_->disk;
   }
 
+  // `change` has not begun.
+  Task<> as_writer(Task<> change) {
+    writes_ = writes_ || holds_.try_begin_writing(*use_, attachment_->disk->record());
+    return writes_ ? std::move(change) : once_writer(std::move(change));
+  }
+  Task<> once_writer(Task<> change) {
+    co_await holds_.begin_writing(*use_, attachment_);
+    writes_ = true;
+    co_await change;
+  }
+
   const std::shared_ptr<Attachment> attachment_;
+  Holds& holds_;
+  const std::shared_ptr<Holds::Use> use_;
   const uint64_t size_;
-  bool broken_ = false;
+  bool writes_ = false;
 };
 
 }  // namespace millpond::host

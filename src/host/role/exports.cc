@@ -1,10 +1,11 @@
 #include "host/role/exports.h"
 
 #include "host/disk/snapshot_diff.h"
+#include "host/role/client.h"
 #include "host/role/disk_export.h"
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
-#include "protocol/meta/barring.h"
+#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -14,12 +15,14 @@ namespace {
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
 
+Error no_metadata() {
+  return {Code::kUnavailable, "no manager or etcd answers: see `millpond status`"};
+}
+
 template <class T>
 Task<T> from_metadata(Env& env, Duration patience, Task<T> lookup) {
   Result<T> found = co_await attempt(with_timeout(env, patience, std::move(lookup)));
-  if (!found && found.error().code() == Code::kUnavailable) {
-    throw Error(Code::kUnavailable, "no manager or etcd answers: see `millpond status`");
-  }
+  if (!found && found.error().code() == Code::kUnavailable) throw no_metadata();
   co_return unwrap(std::move(found));
 }
 
@@ -42,7 +45,7 @@ Task<std::vector<std::string>> Exports::list() {
 }
 
 Task<nbd::ExportInfo> Exports::describe(std::string name) {
-  const meta::Path path = meta::parse_path(name);
+  const meta::Path path = meta::parse_export_name(name).path;
   if (path.snapshot.empty()) {
     const pb::Disk disk = (co_await find_disk(path.disk)).record;
     co_return {.size = disk.size(), .id = disk.id()};
@@ -50,10 +53,11 @@ Task<nbd::ExportInfo> Exports::describe(std::string name) {
   co_return {.size = (co_await find_snapshot(path)).size(), .read_only = true};
 }
 
-Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name) {
-  const meta::Path path = meta::parse_path(name);
+Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
+  const auto [path, token] = meta::parse_export_name(name);
+  const pb::Hold who = identify(context_.host, peer, token);
   while (path.snapshot.empty()) {
-    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(path.disk));
+    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(path.disk, who));
     const Code code = opened ? Code{} : opened.error().code();
     const bool lost_meanwhile =
         code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
@@ -87,7 +91,7 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
   co_return diff;
 }
 
-Task<meta::Versioned<pb::Disk>> Exports::find_disk(std::string name) {
+Task<Exports::Found> Exports::find_disk(std::string name) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const Duration patience = attachments_.find(name) ? kShortPatience : kLongPatience;
   auto found =
@@ -97,74 +101,110 @@ Task<meta::Versioned<pb::Disk>> Exports::find_disk(std::string name) {
     const std::shared_ptr<Attachment> here = attachments_.find(name);
     if (here && here->disk->has_lease()) {
       probe("host.opened_without_metadata");
-      co_return {here->disk->record(), here->disk->revision()};
+      co_return {here->disk->record(), here->disk->revision(), true};
     }
   }
-  co_return unwrap(std::move(found));
+  auto [record, revision] = unwrap(std::move(found));
+  co_return {std::move(record), revision};
 }
 
 Task<pb::Snapshot> Exports::find_snapshot(meta::Path path) {
-  const meta::Versioned<pb::Disk> disk = co_await find_disk(path.disk);
+  const Found disk = co_await find_disk(path.disk);
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   co_return (co_await from_metadata(context_.env, kLongPatience,
                                     meta::find_snapshot(reader, disk.record, path.snapshot)))
       .record;
 }
 
-Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name) {
-  const meta::Versioned<pb::Disk> seen = co_await find_disk(std::move(name));
-  check_not_barred(seen.record);
-  const auto join_under = [&](uint64_t migration) {
-    return std::bind_front(&Exports::join, this, seen.record.id(), seen.revision, migration);
+// Throws kStale if it is to be tried again.
+Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, pb::Hold who) {
+  const Found seen = co_await find_disk(std::move(name));
+  const pb::Disk& disk = seen.record;
+  Arrival arrival = co_await holds_.greet(disk, who, seen.from_memory);
+  if (seen.from_memory) co_return co_await open_from_memory(disk, std::move(arrival));
+  if (would_visit(disk, who.client(), context_.env.unix_seconds())) {
+    co_return co_await visit(seen, std::move(arrival));
+  }
+  pb::HoldsOrder order;
+  order.set_disk(disk.id());
+  if (who.client().has_process()) *order.add_askers() = who.client().process();
+  for (const std::string& host : hosts_in_the_way(disk, who.client())) {
+    if (co_await ask_about_holds(network_, uplink_, disk, host, order) == Handover::kReleased) {
+      throw Error(Code::kStale, "the holds on {} have changed", host);
+    }
+    arrival.silent.insert(host);
+  }
+  auto use = std::make_shared<Holds::Use>(holds_, disk, who);
+  co_return co_await join(seen, std::move(arrival), std::move(use), {});
+}
+
+// Only if nothing but the client's own hold needs committing.
+Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arrival arrival) {
+  const pb::Client& client = arrival.who.client();
+  const std::shared_ptr<Attachment> attachment = attachments_.find(disk.id());
+  const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+    return hold.client().host() != client.host() && meta::is_live(disk, hold) &&
+           hold.state() != pb::Hold::VISITING;
+  });
+  const bool displaces = std::ranges::any_of(
+      disk.displaced(), [&](const std::string& host) { return host != client.host(); });
+  if (!attachment || held_elsewhere || displaces || !hosts_in_the_way(disk, client).empty()) {
+    throw no_metadata();
+  }
+  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  holds_.record_later(*use);
+  co_return co_await serve(attachment, std::move(use));
+}
+
+Task<std::unique_ptr<nbd::Export>> Exports::visit(Found seen, Arrival arrival) {
+  const pb::Disk& disk = seen.record;
+  arrival.migration = disk.migration().id();
+  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  const auto grant = [&env = context_.env, arrival](pb::Disk& record) {
+    grant_visit(record, arrival, env.unix_seconds());
   };
-  const pb::Migration& migration = seen.record.migration();
-  if (migration.to() != context_.host) co_return co_await join_under(0)(Promise<>());
-  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, seen.record,
-                                    join_under(migration.id()));
+  if (!co_await attachments_.edit(disk.id(), holds_.tidying(grant), true)) {
+    throw meta::no_such_disk(disk.name());
+  }
+  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, disk, use,
+                                    std::bind_front(&Exports::join, this, seen, arrival, use));
 }
 
-// Makes a client of the disk, as it is at the revision `seen` or later. Uses up `migration`, if
-// any.
-Task<std::unique_ptr<nbd::Export>> Exports::join(DiskId id, Revision seen, uint64_t migration,
+// Brings the disk here and grants the hold: in one commit, if the disk was not here yet.
+Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
+                                                 std::shared_ptr<Holds::Use> use,
                                                  Promise<> unwanted) {
+  const Attachments::Edit grant =
+      holds_.tidying([arrival, name = seen.record.name()](pb::Disk& record) {
+        if (arrival.migration != 0) return end_visit(record, arrival);
+        // A rename passes on to the name's next disk only the holds that it finds.
+        if (record.name() != name) throw Error(Code::kStale, "the disk has been renamed");
+        grant_hold(record, arrival);
+      });
   pb::AttachOrder order;
-  order.set_disk(id);
-  order.set_migration(migration);
-  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order, unwanted);
+  order.set_disk(seen.record.id());
+  order.set_migration(arrival.migration);
+  const std::shared_ptr<Attachment> attachment =
+      co_await attachments_.attach(order, {std::move(unwanted), grant});
   disk::Disk& disk = *attachment->disk;
-  if (seen > disk.revision()) co_await attachments_.see_through(attachment, disk.refresh());
-  check_not_barred(disk.record());
-  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
-
-  auto client = std::make_unique<DiskExport>(attachment);
-  const Semaphore::Permit turn = co_await attachment->joining.acquire();
-  if (!disk.record().displaced().empty() || migration != 0) {
-    const auto settle = [host = context_.host, migration, &here = *attachment](pb::Disk& record) {
-      if (migration != 0 && !here.admits(migration)) throw migration_over(record);
-      if (is_pending(record, migration)) record.mutable_migration()->clear_to();
-      meta::bar_displaced(record, host);
-    };
-    co_await attachments_.see_through(attachment, disk.amend(settle));
-    if (migration != 0) attachment->arrived_by = migration;
+  if (seen.revision > disk.revision())
+    co_await attachments_.see_through(attachment, disk.refresh());
+  co_await attachments_.see_through(attachment, disk.update(grant));
+  const pb::Hold* hold = meta::find_hold(disk.record(), arrival.who.client());
+  if (hold == nullptr || !meta::stands(disk.record(), *hold)) {
+    throw Error(Code::kStale, "the hold has been taken");
   }
-  // A write of a broken connection must not land after its replacement's. And a client that comes
-  // while the disk is giving way is no source of that migration, which alone may get EPERM.
-  while (attachment->broken_clients > 0 || attachment->giving_way > 0) {
-    probe(attachment->giving_way > 0 ? "host.waited_for_migration"
-                                     : "host.waited_for_broken_client");
-    co_await attachment->clients_changed.wait();
-  }
-  if (attachment->yielded) throw Error(Code::kStale, "the disk has migrated");
-  co_return client;
+  co_return co_await serve(attachment, std::move(use));
 }
 
-void Exports::check_not_barred(const pb::Disk& disk) const {
-  if (!meta::is_barred(disk, context_.host)) return;
-  probe("host.barred");
-  throw Error(Code::kDenied,
-              "disk {0} was taken from {1} and has been used elsewhere since. If no VM from before "
-              "is still running here, use `millpond disk attach {0} --host {1}`",
-              disk.name(), context_.host);
+Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Attachment> attachment,
+                                                  std::shared_ptr<Holds::Use> use) {
+  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
+  auto served = std::make_unique<DiskExport>(attachment, holds_, std::move(use));
+  // A write of a broken connection must not appear after its replacement has read.
+  co_await attachment->disk->wait_for(attachment->orphaned_through);
+  if (attachment->yielded()) throw Error(Code::kStale, "the disk has migrated");
+  co_return served;
 }
 
 }  // namespace millpond::host

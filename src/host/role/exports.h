@@ -2,19 +2,24 @@
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/role/attachments.h"
+#include "host/role/holds.h"
 #include "protocol/meta/catalog.h"
 
 namespace millpond::host {
 
 class Exports : public nbd::Exports {
  public:
-  Exports(rpc::Network& network, disk::Context& context, Attachments& attachments)
-      : network_(network), context_(context), attachments_(attachments) {}
+  Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context,
+          Attachments& attachments, Holds& holds)
+      : network_(network),
+        uplink_(uplink),
+        context_(context),
+        attachments_(attachments),
+        holds_(holds) {}
 
   Task<std::vector<std::string>> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
-  Task<std::unique_ptr<nbd::Export>> open(std::string name) override;
+  Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer peer) override;
   // A snapshot can be compared with any other: SNAPSHOT of the same disk, or DISK@SNAPSHOT.
   Task<std::vector<std::string>> list_bitmaps(std::string name) override;
   Task<std::unique_ptr<nbd::Bitmap>> open_bitmap(std::string name, std::string base) override;
@@ -23,16 +28,27 @@ class Exports : public nbd::Exports {
   void recheck_snapshots() { snapshots_changed_.notify_all(); }
 
  private:
-  Task<meta::Versioned<pb::Disk>> find_disk(std::string name);
+  struct Found {
+    pb::Disk record;
+    Revision revision = 0;
+    bool from_memory = false;  // the metadata is out of reach
+  };
+
+  Task<Found> find_disk(std::string name);
   Task<pb::Snapshot> find_snapshot(meta::Path path);
-  Task<std::unique_ptr<nbd::Export>> open_disk(std::string name);
-  Task<std::unique_ptr<nbd::Export>> join(DiskId id, Revision seen, uint64_t migration,
-                                          Promise<> unwanted);
-  void check_not_barred(const pb::Disk& disk) const;
+  Task<std::unique_ptr<nbd::Export>> open_disk(std::string name, pb::Hold who);
+  Task<std::unique_ptr<nbd::Export>> open_from_memory(pb::Disk disk, Arrival arrival);
+  Task<std::unique_ptr<nbd::Export>> visit(Found seen, Arrival arrival);
+  Task<std::unique_ptr<nbd::Export>> join(Found seen, Arrival arrival,
+                                          std::shared_ptr<Holds::Use> use, Promise<> unwanted);
+  Task<std::unique_ptr<nbd::Export>> serve(std::shared_ptr<Attachment> attachment,
+                                           std::shared_ptr<Holds::Use> use);
 
   rpc::Network& network_;
+  cluster::Uplink& uplink_;
   disk::Context& context_;
   Attachments& attachments_;
+  Holds& holds_;
   Condition snapshots_changed_;
 };
 

@@ -13,11 +13,22 @@ constexpr Duration kDetachTimeout = 30s;
 constexpr Duration kUnreachableFor = 7s;
 constexpr Duration kPoll = 100ms;
 
+Task<std::string> address_of(meta::Client meta, std::string host) {
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto found = co_await reader.get(meta::hosts() / host);
+  if (!found) throw Error(Code::kUnavailable, "it is not registered");
+  co_return found->record.address();
+}
+
+Task<> order_holds(rpc::Network& network, meta::Client meta, std::string host,
+                   pb::HoldsOrder order) {
+  const std::string address = co_await address_of(meta, std::move(host));
+  co_await network.peer(address).call(control::kRequireNoHolds, std::move(order), kDetachTimeout);
+}
+
 Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
                     const pb::AttachOrder& wanted, Asking& asking) {
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const auto owner = co_await reader.get(meta::hosts() / disk.owner());
-  if (!owner) throw Error(Code::kUnavailable, "it is not registered");
+  const std::string address = co_await address_of(meta, disk.owner());
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_migration(wanted.migration());
@@ -26,30 +37,30 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   order.set_term(disk.term());
   order.set_withdrawals(disk.withdrawals());
   ++asking.unanswered;
-  const Result<pb::Done> answer = co_await attempt(
-      network.peer(owner->record.address()).call(control::kDetach, order, kDetachTimeout));
+  const Result<pb::Done> answer =
+      co_await attempt(network.peer(address).call(control::kDetach, order, kDetachTimeout));
   if (answer || answer.error().code() != Code::kUnavailable) --asking.unanswered;
   unwrap(answer);
 }
 
-Task<> keep_asking(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
-                   const pb::AttachOrder& wanted, Asking& asking, Promise<Handover> outcome) {
-  const Time deadline = network.env().now() + kUnreachableFor;
+Task<> keep_asking(Env& env, std::string disk, std::string host, std::function<Task<>()> ask,
+                   Promise<Handover> outcome) {
+  const Time deadline = env.now() + kUnreachableFor;
   for (;;) {
-    const Result<> detached = co_await attempt(order_detach(network, meta, disk, wanted, asking));
+    const Result<> detached = co_await attempt(ask());
     const Code code = detached ? Code::kStale : detached.error().code();
     if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
       co_return outcome.set(Handover::kReleased);
     }
     if (code != Code::kUnavailable) co_return outcome.fail(detached.error());
-    if (network.env().now() > deadline) {
+    if (env.now() > deadline) {
       co_return outcome.fail(
           Error(Code::kBusy,
                 "disk {0} is attached to {1}, which does not answer ({2}). To take it "
                 "anyway, use `millpond disk attach {0} --force`",
-                disk.name(), disk.owner(), detached.error().what()));
+                disk, host, detached.error().what()));
     }
-    co_await network.env().sleep(kPoll);
+    co_await env.sleep(kPoll);
   }
 }
 
@@ -73,8 +84,27 @@ Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk 
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
   if (wanted.migration() != 0) askers.spawn(give_up_when(asking.unwanted, outcome));
-  askers.spawn(keep_asking(network, uplink.meta(), disk, wanted, asking, outcome));
+  const auto ask = [&] { return order_detach(network, uplink.meta(), disk, wanted, asking); };
+  askers.spawn(keep_asking(network.env(), disk.name(), disk.owner(), ask, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
+  co_return co_await outcome.get();
+}
+
+Task<Handover> ask_about_holds(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
+                               std::string host, pb::HoldsOrder order) {
+  meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
+  const auto registered = co_await reader.get(meta::hosts() / host);
+  if (!registered) co_return Handover::kSilent;
+  const SessionId session = registered->record.session();
+  // After a failover it has been silent for a while, and a VM is waiting.
+  if (host != disk.owner() && (co_await attempt(uplink.is_silent(session))).value_or(false)) {
+    co_return Handover::kSilent;
+  }
+  const Promise<Handover> outcome;
+  TaskGroup askers(network.env());
+  const auto ask = [&] { return order_holds(network, uplink.meta(), host, order); };
+  askers.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
+  askers.spawn(watch_for_silence(network.env(), uplink, session, outcome));
   co_return co_await outcome.get();
 }
 

@@ -1,4 +1,4 @@
-// Asking another host for a disk that it owns.
+// Asking another host for a disk that it owns, or that its clients hold.
 #pragma once
 
 #include "protocol/cluster/uplink.h"
@@ -9,7 +9,7 @@ namespace millpond::host {
 
 enum class Handover : uint8_t {
   kReleased,  // or moved: read the disk's record again
-  kSilent,    // the owner may be taken over
+  kSilent,    // it may be taken from that host
 };
 
 // Lasts through all the attempts at getting one disk.
@@ -23,5 +23,10 @@ struct Asking {
 // `unwanted` is set first.
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
                        pb::AttachOrder wanted, Asking& asking);
+
+// Asks `host` whether its clients hold the disk. Throws kBusy if one does, or the host lives on out
+// of reach. Once it is kReleased, their holds are out of the disk's record.
+Task<Handover> ask_about_holds(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
+                               std::string host, pb::HoldsOrder order);
 
 }  // namespace millpond::host

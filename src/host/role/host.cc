@@ -24,8 +24,9 @@ class Host {
                  network.env().random() | 1, options_.memory_bytes),
         lookout_(network, uplink_.directory(), options_.name),
         attachments_(network, uplink_, context_),
-        exports_(network, context_, attachments_),
-        orders_(context_, attachments_, exports_),
+        holds_(context_, attachments_),
+        exports_(network, uplink_, context_, attachments_, holds_),
+        orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
     context_.pool.pace_writes(options_.destage_pace);
     orders_.router().on(control::kSlowRequests,
@@ -103,6 +104,7 @@ class Host {
   disk::Context context_;
   cluster::Lookout lookout_;
   Attachments attachments_;
+  Holds holds_;
   Exports exports_;
   Orders orders_;
   std::optional<rpc::Server> control_;

@@ -24,9 +24,10 @@ Task<Reply> as_owner(Task<Reply> work) {
 
 }  // namespace
 
-Orders::Orders(disk::Context& context, Attachments& attachments, Exports& exports)
+Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, Exports& exports)
     : context_(context),
       attachments_(attachments),
+      holds_(holds),
       exports_(exports),
       cuts_(context.env, attachments) {
   const auto handle = [this](auto method, auto handler) {
@@ -36,6 +37,8 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Exports& export
   };
   handle(control::kAttach, &Orders::attach);
   handle(control::kDetach, &Orders::detach);
+  handle(control::kRequireNoHolds, &Orders::require_no_holds);
+  handle(control::kFindClients, &Orders::find_clients);
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(cleaner::kLayersChanged, &Orders::catch_up);
@@ -73,6 +76,19 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
 Task<pb::Done> Orders::detach(pb::DetachOrder order) {
   co_await attachments_.detach(std::move(order));
   co_return {};
+}
+
+Task<pb::Done> Orders::require_no_holds(pb::HoldsOrder order) {
+  co_await holds_.require_none(std::move(order));
+  co_return {};
+}
+
+Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
+  pb::Whereabouts found;
+  for (const pb::ClientsQuery::Entry& entry : query.entries()) {
+    found.add_answers(holds_.whereabouts(entry.disk(), entry.client()));
+  }
+  co_return found;
 }
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {

@@ -8,13 +8,15 @@ namespace millpond::host {
 
 class Orders {
  public:
-  Orders(disk::Context& context, Attachments& attachments, Exports& exports);
+  Orders(disk::Context& context, Attachments& attachments, Holds& holds, Exports& exports);
 
   rpc::Router& router() { return router_; }
 
  private:
   Task<pb::Done> attach(pb::AttachOrder order);
   Task<pb::Done> detach(pb::DetachOrder order);
+  Task<pb::Done> require_no_holds(pb::HoldsOrder order);
+  Task<pb::Whereabouts> find_clients(pb::ClientsQuery query);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);
   Task<pb::LayersLoaded> catch_up(pb::LayersChanged news);
@@ -23,6 +25,7 @@ class Orders {
 
   disk::Context& context_;
   Attachments& attachments_;
+  Holds& holds_;
   Exports& exports_;
   SharedCuts cuts_;
   rpc::Router router_;

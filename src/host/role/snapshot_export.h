@@ -1,4 +1,4 @@
-// One NBD client's hold on a snapshot.
+// One NBD connection to a snapshot.
 #pragma once
 
 #include "host/disk/snapshot_reader.h"
@@ -30,7 +30,7 @@ class SnapshotExport : public nbd::Export {
       co_await changed_.wait_until(env_.now() + 2s);
     } while (co_await attempt(reader_.named()));
   }
-  void disconnected(bool /*cut_off*/) override {}
+  void disconnected(nbd::Parting /*parting*/) override {}
 
  private:
   [[noreturn]] static void refuse() { throw Error(Code::kDenied, "a snapshot is read-only"); }

@@ -1,5 +1,6 @@
 #include "host/role/visit.h"
 
+#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -14,13 +15,14 @@ constexpr Duration kMostPause = 200ms;
 }  // namespace
 
 Visit::Visit(rpc::Network& network, meta::Client meta, Attachments& attachments,
-             const pb::Disk& disk, Arrive arrive)
+             const pb::Disk& disk, std::shared_ptr<Holds::Use> use, Arrive arrive)
     : network_(network),
       meta_(meta),
       attachments_(attachments),
       disk_(disk.id()),
       migration_(disk.migration().id()),
       size_(disk.size()),
+      use_(std::move(use)),
       arrive_(std::move(arrive)) {}
 
 // Empty if there is none yet.
@@ -31,7 +33,7 @@ Task<std::string> Visit::find_owner() {
   if (const auto owner = co_await reader.get(meta::hosts() / disk->record.owner())) {
     co_return owner->record.address();
   }
-  if (!is_pending(disk->record, migration_)) throw migration_over(disk->record);
+  if (!meta::is_pending(disk->record, migration_)) throw meta::migration_over(disk->record);
   // With no client here, the source can still have it back by asking.
   probe("host.visited_unowned_disk");
   pb::AttachOrder order;
@@ -84,17 +86,12 @@ Task<std::vector<nbd::Run>> Visit::allocation(uint64_t offset, uint64_t length) 
 
 Task<> Visit::arrive() {
   const Semaphore::Permit turn = co_await arriving_.acquire();
-  if (!client_ && !gone_.settled()) {
-    Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_(gone_));
-    // Whatever the cause, it closes the connection, and the client is told when it reconnects.
-    if (!client) throw Error(Code::kBusy, "{}", client.error().what());
-    if (!gone_.settled()) {
-      client_ = std::move(*client);
-      arrived_.set();
-    }
-  }
-  // The next connection does not wait for a visitor, so this write could land after its successors.
-  if (!client_) throw Error(Code::kUnavailable, "the client left while its disk was on its way");
+  if (client_) co_return;
+  Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_(gone_));
+  // Whatever the cause, it closes the connection, and the client is told when it reconnects.
+  if (!client) throw Error(Code::kBusy, "{}", client.error().what());
+  client_ = std::move(*client);
+  arrived_.set();
 }
 
 Task<> Visit::write(uint64_t offset, Bytes data) {
@@ -112,9 +109,10 @@ Task<> Visit::revoked() {
   co_await client_->revoked();
 }
 
-void Visit::disconnected(bool cut_off) {
+void Visit::disconnected(nbd::Parting parting) {
   gone_.set();
-  if (client_) client_->disconnected(cut_off);
+  use_->note_parting(parting, false);
+  if (client_) client_->disconnected(parting);
 }
 
 Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {

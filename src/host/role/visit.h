@@ -1,23 +1,24 @@
-// One NBD client's hold on a disk that is migrating to this host.
+// One NBD connection to a disk that is migrating to this host.
 //
 // Nothing in NBD marks the moment at which a VM moves: the destination connects and reads while the
-// source still runs. So a visitor's reads go to the owner, whoever that is, and it is not counted
-// as a client. Its first write has the owner give way, and makes it an ordinary client here.
+// source still runs. So a visitor's reads go to the owner, whoever that is, and its hold is in
+// the source's way no more than the source's is in its. Its first write has the owner give way,
+// and makes it an ordinary client here.
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/role/attachments.h"
+#include "host/role/holds.h"
 #include "protocol/control/host_methods.h"
 
 namespace millpond::host {
 
 class Visit : public nbd::Export {
  public:
-  // Brings the disk to this host, and gives a client's hold on it.
+  // Brings the disk to this host, and gives an ordinary connection to it.
   using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>(Promise<> unwanted)>;
 
   Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
-        Arrive arrive);
+        std::shared_ptr<Holds::Use> use, Arrive arrive);
 
   nbd::ExportInfo info() const override { return {.size = size_, .id = disk_}; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
@@ -25,7 +26,7 @@ class Visit : public nbd::Export {
   Task<> zero(uint64_t offset, uint64_t length) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
   Task<> revoked() override;
-  void disconnected(bool cut_off) override;
+  void disconnected(nbd::Parting parting) override;
 
  private:
   template <class Reply>
@@ -40,6 +41,7 @@ class Visit : public nbd::Export {
   const DiskId disk_;
   const uint64_t migration_;
   const uint64_t size_;
+  const std::shared_ptr<Holds::Use> use_;
   const Arrive arrive_;
 
   std::string owner_;  // its address, or empty if it must be looked up

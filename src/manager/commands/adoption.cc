@@ -1,5 +1,6 @@
 // The last step of importing a backup, and the only one that touches the disk it is for.
 #include "manager/commands/commands.h"
+#include "manager/commands/holders.h"
 
 namespace millpond::manager {
 namespace {
@@ -33,6 +34,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   auto [disk, revision] = co_await reread(reader, seen);
   const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
   if (staged) require_made_by(source, request.staged(), request.made_by());
+  if (!co_await check_unheld(context, reader, disk)) co_return false;
   if (!disk.owner().empty() || !source.owner().empty()) {
     co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
     co_return false;
@@ -53,12 +55,12 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     transaction.erase(meta::disks() / source.id());
   } else {
     if (co_await reader.get(meta::disk_names() / path.disk)) throw meta::disk_exists(path.disk);
-    meta::take_name(transaction, path.disk, disk.id());
     disk.set_name(path.disk);
+    meta::take_name(transaction, disk, co_await reader.get(meta::former_clients() / path.disk));
   }
   meta::give_up_name(transaction, source);
   disk.set_size(source.size());
-  if (target) shut_out_former_clients(disk);
+  if (target) begin_incarnation(disk, intent);
   meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,
                      request.identity());
   finish_layer(transaction, contents);

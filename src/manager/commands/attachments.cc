@@ -1,9 +1,11 @@
 // Where disks are served.
 
 #include "manager/commands/commands.h"
+#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
 #include "protocol/admin/uri.h"
 #include "protocol/meta/barring.h"
+#include "protocol/meta/migration.h"
 
 namespace millpond::manager {
 namespace {
@@ -21,38 +23,122 @@ struct Attachment {
   std::string snapshot;
   Result<pb::Disk> seen;
   std::string planned;  // the host for it, if it needs one and the operator named none
+  std::string reached;  // the host that has obeyed
 };
+
+// The host of a client that holds the disk, if that is up. A failover may have taken the disk away.
+std::string holders_host(const Context& context, const pb::Disk& disk) {
+  for (const pb::Hold& hold : disk.holds()) {
+    const pb::Host* host = context.roster.host(hold.client().host());
+    if (hold.state() == pb::Hold::HELD && host != nullptr &&
+        context.liveness.host_up(host->session()) && !context.hosts.is_silent(host->session())) {
+      return host->name();
+    }
+  }
+  return "";
+}
+
+// For a forced attach to `host`. Returns true if nothing is left to do but to take the disk there,
+// which takes the holds on its present owner.
+Task<bool> take_for(Context& context, const pb::AttachRequest& request, const std::string& host,
+                    const pb::Disk& seen, meta::Versioned<pb::Disk> present, bool& begun) {
+  const pb::Disk& disk = present.record;
+  const auto is_meant = [&, was_held = held_when(seen)](const pb::Hold& hold) {
+    const bool asks =
+        hold.client().host() == host && meta::is_among(hold.client(), request.askers());
+    return meta::is_live(disk, hold) && was_held(hold) && !asks;
+  };
+  const auto is_elsewhere = [&](const pb::Hold& hold) {
+    return is_meant(hold) &&
+           (hold.client().host() != disk.owner() || hold.state() == pb::Hold::VISITING);
+  };
+  if (std::ranges::any_of(disk.holds(), is_elsewhere)) {
+    context.hosts.check_can_serve(host);
+    begun |= co_await try_change(context, present, [&](pb::Disk& record) {
+      for (pb::Hold& hold : *record.mutable_holds()) {
+        if (is_elsewhere(hold)) meta::take(record, hold);
+      }
+    });
+    co_return false;
+  }
+  if (disk.owner() != host || disk.term() != seen.term()) co_return true;
+  if (std::ranges::none_of(disk.holds(), is_meant)) co_return true;
+  if (co_await release(context, disk, Clients::kBar)) begun = true;
+  co_return false;
+}
+
+Task<bool> try_bring(Context& context, const pb::AttachRequest& request, const std::string& host,
+                     const pb::Disk& seen, meta::Reader& reader, bool& begun) {
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const pb::Disk& disk = present.record;
+  if (request.force() && !co_await take_for(context, request, host, seen, present, begun)) {
+    co_return false;
+  }
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  // Force is meant for the owner that the operator saw.
+  if (request.force() && disk.owner() != host && disk.term() == seen.term()) {
+    order = takeover_of(disk);
+  } else {
+    pb::HoldsOrder question;
+    *question.mutable_askers() = request.askers();
+    question.set_overtaken(request.force());
+    // Attaching a disk where it is held is how its clients learn their URI.
+    const bool stays = holders_host(context, disk) == host;
+    const auto is_there = [&](const pb::Hold& hold) {
+      return stays || hold.client().host() == host;
+    };
+    if (!co_await check_unheld(context, reader, disk, question, is_there)) co_return false;
+  }
+  order.set_forced(request.force());
+  order.set_unbar_before(seen.term());
+  co_await give_order(context, host, control::kAttach, order);
+  begun = true;
+  co_return true;
+}
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attachment& attachment,
                       pb::Outcome& outcome, bool& begun) {
+  const pb::Disk seen = unwrap(attachment.seen);
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const pb::Disk disk = (co_await reread(reader, unwrap(attachment.seen))).record;
+  const pb::Disk disk = (co_await reread(reader, seen)).record;
   if (!attachment.snapshot.empty()) co_await meta::find_snapshot(reader, disk, attachment.snapshot);
 
-  std::string host = request.host();
+  std::string host = attachment.reached.empty() ? request.host() : attachment.reached;
+  if (host.empty()) host = holders_host(context, disk);
   if (host.empty() && is_served(context, disk)) host = disk.owner();
   if (host.empty()) host = std::exchange(attachment.planned, {});
   if (host.empty()) host = context.hosts.place({&disk, 1}).front();
   // Any host serves a snapshot when it is opened, and a migrating disk moves when it is written.
-  const bool visits =
-      host == disk.migration().to() && !request.force() && !meta::is_barred(disk, host);
-  if (attachment.snapshot.empty() && !visits) {
-    pb::AttachOrder order;
-    order.set_disk(disk.id());
-    // Force is meant for the owner that the operator saw.
-    if (request.force() && disk.owner() != host && disk.term() == attachment.seen->term()) {
-      order = takeover_of(disk);
+  const bool visits = host == disk.migration().to() && !request.force() &&
+                      meta::has_leave(disk, context.env().unix_seconds()) &&
+                      !meta::is_barred(disk, host);
+  if (attachment.snapshot.empty()) {
+    if (!visits && attachment.reached.empty()) {
+      if (!co_await try_bring(context, request, host, seen, reader, begun)) co_return false;
+      attachment.reached = host;
     }
-    order.set_forced(request.force());
-    order.set_unbar_before(attachment.seen->term());
-    co_await give_order(context, host, control::kAttach, order);
-    begun = true;
+    const auto let_in = [&](pb::Disk& record) {
+      pardon(record, seen, host, request.force(), request.askers());
+    };
+    meta::Reader later(context.meta, meta::Urgency::kUrgent);
+    if (!seen.holds().empty() &&
+        !co_await try_change(context, co_await reread(later, seen), let_in))
+      co_return false;
   }
   const pb::Host* record = context.roster.host(host);
-  if (record == nullptr) co_return false;
+  if (record == nullptr) {
+    attachment.reached.clear();
+    co_return false;
+  }
+  if (request.token() && attachment.snapshot.empty()) {
+    const uint64_t token = meta::make_token(disk, context.env().random());
+    outcome.set_export_name(meta::with_token(outcome.name(), token));
+  }
   outcome.set_host(host);
   outcome.set_socket(record->socket());
-  outcome.set_uri(admin::nbd_uri(outcome.name(), record->socket()));
+  const std::string& name = outcome.export_name().empty() ? outcome.name() : outcome.export_name();
+  outcome.set_uri(admin::nbd_uri(name, record->socket()));
   co_return true;
 }
 
@@ -72,11 +158,20 @@ Task<bool> plan(Context& context, std::vector<Attachment>& attachments) {
 
 Task<bool> try_detach(Context& context, pb::Disk seen, bool force, bool& begun) {
   meta::Reader reader(context.meta);
-  const pb::Disk disk = (co_await reread(reader, seen)).record;
-  if (disk.owner().empty()) co_return true;
-  const Clients forced = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
-  if (co_await release(context, disk, force ? forced : Clients::kRefuse)) begun = true;
-  co_return false;
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const pb::Disk& disk = present.record;
+  if (!force && !co_await check_unheld(context, reader, disk)) co_return false;
+  if (!disk.owner().empty()) {
+    const Clients forced = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
+    if (co_await release(context, disk, force ? forced : Clients::kRefuse)) begun = true;
+    co_return false;
+  }
+  co_return co_await try_change(context, present,
+                                [&, was_held = held_when(seen)](pb::Disk& record) {
+                                  for (pb::Hold& hold : *record.mutable_holds()) {
+                                    if (force && was_held(hold)) meta::suspend(record, hold);
+                                  }
+                                });
 }
 
 Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
@@ -92,31 +187,36 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   co_return true;
 }
 
+void give_leave(pb::Disk& disk, const std::string& host, uint64_t intent, int64_t now) {
+  const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+    return meta::stands(disk, hold) && hold.client().host() != host;
+  });
+  pb::Migration& leave = *disk.mutable_migration();
+  if (host.empty() || (host == disk.owner() && !held_elsewhere)) return leave.clear_to();
+  if (leave.to() != host || !meta::is_visited(disk)) {
+    leave.set_id(intent);
+    leave.set_to(host);
+    leave.clear_client();
+  }
+  leave.set_lapses(now + meta::kLeaveSeconds);
+}
+
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  auto [disk, revision] = co_await reread(reader, seen);
-  pb::Migration& migration = *disk.mutable_migration();
   const uint64_t intent = request.intent().id();
-  // Sent again, the command must not renew a leave that has been used since.
-  if (migration.id() == intent) co_return true;
-  // If the destination has owned the disk since the command began, the command counts as of then.
-  const bool was_there = meta::evicted_since(disk, request.host(), seen.term());
-  if (was_there && migration.id() != seen.migration().id()) co_return true;
-  if (request.host().empty() || request.host() == disk.owner() || was_there) {
-    migration.clear_to();
-  } else if (migration.to() != request.host()) {
-    migration.set_id(intent);
-    migration.set_to(request.host());
-  }
-  if (!was_there) meta::unbar(disk, request.host());
-
-  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
-  transaction.expect(meta::disks() / disk.id(), revision);
-  transaction.put(meta::disks() / disk.id(), disk);
-  if (!co_await transaction.commit()) co_return false;
-  const DiskId id = disk.id();
-  co_await context.hosts.nudge(disk.owner(), {&id, 1});
-  co_return true;
+  const std::string& host = request.host();
+  co_return co_await try_change(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
+    // Sent again, the command must not renew a leave that has been used since.
+    if (disk.migration().id() == intent) return;
+    // If another leave has been given since the command began, the command counts as of then. So it
+    // does if the destination has had the disk, and lost it.
+    const bool was_there = meta::evicted_since(disk, host, seen.term());
+    if (disk.migration().id() == seen.migration().id()) {
+      give_leave(disk, was_there ? "" : host, intent, context.env().unix_seconds());
+    }
+    if (!was_there) meta::unbar(disk, host);
+    pardon(disk, seen, host, false, request.askers());
+  });
 }
 
 // An empty name passes.

@@ -8,8 +8,8 @@ namespace millpond::manager {
 namespace {
 
 constexpr uint32_t kMaxClones = 100'000;
-// A disk is three puts, and the commit's ticket takes one operation.
-constexpr size_t kDisksPerCommit = (meta::kMaxOperations - 1) / 3;
+// A disk is three puts, and an erase if its name has former clients. The commit's ticket takes one.
+constexpr size_t kDisksPerCommit = (meta::kMaxOperations - 1) / 4;
 constexpr size_t kParallelCommits = 16;
 
 // What the new disks have in common.
@@ -45,12 +45,16 @@ Task<std::vector<std::string>> still_missing(meta::Reader& reader, uint64_t inte
 
 Task<bool> commit_disks(meta::Client client, const Mould& mould,
                         std::span<const std::string> names) {
+  std::vector<meta::Key<pb::FormerClients>> keys;
+  for (const std::string& name : names) keys.push_back(meta::former_clients() / name);
+  meta::Reader reader(client);
+  const auto formers = co_await reader.get_all(std::move(keys));
   meta::Transaction transaction(client);
   if (mould.parent) {
     const pb::Snapshot& snapshot = mould.snapshot.record;
     transaction.expect(meta::snapshots(snapshot.disk()) / snapshot.name(), mould.snapshot.revision);
   }
-  for (const std::string& name : names) {
+  for (auto former = formers.begin(); const std::string& name : names) {
     pb::Disk disk = mould.disk;
     disk.set_id(meta::new_id(client.env));
     disk.set_name(name);
@@ -58,7 +62,7 @@ Task<bool> commit_disks(meta::Client client, const Mould& mould,
     const pb::Layer layer =
         meta::new_layer(client.env, disk.id(), mould.parent ? &*mould.parent : nullptr);
     disk.set_layer(layer.id());
-    meta::take_name(transaction, name, disk.id());
+    meta::take_name(transaction, disk, *former++);
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
     if (disk.made_temporary()) meta::mark_temporary(transaction, disk.intent(), disk);

@@ -52,8 +52,8 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   }
   meta::Transaction transaction(context.meta);
   meta::give_up_name(transaction, disk);
-  meta::take_name(transaction, request.new_name(), disk.id());
   disk.set_name(request.new_name());
+  meta::take_name(transaction, disk, co_await reader.get(meta::former_clients() / disk.name()));
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();

@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "manager/commands/commands.h"
+#include "manager/commands/holders.h"
+#include "protocol/meta/migration.h"
 
 namespace millpond::manager {
 namespace {
@@ -62,7 +64,7 @@ Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
   co_return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
 }
 
-pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage) {
+pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   pb::DiskInfo info;
   info.set_name(disk.name());
   info.set_id(disk.id());
@@ -73,12 +75,45 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage) {
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
   *info.mutable_barred() = disk.barred();
-  info.set_migrating_to(disk.migration().to());
+  if (meta::has_leave(disk, now)) info.set_migrating_to(disk.migration().to());
+  for (const pb::Hold& hold : disk.holds()) {
+    pb::Hold& shown = *info.add_clients()->mutable_hold() = hold;
+    if (meta::bars_host(disk, hold)) shown.set_state(pb::Hold::TAKEN);
+  }
   uint64_t used = usage.bytes_of(disk.layer());
   for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
   info.set_used_bytes(used);
   info.set_snapshots(usage.snapshots_of(disk.id()).size());
   return info;
+}
+
+// Drops the clients that have exited, and adds the hosts that the others bar. Unless `ask`, all are
+// taken to be running.
+Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool ask) {
+  pb::ClientsQuery query;
+  for (const pb::DiskInfo* disk : disks) {
+    for (const pb::ClientInfo& client : disk->clients()) {
+      pb::ClientsQuery::Entry& entry = *query.add_entries();
+      entry.set_disk(disk->id());
+      *entry.mutable_client() = client.hold().client();
+    }
+  }
+  std::vector<Sighting> sightings(query.entries_size());
+  if (ask) sightings = co_await find_clients(context, std::move(query));
+  auto next = sightings.begin();
+  for (pb::DiskInfo* disk : disks) {
+    for (pb::ClientInfo client : std::exchange(*disk->mutable_clients(), {})) {
+      const Sighting sighting = *next++;
+      if (sighting == pb::Whereabouts::GONE) continue;
+      if (sighting) client.set_connected(sighting == pb::Whereabouts::CONNECTED);
+      const pb::Client& who = client.hold().client();
+      if (client.hold().state() == pb::Hold::TAKEN && who.token() == 0 &&
+          std::ranges::count(disk->barred(), who.host()) == 0) {
+        disk->add_barred(who.host());
+      }
+      *disk->add_clients() = std::move(client);
+    }
+  }
 }
 
 }  // namespace
@@ -90,7 +125,7 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   std::vector<LayerId> origins;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
     if (!disk.name().starts_with(request.prefix())) return;
-    *list.add_disks() = describe(disk, usage);
+    *list.add_disks() = describe(disk, usage, context.env().unix_seconds());
     origins.push_back(disk.origin_layer());
   });
   const auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
@@ -99,6 +134,8 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   }
   std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
             [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
+  auto& disks = *list.mutable_disks();
+  co_await locate_clients(context, {disks.pointer_begin(), disks.pointer_end()}, true);
   co_return list;
 }
 
@@ -108,7 +145,8 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
   Usage usage;
   if (!request.brief()) usage = co_await Usage::read(reader);
-  pb::DiskInfo info = describe(disk, usage);
+  pb::DiskInfo info = describe(disk, usage, context.env().unix_seconds());
+  co_await locate_clients(context, {&info}, !request.brief());
   info.set_parent(co_await present_origin(reader, disk));
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()});

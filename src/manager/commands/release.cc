@@ -1,5 +1,6 @@
 #include "manager/commands/release.h"
 
+#include "manager/commands/holders.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
 #include "protocol/meta/barring.h"
@@ -35,20 +36,23 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
   co_return true;
 }
 
-void shut_out_former_clients(pb::Disk& disk) {
+void begin_incarnation(pb::Disk& disk, uint64_t intent) {
+  meta::take_holds(disk);
+  disk.set_intent(intent);
   if (disk.has_migration()) disk.mutable_migration()->clear_to();
   meta::bar_displaced(disk);
 }
 
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
                           meta::Transaction transaction) {
-  const pb::Disk& disk = present.record;
+  pb::Disk& disk = present.record;
   if (const auto snapshots = co_await reader.list(meta::snapshots(disk.id())); !snapshots.empty()) {
     throw Error(Code::kBusy,
                 "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm {0}@{3}`",
                 disk.name(), count_text(snapshots.size(), "snapshot"),
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
+  if (!co_await check_unheld(context, reader, disk)) co_return false;
   if (!disk.owner().empty()) {
     co_await release(context, disk, Clients::kRefuse);
     co_return false;
@@ -56,6 +60,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   // Taking a snapshot changes the disk's record, so this also expects that it has none.
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.erase(meta::disks() / disk.id());
+  meta::take_holds(disk);
   meta::give_up_name(transaction, disk);
   finish_layer(transaction, co_await read_layer(reader, disk.layer()));
   co_return (co_await transaction.commit()).has_value();

@@ -21,12 +21,12 @@ enum class Clients : uint8_t {
 // One step towards a disk with no owner. Returns whether that step was the owner's letting go.
 Task<bool> release(Context& context, pb::Disk disk, Clients clients);
 
-// For a disk that is given other contents. Neither a visitor nor a VM that is still waiting to
-// reconnect may go on with them, and a host that is up again says nothing about its VMs.
-void shut_out_former_clients(pb::Disk& disk);
+// For a disk that the command `intent` gives other contents. Neither a visitor nor a VM that is
+// still to reconnect may go on with them.
+void begin_incarnation(pb::Disk& disk, uint64_t intent);
 
 // One step towards a disk's removal, which commits `transaction` with it. Returns whether it is
-// gone. Refuses, with kBusy, a disk that has a client or a snapshot.
+// gone. Refuses, with kBusy, a disk that a client holds, or that has a snapshot.
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
                           meta::Transaction transaction);
 

@@ -1,5 +1,6 @@
 // Taking snapshots, removing them, and going back to them.
 #include "manager/commands/commands.h"
+#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
 
 namespace millpond::manager {
@@ -107,9 +108,26 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
   disks.insert(target.snapshot.disk());
 }
 
+// What a rollback may do unasked, since the snapshot is the disk's own past, and a reset may not.
+void check_harmless(const pb::Disk& disk, const Target& target) {
+  if (disk.origin().empty() && target.snapshot.disk() != disk.id()) {
+    throw Error(Code::kInvalid,
+                "disk {} is not a clone, so a reset would replace all of it with {}. To do that, "
+                "add --force",
+                disk.name(), target.path);
+  }
+  if (disk.size() > target.snapshot.size()) {
+    throw Error(Code::kInvalid,
+                "a reset to {} would shrink disk {} from {} to {} bytes. To do that, add --force",
+                target.path, disk.name(), disk.size(), target.snapshot.size());
+  }
+}
+
+enum class Repointing : uint8_t { kRollback, kReset, kForcedReset };
+
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
 Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
-                       uint64_t intent, bool force, bool& begun) {
+                       uint64_t intent, Repointing how, bool& begun) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (intent != 0 && disk.intent() == intent) co_return true;
@@ -118,9 +136,17 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   }
   const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
   if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
+  if (how == Repointing::kReset) check_harmless(disk, target);
+  const bool force = how == Repointing::kForcedReset;
+  const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
+  const Clients clients = force ? forced : Clients::kRefuse;
+  if (clients != Clients::kBar || disk.owner().empty()) {
+    pb::HoldsOrder order;
+    order.set_overtaken(force);
+    const HoldFilter ignored = force ? held_when(seen) : nullptr;
+    if (!co_await check_unheld(context, reader, disk, order, ignored)) co_return false;
+  }
   if (!disk.owner().empty()) {
-    const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
-    const Clients clients = force ? forced : Clients::kRefuse;
     if (co_await release(context, disk, clients) && clients == Clients::kBar) begun = true;
     co_return false;
   }
@@ -132,8 +158,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   transaction.put(meta::layers() / top.id(), top);
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
-  disk.set_intent(intent);
-  shut_out_former_clients(disk);
+  begin_incarnation(disk, intent);
   if (target.snapshot.disk() != disk.id()) {
     disk.set_origin(target.path);
     disk.set_origin_layer(parent.id());
@@ -163,7 +188,8 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
                 seen.name(), seen.origin());
   }
   co_await converge(context, [&](bool& begun) {
-    return try_repoint(context, seen, target, request.intent().id(), request.force(), begun);
+    const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
+    return try_repoint(context, seen, target, request.intent().id(), how, begun);
   });
 }
 
@@ -201,7 +227,7 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
   const uint64_t intent = request.intent().id();
   co_await converge(context, [&](bool& begun) {
-    return try_repoint(context, seen, target, intent, false, begun);
+    return try_repoint(context, seen, target, intent, Repointing::kRollback, begun);
   });
   co_return {};
 }

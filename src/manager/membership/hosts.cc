@@ -70,7 +70,8 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
   for (const pb::Host& host : hosts) {
     total += candidates.emplace_back(&host, &load_of(host)).second->expected;
   }
-  const uint64_t level = ceil_div(total, hosts.size());
+  // Rounded up, it would leave the same host short in the share of every manager.
+  const uint64_t level = total / hosts.size();
 
   std::vector<std::string> chosen;
   for (const pb::Disk& disk : disks) {

@@ -4,6 +4,7 @@
 
 #include "manager/commands/commands.h"
 #include "manager/commands/era.h"
+#include "manager/commands/holders.h"
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
 #include "manager/health/status.h"
@@ -20,6 +21,7 @@ constexpr Duration kListenInterval = 50ms;
 
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
+constexpr uint64_t kFormerClientsWork = 20;
 constexpr uint64_t kTicketWork = 2;
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
@@ -119,6 +121,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   add_routes();
   tasks_.spawn(sweep_tickets());
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
+  tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
                                 {.delay = options.repair_delay,

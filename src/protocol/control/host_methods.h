@@ -17,6 +17,10 @@ inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
 // Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
 inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
+// Any host takes these two. The first drops the holds of its clients that have let go or exited,
+// and throws kBusy, naming the client, if one of them still stands.
+inline constexpr rpc::Method<pb::HoldsOrder, pb::Done> kRequireNoHolds{0x0520};
+inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{0x0521};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};

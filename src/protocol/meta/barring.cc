@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/meta/holds.h"
 #include "runtime/base/error.h"
 #include "runtime/base/probe.h"
 
@@ -42,11 +43,6 @@ void displace(pb::Disk& disk, const std::string& host) {
   note_eviction(disk, host);
 }
 
-void bar(pb::Disk& disk, const std::string& host) {
-  add(*disk.mutable_barred(), host);
-  note_eviction(disk, host);
-}
-
 void unbar(pb::Disk& disk, const std::string& host) {
   Hosts& barred = *disk.mutable_barred();
   barred.erase(std::remove(barred.begin(), barred.end(), host), barred.end());
@@ -70,7 +66,11 @@ void check_may_unbar(const pb::Disk& disk, const std::string& host, uint32_t ter
 
 void bar_displaced(pb::Disk& disk, const std::string& server) {
   for (const std::string& host : disk.displaced()) {
-    if (host != server) add(*disk.mutable_barred(), host);
+    if (host == server) continue;
+    add(*disk.mutable_barred(), host);
+    for (pb::Hold& hold : *disk.mutable_holds()) {
+      if (hold.client().host() == host && hold.state() != pb::Hold::VISITING) take(disk, hold);
+    }
   }
   disk.clear_displaced();
 }

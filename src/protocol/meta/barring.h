@@ -1,7 +1,9 @@
-// Keeps a VM that outlived its host's ownership from reconnecting and resending its writes.
+// Keeps out the clients that have no hold in a disk's record, since their host served them while
+// the metadata was out of reach.
 //
-// A host that loses a disk while it may have clients is displaced. It is barred once another host
-// serves a client or the disk is given other contents, and until an operator names it again.
+// A host that loses a disk without letting go of it is displaced. It is barred once another host
+// serves a client or the disk is given other contents, and until an operator names it again. A
+// barred host serves only clients that it can tell from those of before: see host/role/welcome.h.
 #pragma once
 
 #include <string>
@@ -12,8 +14,7 @@ namespace millpond::meta {
 
 bool is_barred(const pb::Disk& disk, const std::string& host);
 void displace(pb::Disk& disk, const std::string& host);
-void bar(pb::Disk& disk, const std::string& host);
-// Bars every displaced host but `server`, if there is one.
+// Bars every displaced host but `server`, if there is one, and takes its clients' holds.
 void bar_displaced(pb::Disk& disk, const std::string& server = "");
 
 void unbar(pb::Disk& disk, const std::string& host);

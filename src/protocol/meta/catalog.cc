@@ -4,6 +4,9 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <charconv>
+
+#include "protocol/meta/holds.h"
 
 namespace millpond::meta {
 namespace {
@@ -46,6 +49,23 @@ Path parse_path(std::string_view text) {
     check_name(path.snapshot);
   }
   return path;
+}
+
+ExportName parse_export_name(std::string_view text) {
+  const size_t tilde = text.find('~');
+  ExportName name{.path = parse_path(text.substr(0, tilde))};
+  if (tilde == std::string_view::npos) return name;
+  std::from_chars(text.data() + tilde + 1, text.data() + text.size(), name.token, 16);
+  if (name.token == 0 || text != with_token(name.path.disk, name.token)) {
+    throw Error(Code::kInvalid,
+                "that is not a valid token: use what `millpond disk attach {} --token` prints",
+                name.path.disk);
+  }
+  return name;
+}
+
+std::string with_token(std::string_view disk, uint64_t token) {
+  return fmt::format("{}~{:016x}", disk, token);
 }
 
 Path parse_sibling(const Path& path, std::string_view text) {
@@ -95,11 +115,16 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
   return layer;
 }
 
-void take_name(Transaction& transaction, std::string_view name, DiskId disk) {
+void take_name(Transaction& transaction, pb::Disk& disk,
+               const std::optional<Versioned<pb::FormerClients>>& former) {
   pb::DiskRef ref;
-  ref.set_disk(disk);
-  transaction.expect(disk_names() / name, 0);
-  transaction.put(disk_names() / name, ref);
+  ref.set_disk(disk.id());
+  transaction.expect(disk_names() / disk.name(), 0);
+  transaction.put(disk_names() / disk.name(), ref);
+  transaction.expect(former_clients() / disk.name(), former ? former->revision : 0);
+  if (!former) return;
+  inherit(disk, former->record);
+  transaction.erase(former_clients() / disk.name());
 }
 
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
@@ -114,6 +139,8 @@ void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& d
 
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
+  const pb::FormerClients former = clients_to_keep_out(disk);
+  if (!former.holds().empty()) transaction.put(former_clients() / disk.name(), former);
   // Clones share an intent, and commits that change one key cannot share a batch.
   if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
 }

@@ -14,6 +14,12 @@ struct Path {
   std::string snapshot;
 };
 
+// What an NBD client asks for: a path, or "DISK~TOKEN".
+struct ExportName {
+  Path path;
+  uint64_t token = 0;
+};
+
 inline constexpr size_t kMaxNameLength = 100;
 inline constexpr uint64_t kMaxDiskBytes = 64 * kTiB;
 
@@ -22,6 +28,8 @@ inline constexpr uint64_t kMaxDiskBytes = 64 * kTiB;
 void check_size(uint64_t bytes);
 void check_name(std::string_view name);
 Path parse_path(std::string_view text);
+ExportName parse_export_name(std::string_view text);
+std::string with_token(std::string_view disk, uint64_t token);
 // A snapshot: DISK@SNAPSHOT, or just SNAPSHOT for one of the disk of `path`.
 Path parse_sibling(const Path& path, std::string_view text);
 
@@ -41,15 +49,17 @@ uint64_t new_id(Env& env);
 // of every layer that it has so far loads a chain in a logarithmic number of rounds.
 pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 
-// Has `transaction` give `name`, which it expects to be free, to `disk`.
-void take_name(Transaction& transaction, std::string_view name, DiskId disk);
+// Has `transaction` give `disk` the name in its record, which it expects to be free. The disk
+// inherits `former`, the name's entry among former_clients(). The caller puts the record.
+void take_name(Transaction& transaction, pb::Disk& disk,
+               const std::optional<Versioned<pb::FormerClients>>& former);
 
 // Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
                     const std::string& snapshot = {});
 
 // Has `transaction` free the name of `disk`, whose record it expects. A temporary disk stops being
-// one.
+// one. The clients that know it by that name will be kept from the next disk that has it.
 void give_up_name(Transaction& transaction, const pb::Disk& disk);
 
 // Ends the term of the layer's writer: its uncommitted segments become garbage.

@@ -33,6 +33,8 @@ inline Prefix<pb::Disk> disks() { return {"disk/"}; }          // by id
 inline Prefix<pb::DiskRef> disk_names() { return {"name/"}; }  // by name
 inline Prefix<pb::Layer> layers() { return {"layer/"}; }       // by id
 
+inline Prefix<pb::FormerClients> former_clients() { return {"former/"}; }  // by name
+
 inline Prefix<pb::Ticket> tickets() { return {"ticket/"}; }  // by commit
 
 inline Prefix<pb::Temporary> temporaries() { return {"temporary/"}; }  // by intent

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "protocol/admin/client.h"
+#include "protocol/meta/holds.h"
+#include "runtime/os/processes.h"
 #include "tools/config/config.h"
 
 namespace millpond::cli {
@@ -27,8 +29,12 @@ class Context {
 
   // Asks a manager, and blocks. If that takes long, shows `activity` on standard error.
   template <class Request, class Reply>
-  Reply call(rpc::Method<Request, Reply> method, const Request& request,
+  Reply call(rpc::Method<Request, Reply> method, Request request,
              const std::string& activity = "Waiting for the cluster") {
+    if constexpr (requires { request.add_askers(); }) {
+      for (const ProcessName& process : os::lineage())
+        *request.add_askers() = meta::to_record(process);
+    }
     Reply reply;
     ask(activity, [&](admin::Client& client) { return keep(client.call(method, request), reply); });
     return reply;

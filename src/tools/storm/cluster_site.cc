@@ -6,6 +6,8 @@
 
 #include "protocol/admin/client.h"
 #include "protocol/admin/uri.h"
+#include "protocol/meta/holds.h"
+#include "runtime/os/processes.h"
 #include "tools/dev/processes.h"
 #include "tools/storm/nbd_link.h"
 
@@ -62,6 +64,8 @@ class ClusterSite final : public Site, public DiskMaker {
   Task<Names> attach(Names names, std::string host) override {
     auto request = naming<pb::AttachRequest>(names);
     request.set_host(host);
+    // Every desktop is this process, which must be let back to a host that lost its disk.
+    for (const ProcessName& process : lineage_) *request.add_askers() = meta::to_record(process);
     const pb::Outcomes outcomes = co_await admin_.call(admin::kAttach, request);
     admin::require_success(outcomes);
     Names uris;
@@ -202,6 +206,7 @@ class ClusterSite final : public Site, public DiskMaker {
   std::shared_ptr<const Setting> setting_;
   rpc::Network network_;
   admin::Client admin_;
+  const std::vector<ProcessName> lineage_ = os::lineage();
   std::map<std::string, std::string> sockets_;  // by host; empty if out of reach
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sim/checker/clients.h"
 #include "sim/checker/contents.h"
 #include "sim/checker/visits.h"
 
@@ -34,12 +35,17 @@ bool overlaps_restore(const History& history, const Access& access) {
 class Checker {
  public:
   Checker(const History& history, Pass pass)
-      : history_(history), pass_(pass), contents_(history), visits_(history) {}
+      : history_(history), pass_(pass), contents_(history), visits_(history), clients_(history) {}
 
   std::vector<Violation> run() {
     for (size_t session = 0; session < history_.sessions.size(); ++session) {
       overtaken_.push_back(overtaken_at(session));
       check_not_barred(session);
+      const Session& opened = history_.sessions[session];
+      if (clients_.outlived_a_restore(opened)) {
+        report(Guarantee::kOneWriter, opened.opened, opened,
+               "was opened by a client that knew it before it was restored");
+      }
     }
     std::vector<const Access*> reads;
     for (const Access& access : history_.accesses) {
@@ -102,6 +108,7 @@ class Checker {
         if (back.host != zombie.host || !writes_same_disk(back, taker) || back.dialled < taken) {
           continue;
         }
+        if (back.client != zombie.client && clients_.had_exited(zombie, back.opened)) continue;
         const auto lets_back = [&](const History::Attach& attach) {
           return !attach.refused && attach.disk == back.disk &&
                  attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&
@@ -135,14 +142,18 @@ class Checker {
              access.outcome == Outcome::kFailed ? "failed" : "was refused for want of space");
     }
     if (access.outcome == Outcome::kDenied &&
-        !visits_.may_have_yielded(access.session, access.time.end)) {
-      report(Guarantee::kOneWriter, access, "was denied, though the disk had not migrated");
+        !visits_.may_have_yielded(access.session, access.time.end) &&
+        !(write && clients_.may_have_had_a_rival(session, access.time.end))) {
+      report(Guarantee::kOneWriter, access, "was denied, with no migration and no other writer");
     }
     if (!write || access.outcome != Outcome::kDone) return;
     if (access.time.start > overtaken_[access.session]) {
       report(Guarantee::kOneWriter, access,
              fmt::format("was acknowledged, though the disk was taken at {}",
                          seconds(overtaken_[access.session])));
+    } else if (clients_.follows_another_writer(access)) {
+      report(Guarantee::kOneWriter, access,
+             "was acknowledged, though another client had written since its own last did");
     } else if (access.stamp != kZeros && access.copies < history_.copies) {
       report(Guarantee::kDurable, access,
              fmt::format("was acknowledged with {} durable copies", access.copies));
@@ -211,6 +222,7 @@ class Checker {
   Pass pass_;
   Contents contents_;
   Visits visits_;
+  Clients clients_;
   std::vector<Tick> overtaken_;  // for each session
   std::vector<Violation> violations_;
 };

@@ -54,6 +54,12 @@ struct History {
   // An operator's leave for a host to take a disk by writing to it. With no host, its withdrawal.
   using Migration = Attach;
 
+  // A process that opens one disk.
+  struct Client {
+    Interval life;
+    bool steady = true;  // it closes no connection of its own accord before it exits
+  };
+
   // An NBD connection whose handshake succeeded.
   struct Session {
     size_t disk = 0;
@@ -62,6 +68,7 @@ struct History {
     Tick dialled = 0;
     Tick opened = 0;
     Tick closed = kForever;
+    std::optional<size_t> client = std::nullopt;
   };
 
   enum class Kind : uint8_t { kRead, kWrite };
@@ -88,6 +95,7 @@ struct History {
   std::deque<Restore> restores;
   std::deque<Attach> attaches;
   std::deque<Migration> migrations;
+  std::deque<Client> clients;
   std::deque<Session> sessions;
   std::deque<Access> accesses;
 };

@@ -19,6 +19,11 @@ Guest::Guest(Stage& stage, Target target)
       target_(target),
       name_(target.snapshot ? stage.history.snapshots[*target.snapshot].name
                             : stage.history.disks[target.disk].name) {
+  if (target_.machine) {
+    stage.history.clients[target_.machine->index()].steady = false;
+  } else {
+    target_.machine = std::make_shared<Machine>(stage);
+  }
   tasks_.spawn(stay_connected());
 }
 
@@ -53,18 +58,21 @@ Task<> Guest::stay_connected() {
     spdlog::info("{} on host{}: {}", name_, target_.host, refusal_);
     if (client_) pause = 20ms;
     hang_up();
+    while (lazy_ && was_served_ && pending_.empty()) co_await submitted_.wait();
     co_await stage_.idle(pause);
   }
 }
 
 Task<> Guest::converse() {
   const Tick dialled = stage_.tick();
-  client_ =
-      co_await NbdClient::open(stage_.env, Cluster::socket_of(Cluster::host_name(target_.host)),
-                               name_, stage_.random.chance(0.7));
+  std::unique_ptr<Stream> stream = co_await stage_.world.wires().connect(
+      stage_.process, Cluster::socket_of(Cluster::host_name(target_.host)),
+      target_.machine->name());
+  client_ = co_await NbdClient::open(std::move(stream), name_, stage_.random.chance(0.7));
+  if (std::exchange(was_served_, true) && lazy_) probe("sim.guest_reconnected_lazily");
   session_ = stage_.history.sessions.size();
-  stage_.history.sessions.push_back(
-      {target_.disk, target_.snapshot, target_.host, dialled, stage_.tick()});
+  stage_.history.sessions.push_back({target_.disk, target_.snapshot, target_.host, dialled,
+                                     stage_.tick(), kForever, target_.machine->index()});
   spdlog::info("{} on host{}: opened, with {} to resend", name_, target_.host, pending_.size());
   if (!pending_.empty()) probe("sim.guest_resent");
   for (auto it = pending_.begin(); it != pending_.end();) {
@@ -89,6 +97,7 @@ void Guest::submit(Request request) {
   if (request.command == nbd::kCmdWrite) pending.stamp = ++stage_.last_stamp;
   const uint64_t cookie = ++last_cookie_;
   if (!client_ || send(cookie, pending)) pending_.emplace(cookie, pending);
+  submitted_.notify_all();
 }
 
 bool Guest::send(uint64_t cookie, Pending& pending) {

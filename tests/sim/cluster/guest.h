@@ -1,6 +1,6 @@
 // A virtual machine's disk driver, which behaves as QEMU's does: one connection to one host, and
-// after a break it reconnects and sends every unanswered request again. It records all that it does
-// in the history.
+// after a break it reconnects and sends every unanswered request again. Half of them reconnect only
+// once they have a request. It records all that it does in the history.
 #pragma once
 
 #include <map>
@@ -11,10 +11,29 @@
 
 namespace millpond::sim {
 
+// The process of a virtual machine, which exits when this is destroyed.
+class Machine {
+ public:
+  explicit Machine(Stage& stage)
+      : stage_(stage), program_(stage.world.wires()), index_(stage.history.clients.size()) {
+    stage.history.clients.push_back({.life = {.start = stage.tick()}});
+  }
+  ~Machine() { stage_.history.clients[index_].life.end = stage_.tick(); }
+
+  const ProcessName& name() const { return program_.name(); }
+  size_t index() const { return index_; }
+
+ private:
+  Stage& stage_;
+  Program program_;
+  size_t index_;
+};
+
 struct Target {
   size_t disk = 0;
   std::optional<size_t> snapshot;  // to read, instead of the disk
   size_t host = 0;
+  std::shared_ptr<Machine> machine = nullptr;  // to share with another guest
 };
 
 struct Request {
@@ -55,6 +74,9 @@ class Guest {
   Stage& stage_;
   Target target_;
   std::string name_;
+  const bool lazy_ = stage_.random.chance(0.5);
+  bool was_served_ = false;
+  Condition submitted_;
   std::optional<NbdClient> client_;
   size_t session_ = 0;
   std::string refusal_;

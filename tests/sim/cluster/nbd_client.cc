@@ -8,7 +8,11 @@ using nbd::counted;
 using nbd::wire;
 
 Task<NbdClient> NbdClient::open(Env& env, std::string socket, std::string name, bool structured) {
-  NbdClient client(co_await env.connect(std::move(socket)), structured);
+  co_return co_await open(co_await env.connect(std::move(socket)), std::move(name), structured);
+}
+
+Task<NbdClient> NbdClient::open(std::unique_ptr<Stream> stream, std::string name, bool structured) {
+  NbdClient client(std::move(stream), structured);
   const auto greeting = load<nbd::Greeting>(co_await client.stream_->read(sizeof(nbd::Greeting)));
   CHECK(greeting.magic == nbd::kGreetingMagic);
   client.stream_->write(Bytes::copy(wire(nbd::Big32(nbd::kFixedNewstyle | nbd::kNoZeroes))));

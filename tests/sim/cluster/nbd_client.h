@@ -23,6 +23,7 @@ class NbdClient {
 
   // Block status needs structured replies. Throws kDenied if the server refuses the export.
   static Task<NbdClient> open(Env& env, std::string socket, std::string name, bool structured);
+  static Task<NbdClient> open(std::unique_ptr<Stream> stream, std::string name, bool structured);
 
   uint64_t size() const { return size_; }
   bool structured() const { return structured_; }

@@ -212,7 +212,8 @@ Task<> Operator::reset() {
   request.set_snapshot(stage_.history.snapshots[snapshot].name);
   request.set_force(random_.chance(0.7));
   const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
-  record_restore(restore, co_await command(admin::kReset, request, {Code::kNotFound, Code::kBusy}));
+  record_restore(restore, co_await command(admin::kReset, request,
+                                           {Code::kNotFound, Code::kBusy, Code::kInvalid}));
 }
 
 Task<> Operator::resize() {
@@ -281,9 +282,13 @@ Task<> Operator::migrate() {
   const size_t host = any_host();
   if (!co_await allow_migration(disk, host) || stage_.calm) co_return;
   const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
-  for (uint64_t connections = random_.one_of({1, 1, 1, 2}); connections > 0; --connections) {
-    tasks_.spawn(live(stage_, {.disk = disk, .host = host}, stage_.env.now() + copying));
+  Target target{.disk = disk, .host = host};
+  const uint64_t connections = random_.one_of({1, 1, 1, 2});
+  if (connections > 1 && random_.chance(0.7)) target.machine = std::make_shared<Machine>(stage_);
+  for (uint64_t i = 0; i < connections; ++i) {
+    tasks_.spawn(live(stage_, target, stage_.env.now() + copying));
   }
+  target.machine.reset();
   if (random_.chance(0.7)) co_return;
   co_await stage_.idle(copying);
   co_await allow_migration(disk, std::nullopt);

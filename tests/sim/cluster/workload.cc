@@ -56,8 +56,9 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
   const Time end = stage.env.now() + random.between(50ms, stage.plan.longest_life);
   const double read_share = target.snapshot ? 1 : random.one_of({0.2, 0.5, 0.8});
   const size_t depth = random.one_of({1, 4, 16});
+  const bool naps = random.chance(0.2);
 
-  Guest guest(stage, target);
+  Guest guest(stage, std::move(target));
   std::optional<uint64_t> size;
   while (!size) {
     if (stage.calm || stage.env.now() >= end) co_return;
@@ -74,6 +75,8 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
     }
     if (stage.calm || stage.env.now() >= end) break;
     if (stage.env.now() < stage.hurry_until) continue;
+    // Long enough for its host to restart, and for an operator to take it for gone.
+    if (naps && random.chance(0.1)) co_await stage.idle(1500ms);
     co_await stage.hurried.wait_until(stage.env.now() +
                                       random.between(0ns, 2 * stage.plan.burst_gap));
   }

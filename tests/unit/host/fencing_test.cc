@@ -121,7 +121,7 @@ TEST_P(Barring, LastsUntilAnAttach) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, FollowsADiskThatAStoppingHostHandsOver) {
+TEST_P(Barring, AStoppingHostHandsADiskOnlyToItsOwnClient) {
   client->write(0, 1);
   // A write in flight keeps the host stopping for a while.
   create("e");
@@ -131,11 +131,11 @@ TEST_P(Barring, FollowsADiskThatAStoppingHostHandsOver) {
   world.run_for(10ms);
   cluster.members(sim::Role::kHost)[0]->stop.set();
   ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
-  const ProbeCount evicted("host.evicting");
   TaskGroup healing(stage.env);
   healing.spawn(after(100ms, [&] { wires.heal_all(); }));
+  const sim::Program other(wires);
+  EXPECT_FALSE(try_open(1, "d", other.name()));
   open(1)->write(0, 2);
-  EXPECT_EQ(evicted(), 1);
   world.run_for(10s);
   EXPECT_FALSE(try_open(0));
 }
@@ -195,6 +195,8 @@ TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
   world.run_for(5s);
   pb::SnapshotRequest rollback;
   rollback.set_snapshot("d@s");
+  EXPECT_FALSE(try_command(admin::kRollback, rollback));
+  detach(/*force=*/true);
   command(admin::kRollback, rollback);
   EXPECT_FALSE(try_open(0));
   attach(0);
@@ -217,6 +219,8 @@ TEST_P(Barring, KeepsARestartedHostsClientFromAnImportedBackup) {
   adopt.set_base("d@base");
   adopt.set_base_identity(
       meta::identity_of(cluster.store().records(meta::snapshots(record().id())).at(0)));
+  EXPECT_FALSE(try_command(admin::kAdopt, adopt));
+  detach(/*force=*/true);
   command(admin::kAdopt, adopt);
   EXPECT_FALSE(try_open(0));
   attach(0);
@@ -242,7 +246,7 @@ TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {
     healing.spawn(after(300ms, [this] { wires.heal_all(); }));
     world.run_for(lead);
     if (const std::unique_ptr<Client> latecomer = try_open(0, name)) {
-      EXPECT_EQ(record(name).barred_size(), 0) << name;
+      EXPECT_EQ(record(name).holds(0).state(), pb::Hold::HELD) << name;
     } else {
       ++refused;
     }
@@ -316,6 +320,18 @@ TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {
   client->write(kBlocks - 1, 2);
   world.run_for(10s);
   EXPECT_EQ(client->read(kBlocks - 1), 2);
+}
+
+TEST_P(Barring, ANewConnectionSeesNoWriteOfABrokenOneAppear) {
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 300ms);
+  client->send_write(0, 1);
+  world.run_for(50ms);
+  client.reset();
+  world.run_for(1ms);
+  client = open(0);
+  const int seen = client->read(0);
+  world.run_for(10s);
+  EXPECT_EQ(client->read(0), seen);
 }
 
 }  // namespace

@@ -263,7 +263,7 @@ TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
   ASSERT_NE(failure_of(admin::kReset, request, 0s), "");
   delay_destage(200us);
   world.run_for(1min);
-  ASSERT_THAT(record().barred(), testing::ElementsAre(host(0).name()));
+  ASSERT_FALSE(try_open(0));
   EXPECT_EQ(record().owner(), host(0).name());
   attach(0);
   EXPECT_EQ(open(0)->read(0), 2);

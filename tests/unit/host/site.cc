@@ -1,5 +1,6 @@
 #include "unit/host/site.h"
 
+#include "protocol/meta/holds.h"
 #include "protocol/meta/keys.h"
 
 #include "sim/cluster/audit.h"
@@ -132,7 +133,15 @@ void Site::attach(size_t host, bool force) {
   request.add_names("d");
   request.set_host(sim::Cluster::host_name(host));
   request.set_force(force);
+  *request.add_askers() = meta::to_record(sim::kOldProgram);
   admin::require_success(command(admin::kAttach, request));
+}
+
+void Site::detach(bool force) {
+  pb::DetachRequest request;
+  request.add_names("d");
+  request.set_force(force);
+  admin::require_success(command(admin::kDetach, request));
 }
 
 void Site::accept_loss() {
@@ -141,18 +150,23 @@ void Site::accept_loss() {
   command(admin::kAcceptLoss, request);
 }
 
-std::unique_ptr<Client> Site::try_open(size_t host, const std::string& name) {
-  const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
+std::unique_ptr<Client> Site::try_open(size_t host, const std::string& name,
+                                       const ProcessName& as) {
+  const auto connect = [&] -> Task<sim::NbdClient> {
+    const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
+    co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, as), name,
+                                            /*structured=*/true);
+  };
   Result<sim::NbdClient> connection =
-      world.run(stage.process, attempt(with_timeout(stage.env, kPatience,
-                                                    sim::NbdClient::open(stage.env, socket, name,
-                                                                         /*structured=*/true))));
+      world.run(stage.process, attempt(with_timeout(stage.env, kPatience, connect())));
+  refusal = connection ? "" : connection.error().what();
   return connection ? std::make_unique<Client>(stage, std::move(*connection)) : nullptr;
 }
 
-std::unique_ptr<Client> Site::open(size_t host, const std::string& name) {
-  std::unique_ptr<Client> opened = try_open(host, name);
-  if (!opened) throw sim::Failure(fmt::format("{} does not open on host {}", name, host));
+std::unique_ptr<Client> Site::open(size_t host, const std::string& name, const ProcessName& as) {
+  std::unique_ptr<Client> opened = try_open(host, name, as);
+  if (!opened)
+    throw sim::Failure(fmt::format("{} does not open on host {}: {}", name, host, refusal));
   return opened;
 }
 

@@ -75,11 +75,14 @@ class Site : public testing::TestWithParam<int> {
   void create(const std::string& disk);
   void snapshot(const std::string& path);
   void attach(size_t host, bool force = false);
+  void detach(bool force = false);
   void accept_loss();
 
   // Gives nothing if the host refuses, or has not answered in time.
-  std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d");
-  std::unique_ptr<Client> open(size_t host, const std::string& name = "d");
+  std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d",
+                                   const ProcessName& as = sim::kOldProgram);
+  std::unique_ptr<Client> open(size_t host, const std::string& name = "d",
+                               const ProcessName& as = sim::kOldProgram);
 
   // To spawn, for a fault in the middle of a call that runs the world.
   Task<> after(Duration delay, std::function<void()> fault) {
@@ -101,6 +104,7 @@ class Site : public testing::TestWithParam<int> {
   sim::Cluster& cluster = stage.cluster;
   sim::Wires& wires = world.wires();
   std::unique_ptr<Client> client;
+  std::string refusal;  // of the last try_open
   sim::Member* first = nullptr;
   sim::Member* second = nullptr;
   sim::Member* spare = nullptr;

@@ -44,7 +44,7 @@ TEST_F(ConnectionTest, GarbageClosesOnlyItsOwnConnection) {
   EXPECT_EQ(bystander.call(kCmdWrite, 0, 512).error, 0);
 }
 
-TEST_F(ConnectionTest, AHangUpIsReportedWhileWritesWaitAndTheyAreNotCancelled) {
+TEST_F(ConnectionTest, AHangUpCancelsTheWritesThatWait) {
   RawClient client = open();
   disk.writes_held = true;
   flood(client, 1);
@@ -52,12 +52,11 @@ TEST_F(ConnectionTest, AHangUpIsReportedWhileWritesWaitAndTheyAreNotCancelled) {
   client.hang_up();
   world.run_for(1s);
   EXPECT_EQ(disk.disconnections, 1);
-  EXPECT_FALSE(disk.cut_off);
-  EXPECT_EQ(disk.holders, 1);
+  EXPECT_EQ(disk.parting, Parting::kHungUp);
+  EXPECT_EQ(disk.holders, 0);
   disk.release_writes();
   world.run_for(1s);
-  EXPECT_FALSE(disk.sectors.empty());
-  EXPECT_EQ(disk.holders, 0);
+  EXPECT_TRUE(disk.sectors.empty());
 }
 
 // Otherwise they could land after the writes of the client's next connection.
@@ -71,7 +70,7 @@ TEST_F(ConnectionTest, AHangUpDropsTheWritesThatWereNeverRead) {
   client.hang_up();
   world.run_for(1s);
   EXPECT_EQ(disk.disconnections, 1);
-  EXPECT_FALSE(disk.cut_off);
+  EXPECT_EQ(disk.parting, Parting::kHungUp);
   disk.release_writes();
   world.run_for(1s);
   EXPECT_FALSE(disk.sectors.contains(kMiB));
@@ -88,13 +87,15 @@ TEST_F(ConnectionTest, AGoodbyeWaitsForTheRequestsBeforeIt) {
   EXPECT_EQ(client.reply().error, 0);
   EXPECT_TRUE(client.is_closed());
   EXPECT_EQ(disk.disconnections, 1);
-  EXPECT_FALSE(disk.cut_off);
+  EXPECT_EQ(disk.parting, Parting::kGoodbye);
 }
 
 TEST_F(ConnectionTest, RevokingAnExportClosesItsConnections) {
   RawClient client = open();
   disk.revocation.set();
   EXPECT_TRUE(client.is_closed());
+  world.run_for(1s);
+  EXPECT_EQ(disk.parting, Parting::kCutOff);
 }
 
 TEST_F(ConnectionTest, ShuttingDownAnswersWhatIsInFlightAndThenCloses) {
@@ -187,7 +188,7 @@ TEST_F(ConnectionTest, AClientThatStallsOnSharedMemoryIsDroppedOnceOthersNeedIt)
 
     EXPECT_EQ(bystander.call(command, 0, kMiB).error, 0);
     EXPECT_EQ(disk.disconnections, before + 1);
-    EXPECT_TRUE(disk.cut_off);
+    EXPECT_EQ(disk.parting, Parting::kCutOff);
   }
   EXPECT_GT(reached(), 0);
 }

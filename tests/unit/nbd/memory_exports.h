@@ -25,7 +25,7 @@ struct MemoryDisk {
 
   int holders = 0;
   int disconnections = 0;
-  bool cut_off = false;  // the last of them
+  Parting parting{};  // the last of them
   uint64_t waiting_write_bytes = 0;
   uint64_t read_bytes = 0;
 };
@@ -78,8 +78,8 @@ class MemoryExport final : public Export {
   }
 
   Task<> revoked() override { co_await disk_.revocation.get(); }
-  void disconnected(bool cut_off) override {
-    disk_.cut_off = cut_off;
+  void disconnected(Parting parting) override {
+    disk_.parting = parting;
     CHECK(!std::exchange(disconnected_, true));
     ++disk_.disconnections;
   }
@@ -106,7 +106,7 @@ class MemoryExports final : public Exports {
 
   Task<ExportInfo> describe(std::string name) override { co_return find(name).info; }
 
-  Task<std::unique_ptr<Export>> open(std::string name) override {
+  Task<std::unique_ptr<Export>> open(std::string name, Peer /*peer*/) override {
     if (find(name).busy) throw Error(Code::kBusy, "{} is in use on another host", name);
     co_return std::make_unique<MemoryExport>(find(name));
   }

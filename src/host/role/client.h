@@ -1,0 +1,19 @@
+// Telling one NBD client from another, and what it is told when it is in the way or unwelcome.
+#pragma once
+
+#include "protocol/meta/records.pb.h"
+#include "runtime/io/env.h"
+
+namespace millpond::host {
+
+// A hold with nothing in it but who `peer` is. `token` is zero for a plain name.
+pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token);
+
+// Only a process on this machine is ever known to be.
+bool is_gone(const Env& env, const pb::Client& client);
+
+// `overtaken`: the command was forced, but meant another client.
+Error in_use(const pb::Disk& disk, const std::string& host, const pb::Hold* hold, bool connected,
+             bool overtaken);
+
+}  // namespace millpond::host

@@ -1,0 +1,248 @@
+#include "host/role/holds.h"
+
+#include "host/role/client.h"
+#include "protocol/meta/holds.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+template <class T>
+const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
+  if (!slot) slot = std::make_shared<T>();
+  return slot;
+}
+
+}  // namespace
+
+// A connection that merely ends may be a proxy's doing, and a token is for those behind one.
+bool Holds::Presence::has_let_go() const {
+  const bool hung_up = parting == nbd::Parting::kHungUp && who.client().token() == 0;
+  return connections == 0 && (parting == nbd::Parting::kGoodbye || hung_up);
+}
+
+Holds::Use::Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who)
+    : holds_(holds), disk_(disk.id()), tenants_(made(holds.disks_[disk.id()])) {
+  auto& present = tenants_->present;
+  const auto known = std::ranges::find_if(
+      present, [&](const auto& other) { return meta::is_same(other->who.client(), who.client()); });
+  const bool returns = known != present.end();
+  presence_ = returns ? *known : present.emplace_back(std::make_shared<Presence>(who));
+  // A newcomer that is never served leaves nothing behind.
+  if (returns ? presence_->has_let_go() : meta::find_hold(disk, who.client()) == nullptr) {
+    *presence_ = {.who = who,
+                  .partings = presence_->partings,
+                  .parting = nbd::Parting::kGoodbye,
+                  .untouched = true};
+  }
+  ++presence_->connections;
+}
+
+Holds::Use::~Use() {
+  if (--presence_->connections > 0) return;
+  ++presence_->partings;
+  tenants_->parted.notify_all();
+  holds_.tasks_.spawn(holds_.commit_parting(disk_, presence_));
+}
+
+void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
+  presence_->parting = parting;
+  presence_->yielded = yielded;
+}
+
+const Holds::Presence* Holds::find(DiskId disk, const pb::Client& client) const {
+  const auto tenants = disks_.find(disk);
+  if (tenants == disks_.end()) return nullptr;
+  for (const auto& presence : tenants->second->present) {
+    if (meta::is_same(presence->who.client(), client)) return presence.get();
+  }
+  return nullptr;
+}
+
+pb::Whereabouts::Answer Holds::whereabouts(DiskId disk, const pb::Client& client) const {
+  const Presence* presence = find(disk, client);
+  if (presence != nullptr && presence->connections > 0) return pb::Whereabouts::CONNECTED;
+  return is_gone(context_.env, client) ? pb::Whereabouts::GONE : pb::Whereabouts::AWAY;
+}
+
+// A client whose hold was taken may have hung up only because its host had stopped answering.
+void Holds::tidy(pb::Disk& disk) const {
+  meta::erase_holds(disk, [&](const pb::Hold& hold) {
+    const pb::Client& client = hold.client();
+    if (client.token() != 0 && !meta::token_fits(disk, client.token())) return true;
+    if (client.host() != context_.host) return false;
+    const Presence* presence = find(disk.id(), client);
+    const bool let_go = presence != nullptr && presence->has_let_go() &&
+                        (meta::is_live(disk, hold) || presence->yielded);
+    return let_go || whereabouts(disk.id(), client) == pb::Whereabouts::GONE;
+  });
+  for (pb::Hold& hold : *disk.mutable_holds()) {
+    const Presence* presence = find(disk.id(), hold.client());
+    if (presence == nullptr || presence->connections > 0) continue;
+    if (presence->parting != nbd::Parting::kCutOff) meta::suspend(disk, hold);
+  }
+}
+
+Attachments::Edit Holds::tidying(Attachments::Edit edit) {
+  return [this, edit = std::move(edit)](pb::Disk& disk) {
+    tidy(disk);
+    edit(disk);
+  };
+}
+
+Task<Arrival> Holds::greet(pb::Disk disk, pb::Hold who, bool without_metadata) {
+  Env& env = context_.env;
+  tidy(disk);
+  Arrival arrival{.who = std::move(who)};
+  const pb::Client& client = arrival.who.client();
+  if (client.has_process()) {
+    const std::optional<Duration> age = env.age_of(meta::from_record(client.process()));
+    arrival.is_young = age && *age < env.now() - last_unrecorded_;
+  }
+  const pb::Hold* hold = meta::find_hold(disk, client);
+  if (hold != nullptr && hold->state() == pb::Hold::RENAMED) {
+    // It is not trying to get back to the renamed disk if it is connected to that, or has let it
+    // go.
+    arrival.knows_of_rename = whereabouts(hold->disk(), client) == pb::Whereabouts::CONNECTED;
+    if (!arrival.knows_of_rename && !without_metadata) {
+      meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+      auto renamed = co_await reader.get(meta::disks() / hold->disk());
+      if (renamed) tidy(renamed->record);
+      arrival.knows_of_rename = renamed && meta::find_hold(renamed->record, client) == nullptr;
+    }
+  }
+  check_welcome(disk, arrival);
+  co_return arrival;
+}
+
+Task<> Holds::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) {
+  co_await attempt(attachments_.edit(disk, tidying([](pb::Disk&) {})));
+  if (--presence->partings > 0 || presence->connections > 0) co_return;
+  auto& present = disks_.at(disk)->present;
+  present.remove(presence);
+  if (present.empty()) disks_.erase(disk);
+}
+
+void Holds::record_later(const Use& use) {
+  last_unrecorded_ = context_.env.now();
+  use.presence_->unrecorded = true;
+  tasks_.spawn(commit_presence(use.disk_, use.presence_));
+}
+
+// If the disk has been taken meanwhile, the bar on this host stands in for the hold.
+Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence) {
+  const auto record = [this, presence](pb::Disk& record) {
+    const pb::Hold* known = meta::find_hold(record, presence->who.client());
+    const bool lost =
+        known != nullptr && known->state() != pb::Hold::RENAMED && !meta::is_live(record, *known);
+    if (record.owner() != context_.host || lost || presence->has_let_go()) return;
+    pb::Hold& hold = add_hold(record, presence->who);
+    if (presence->refused) hold.set_role(pb::Hold::REFUSED);
+    if (presence->wrote) make_writer(record, presence->who.client());
+  };
+  co_await attempt(attachments_.edit(disk, tidying(record)));
+  presence->unrecorded = false;
+}
+
+// After a restart of this host nobody knows whether the recorded writer has written.
+const pb::Hold* Holds::find_rival(const pb::Disk& disk, const Presence& presence) const {
+  for (const auto& other : disks_.at(disk.id())->present) {
+    const pb::Hold* hold = meta::find_hold(disk, other->who.client());
+    const bool holds = hold == nullptr ? other->unrecorded : meta::stands(disk, *hold);
+    const bool stays = other->connections > 0 || other->parting == nbd::Parting::kCutOff;
+    if (other.get() != &presence && other->wrote && holds && stays) return &other->who;
+  }
+  for (const pb::Hold& hold : disk.holds()) {
+    if (hold.role() != pb::Hold::WRITER || !meta::stands(disk, hold)) continue;
+    const Presence* other = find(disk.id(), hold.client());
+    if (other == &presence || (other != nullptr && (other->untouched || other->has_let_go()))) {
+      continue;
+    }
+    if (whereabouts(disk.id(), hold.client()) != pb::Whereabouts::GONE) return &hold;
+  }
+  return nullptr;
+}
+
+bool Holds::try_begin_writing(const Use& use, const pb::Disk& disk) {
+  Presence& presence = *use.presence_;
+  if (presence.refused || use.tenants_->choosing_writer.held() > 0) return false;
+  if (!is_writer(disk, presence.who.client()) || find_rival(disk, presence) != nullptr)
+    return false;
+  presence.wrote = true;
+  presence.untouched = false;
+  return true;
+}
+
+Task<> Holds::begin_writing(const Use& use, std::shared_ptr<Attachment> attachment) {
+  const Promise<> chosen;
+  tasks_.spawn(relay(choose_writer(use.tenants_, use.presence_, std::move(attachment)), chosen));
+  co_await chosen.get();
+}
+
+// It is not cancelled with the write, since the recorded writer must wait for its commit.
+Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Presence> presence,
+                            std::shared_ptr<Attachment> attachment) {
+  const Semaphore::Permit turn = co_await tenants->choosing_writer.acquire();
+  disk::Disk& disk = *attachment->disk;
+  const pb::Client client = presence->who.client();
+  const Time deadline = context_.env.now() + kClientGrace;
+  for (;; co_await tenants->parted.wait_until(deadline)) {
+    if (presence->connections == 0 || !attachment->serving()) {
+      throw Error(Code::kStale, "the disk is leaving this host");
+    }
+    const pb::Hold* own = meta::find_hold(disk.record(), client);
+    presence->refused |= own != nullptr && own->role() == pb::Hold::REFUSED;
+    if (presence->refused) {
+      throw Error(Code::kDenied, "another client was writing disk {}: start this one afresh",
+                  disk.record().name());
+    }
+    const pb::Hold* rival = find_rival(disk.record(), *presence);
+    if (rival == nullptr) break;
+    if (context_.env.now() < deadline) continue;
+    probe("host.second_writer_refused");
+    presence->refused = true;
+    tasks_.spawn(commit_presence(disk.record().id(), presence));
+    throw Error(Code::kDenied, "disk {} is being written by {}", disk.record().name(),
+                meta::client_text(*rival));
+  }
+  if (presence->unrecorded) {
+    tasks_.spawn(commit_presence(disk.record().id(), presence));
+  } else if (!is_writer(disk.record(), client)) {
+    probe("host.writer_changed");
+    co_await disk.amend(tidying([&](pb::Disk& record) { make_writer(record, client); }));
+  }
+  presence->wrote = true;
+  presence->untouched = false;
+}
+
+Task<> Holds::require_none(pb::HoldsOrder order) {
+  const DiskId id = order.disk();
+  if (const auto found = disks_.find(id); found != disks_.end()) {
+    const std::shared_ptr<Tenants> tenants = found->second;
+    const auto is_connected = [](const auto& presence) { return presence->connections > 0; };
+    const Time deadline = context_.env.now() + kClientGrace;
+    while (std::ranges::any_of(tenants->present, is_connected) &&
+           co_await tenants->parted.wait_until(deadline)) {
+    }
+  }
+  const auto is_connected = [this, id](const pb::Hold& hold) {
+    return whereabouts(id, hold.client()) == pb::Whereabouts::CONNECTED;
+  };
+  const auto excuse = [this, order, is_connected](pb::Disk& record) {
+    for (pb::Hold& hold : *record.mutable_holds()) {
+      if (hold.client().host() == context_.host && !is_connected(hold) &&
+          meta::is_among(hold.client(), order.askers())) {
+        meta::suspend(record, hold);
+      }
+    }
+  };
+  const std::optional<pb::Disk> disk = co_await attachments_.edit(id, tidying(excuse), true);
+  if (!disk) co_return;
+  for (const pb::Hold& hold : disk->holds()) {
+    if (hold.client().host() != context_.host || !meta::stands(*disk, hold)) continue;
+    if (!is_connected(hold)) probe("host.absent_client_holds");
+    throw in_use(*disk, context_.host, &hold, is_connected(hold), order.overtaken());
+  }
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,180 @@
+#include "host/role/welcome.h"
+
+#include <algorithm>
+
+#include "protocol/meta/barring.h"
+#include "protocol/meta/migration.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+const pb::Hold* live_hold(const pb::Disk& disk, const pb::Client& client) {
+  const pb::Hold* hold = meta::find_hold(disk, client);
+  return hold != nullptr && meta::is_live(disk, *hold) ? hold : nullptr;
+}
+
+void check_not_lost(const pb::Disk& disk, const Arrival& arrival) {
+  const pb::Client& client = arrival.who.client();
+  if (client.token() != 0 && !meta::token_fits(disk, client.token())) {
+    probe("host.token_refused");
+    throw Error(Code::kDenied,
+                "that token is for another disk, or for {0} as it was before a reset or a "
+                "rollback. `millpond disk attach {0} --token` prints a new one",
+                disk.name());
+  }
+  const pb::Hold* hold = meta::find_hold(disk, client);
+  if (hold == nullptr || meta::is_live(disk, *hold)) return;
+  if (hold->state() == pb::Hold::RENAMED && arrival.knows_of_rename) return;
+  probe("host.former_client_refused");
+  throw Error(Code::kDenied,
+              "the disk that {0} knew as {1} has been {2}. Start the client afresh, with what "
+              "`millpond disk attach {1} --host {3}` prints",
+              meta::client_text(*hold), disk.name(),
+              hold->state() == pb::Hold::RENAMED ? "renamed" : "taken from it, reset or removed",
+              client.host());
+}
+
+void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
+  const pb::Client& client = arrival.who.client();
+  const pb::Hold* own = live_hold(disk, client);
+  for (const pb::Hold& hold : disk.holds()) {
+    if (own != nullptr || client.token() != 0) break;
+    if (hold.client().host() != client.host() || !meta::bars_host(disk, hold)) continue;
+    probe("host.barred_by_former_client");
+    throw Error(Code::kDenied,
+                "disk {0} was taken from {1} on {2}, which may still be running. Stop it, or use "
+                "`millpond disk attach {0} --host {2}`",
+                disk.name(), meta::client_text(hold), client.host());
+  }
+  if (!meta::is_barred(disk, client.host())) return;
+  if (own != nullptr ? own->passed_bar() : client.token() != 0 || arrival.is_young) return;
+  probe("host.barred");
+  throw Error(Code::kDenied,
+              "disk {0} was taken from {1} and has been used elsewhere since. If no VM from before "
+              "is still running here, use `millpond disk attach {0} --host {1}`",
+              disk.name(), client.host());
+}
+
+// A visitor is in no way of the VM that it is to replace, nor of tools beside that VM.
+bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client& client) {
+  if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
+  // The source may itself have come as a visitor, and not have written since.
+  const auto is_source = [&](const pb::Hold& here) {
+    return here.client().host() == client.host() && meta::is_live(disk, here) &&
+           (here.state() != pb::Hold::VISITING || meta::is_pending(disk, hold.migration()));
+  };
+  return hold.state() != pb::Hold::VISITING || std::ranges::none_of(disk.holds(), is_source);
+}
+
+bool is_held_by_writer(const pb::Disk& disk, const pb::Hold& hold) {
+  return meta::is_live(disk, hold) && hold.role() == pb::Hold::WRITER;
+}
+
+}  // namespace
+
+void check_welcome(const pb::Disk& disk, const Arrival& arrival) {
+  check_not_lost(disk, arrival);
+  check_host_not_barred(disk, arrival);
+}
+
+bool would_visit(const pb::Disk& disk, const pb::Client& client, int64_t now) {
+  const pb::Migration& leave = disk.migration();
+  if (leave.to() != client.host() || !meta::has_leave(disk, now)) return false;
+  const pb::Hold* own = live_hold(disk, client);
+  if (own != nullptr && own->state() != pb::Hold::VISITING) return false;
+  return !leave.has_client() || meta::is_same(leave.client(), client);
+}
+
+std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& client) {
+  std::set<std::string> hosts;
+  for (const pb::Hold& hold : disk.holds()) {
+    if (is_in_the_way(disk, hold, client)) hosts.insert(hold.client().host());
+  }
+  return hosts;
+}
+
+// The first to come is taken for the writer, so that its first write needs no commit.
+pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who) {
+  if (live_hold(disk, who.client()) != nullptr) return *meta::find_hold(disk, who.client());
+  meta::erase_holds(
+      disk, [&](const pb::Hold& hold) { return meta::is_same(hold.client(), who.client()); });
+  const bool has_writer =
+      std::ranges::any_of(disk.holds(), std::bind_front(is_held_by_writer, std::cref(disk)));
+  pb::Hold& hold = *disk.add_holds() = who;
+  hold.set_role(has_writer ? pb::Hold::READER : pb::Hold::WRITER);
+  hold.set_incarnation(disk.intent());
+  hold.set_passed_bar(meta::is_barred(disk, who.client().host()));
+  return hold;
+}
+
+void grant_hold(pb::Disk& disk, const Arrival& arrival) {
+  check_welcome(disk, arrival);
+  const pb::Client& client = arrival.who.client();
+  for (pb::Hold& other : *disk.mutable_holds()) {
+    const std::string& host = other.client().host();
+    if (is_in_the_way(disk, other, client)) {
+      if (!arrival.silent.contains(host)) throw Error(Code::kStale, "it is held on {}", host);
+      probe("host.took_hold_of_silent_host");
+      meta::take(disk, other);
+    } else if (host != client.host() && other.state() == pb::Hold::SUSPENDED) {
+      meta::take(disk, other);
+    }
+  }
+  meta::bar_displaced(disk, client.host());
+  pb::Hold& hold = add_hold(disk, arrival.who);
+  if (hold.state() != pb::Hold::HELD) hold.clear_migration();
+  hold.set_state(pb::Hold::HELD);
+}
+
+void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
+  check_welcome(disk, arrival);
+  const pb::Client& client = arrival.who.client();
+  if (!would_visit(disk, client, now) || disk.migration().id() != arrival.migration) {
+    throw Error(Code::kStale, "the migration has changed");
+  }
+  *disk.mutable_migration()->mutable_client() = client;
+  pb::Hold& hold = add_hold(disk, arrival.who);
+  hold.set_state(pb::Hold::VISITING);
+  hold.set_role(pb::Hold::READER);
+  hold.set_migration(arrival.migration);
+}
+
+void end_visit(pb::Disk& disk, const Arrival& arrival) {
+  check_welcome(disk, arrival);
+  const pb::Client& client = arrival.who.client();
+  pb::Hold* hold = meta::find_hold(disk, client);
+  if (hold == nullptr || hold->migration() != arrival.migration) throw meta::migration_over(disk);
+  // By another of its connections.
+  if (hold->state() == pb::Hold::HELD) return;
+  if (!meta::is_pending(disk, arrival.migration)) throw meta::migration_over(disk);
+  disk.mutable_migration()->clear_to();
+  hold->set_state(pb::Hold::HELD);
+  meta::take_holds(disk, client.host());
+  meta::bar_displaced(disk, client.host());
+  if (std::ranges::none_of(disk.holds(), std::bind_front(is_held_by_writer, std::cref(disk)))) {
+    hold->set_role(pb::Hold::WRITER);
+  }
+}
+
+bool is_writer(const pb::Disk& disk, const pb::Client& client) {
+  const pb::Hold* own = live_hold(disk, client);
+  return own != nullptr && own->role() == pb::Hold::WRITER &&
+         std::ranges::none_of(disk.holds(), [&](const pb::Hold& hold) {
+           return &hold != own && hold.state() == pb::Hold::SUSPENDED;
+         });
+}
+
+void make_writer(pb::Disk& disk, const pb::Client& client) {
+  if (live_hold(disk, client) == nullptr) throw Error(Code::kStale, "the hold has been taken");
+  for (pb::Hold& hold : *disk.mutable_holds()) {
+    if (meta::is_same(hold.client(), client)) {
+      hold.set_role(pb::Hold::WRITER);
+      continue;
+    }
+    if (hold.state() == pb::Hold::SUSPENDED) meta::take(disk, hold);
+    if (hold.role() == pb::Hold::WRITER) hold.set_role(pb::Hold::READER);
+  }
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,43 @@
+// Whom a disk's record lets in, and what the record becomes when they come. See
+// protocol/meta/holds.h. These only read and edit a record: Holds commits it.
+#pragma once
+
+#include <set>
+
+#include "protocol/meta/records.pb.h"
+
+namespace millpond::host {
+
+// What a host knows of a client that opens a disk.
+struct Arrival {
+  pb::Hold who;
+  // It began after this host last served a client that the metadata may not know, so a bar on the
+  // host, which is against those, is not against it.
+  bool is_young = false;
+  // It knew another disk by this name, and means this one all the same.
+  bool knows_of_rename = false;
+  std::set<std::string> silent;  // hosts that cannot answer for their clients
+  uint64_t migration = 0;        // the leave that it uses
+};
+
+// Throws kDenied if the client has lost the disk, or cannot be told from one that has.
+void check_welcome(const pb::Disk& disk, const Arrival& arrival);
+
+// Whether the client would be the destination of a migration, at the Unix time `now`.
+bool would_visit(const pb::Disk& disk, const pb::Client& client, int64_t now);
+
+// The other hosts whose clients would keep this one out.
+std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& client);
+
+// All three check the welcome first. The first two throw kStale if the record has moved on.
+void grant_hold(pb::Disk& disk, const Arrival& arrival);
+void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now);
+void end_visit(pb::Disk& disk, const Arrival& arrival);
+
+// Records a client that is being served already.
+pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who);
+// Whether make_writer would change nothing.
+bool is_writer(const pb::Disk& disk, const pb::Client& client);
+void make_writer(pb::Disk& disk, const pb::Client& client);
+
+}  // namespace millpond::host

@@ -1,0 +1,71 @@
+#include "sim/checker/clients.h"
+
+#include <algorithm>
+
+namespace millpond::sim {
+
+namespace {
+
+using Session = History::Session;
+
+// A host waits a second for the metadata, and then serves a client whose hold is not yet durable.
+constexpr Tick kSurelyRecorded = 900'000'000;
+
+bool is_acknowledged_write(const History::Access& access) {
+  return access.kind == History::Kind::kWrite && access.outcome == History::Outcome::kDone;
+}
+
+}  // namespace
+
+Clients::Clients(const History& history) : history_(history) {
+  for (const Session& session : history.sessions) {
+    if (session.client && !session.snapshot && history.clients[*session.client].steady &&
+        session.opened - session.dialled < kSurelyRecorded) {
+      held_since_.try_emplace(*session.client, session.opened);
+    }
+  }
+  // For each disk and client. Accesses are in the order of their sending.
+  std::map<size_t, std::map<size_t, Tick>> first_written;
+  for (const History::Access& access : history.accesses) {
+    const Session& session = history.sessions[access.session];
+    if (!is_acknowledged_write(access) || !session.client) continue;
+    for (const auto& [client, written] : first_written[session.disk]) {
+      if (client == *session.client || written > access.time.start) continue;
+      Tick& replaced = replaced_.try_emplace(client, kForever).first->second;
+      replaced = std::min(replaced, access.time.end);
+    }
+    const auto held = held_since_.find(*session.client);
+    if (held != held_since_.end() && held->second <= session.opened) {
+      first_written[session.disk].try_emplace(*session.client, access.time.end);
+    }
+  }
+}
+
+bool Clients::had_exited(const Session& session, Tick by) const {
+  return session.client && history_.clients[*session.client].life.end < by;
+}
+
+bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
+  return session.client && std::ranges::any_of(history_.sessions, [&](const Session& other) {
+           return other.disk == session.disk && !other.snapshot && other.host == session.host &&
+                  other.client != session.client && other.opened < by &&
+                  !had_exited(other, history_.clients[*session.client].life.start);
+         });
+}
+
+bool Clients::outlived_a_restore(const Session& session) const {
+  const auto held = session.client ? held_since_.find(*session.client) : held_since_.end();
+  return held != held_since_.end() &&
+         std::ranges::any_of(history_.restores, [&](const History::Restore& restore) {
+           return restore.disk == session.disk && held->second < restore.time.start &&
+                  restore.time.end < session.dialled;
+         });
+}
+
+bool Clients::follows_another_writer(const History::Access& write) const {
+  const std::optional<size_t> client = history_.sessions[write.session].client;
+  const auto replaced = client ? replaced_.find(*client) : replaced_.end();
+  return replaced != replaced_.end() && replaced->second < write.time.start;
+}
+
+}  // namespace millpond::sim

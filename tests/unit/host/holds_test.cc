@@ -1,0 +1,434 @@
+// Clients that keep their disks, or stay out, across their connections.
+#include <gmock/gmock.h>
+
+#include "protocol/meta/keys.h"
+#include "protocol/meta/migration.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+
+// The disk's client is a VM, which has written since the snapshot d@s. Like QEMU, it does not come
+// back until a test has it open the disk again.
+class Holding : public Site {
+ protected:
+  using Process = std::unique_ptr<sim::Program>;
+
+  Holding() {
+    client.reset();
+    world.run_for(100ms);
+    client = open(0, "d", vm->name());
+    client->write(0, 1);
+    snapshot("d@s");
+    client->write(0, 2);
+  }
+
+  Process start() { return std::make_unique<sim::Program>(wires); }
+  // A process of its own, which lasts as long as the test.
+  const ProcessName& newcomer() { return newcomers_.emplace_back(start())->name(); }
+  void stop_vm() {
+    client.reset();
+    vm.reset();
+  }
+
+  void restart_host(size_t index, Duration down = 0s) {
+    restart(*cluster.members(sim::Role::kHost)[index], [&] { world.run_for(down); });
+    world.run_for(3s);
+  }
+
+  // Each gives the refusal, if there is one.
+  template <class Request>
+  std::string run(rpc::Method<Request, pb::Outcomes> method, Request request = {},
+                  const std::string& name = "d") {
+    request.add_names(name);
+    return command(method, request).outcomes(0).error();
+  }
+  std::string reset(bool force = false) {
+    pb::ResetRequest request;
+    request.set_snapshot("d@s");
+    request.set_force(force);
+    return run(admin::kReset, request);
+  }
+  std::string migrate(size_t to) {
+    pb::MigrateRequest request;
+    request.set_host(host(to).name());
+    return run(admin::kMigrate, request);
+  }
+  void remove() {
+    ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+    ASSERT_EQ(run(admin::kRemoveDisks), "");
+  }
+  void rename(const std::string& from, const std::string& to) {
+    pb::RenameRequest request;
+    request.set_name(from);
+    request.set_new_name(to);
+    command(admin::kRename, request);
+  }
+  std::string name_with_token(size_t index) {
+    pb::AttachRequest request;
+    request.add_names("d");
+    request.set_host(host(index).name());
+    request.set_token(true);
+    return command(admin::kAttach, request).outcomes(0).export_name();
+  }
+  pb::DiskInfo info() {
+    pb::DiskInfoRequest request;
+    request.set_name("d");
+    return command(admin::kDiskInfo, request);
+  }
+
+  void expect_held() {
+    const auto in_use = HasSubstr(fmt::format("in use on host0 by guest (pid {})", vm->name().pid));
+    EXPECT_THAT(reset(), in_use);
+    EXPECT_THAT(run(admin::kDetach), in_use);
+    pb::AttachRequest elsewhere;
+    elsewhere.set_host(host(2).name());
+    EXPECT_THAT(run(admin::kAttach, elsewhere), in_use);
+    for (const size_t other : {1, 2}) {
+      EXPECT_FALSE(try_open(other, "d", newcomer()));
+      EXPECT_THAT(refusal, in_use);
+    }
+    const auto twin = open(0, "d", newcomer());
+    EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+    ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+    EXPECT_THAT(run(admin::kRemoveDisks), in_use);
+    client = open(0, "d", vm->name());
+    EXPECT_EQ(client->read(0), 2);
+    client->write(0, 4);
+  }
+
+  Process vm = start();
+
+ private:
+  std::vector<Process> newcomers_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Holding, kSeeds);
+
+TEST_P(Holding, OutlastsARestartOfTheHost) {
+  restart_host(0);
+  expect_held();
+}
+
+TEST_P(Holding, OutlastsAnOrderlyStop) {
+  cluster.members(sim::Role::kHost)[0]->stop.set();
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
+  restart_host(0, 200ms);
+  expect_held();
+}
+
+TEST_P(Holding, OutlastsAFailoverThatServedNobody) {
+  restart_host(0, 10s);
+  ASSERT_NE(record().owner(), host(0).name());
+  expect_held();
+}
+
+TEST_P(Holding, EndsWithAProcessThatExitsUnseen) {
+  restart_host(0);
+  stop_vm();
+  EXPECT_THAT(info().clients(), testing::IsEmpty());
+  EXPECT_EQ(reset(), "");
+  open(0, "d", newcomer())->write(0, 3);
+}
+
+TEST_P(Holding, EndsWhenItsClientHangsUp) {
+  client.reset();
+  EXPECT_EQ(reset(), "");
+  EXPECT_EQ(open(0, "d", vm->name())->read(0), 1);
+}
+
+TEST_P(Holding, LastsWhileAnyConnectionDoes) {
+  const auto second = open(0, "d", vm->name());
+  second->write(1, 1);
+  client.reset();
+  world.run_for(1s);
+  restart_host(0);
+  expect_held();
+}
+
+TEST_P(Holding, IsShownWithItsConnection) {
+  ASSERT_EQ(info().clients_size(), 1);
+  EXPECT_EQ(info().clients(0).hold().client().process().pid(), vm->name().pid);
+  EXPECT_TRUE(info().clients(0).connected());
+  restart_host(0);
+  EXPECT_TRUE(info().clients(0).has_connected() && !info().clients(0).connected());
+  host(0).kill();
+  EXPECT_FALSE(info().clients(0).has_connected());
+}
+
+TEST_P(Holding, CostsNoCommitBeyondTheClaim) {
+  create("e");
+  world.run_for(1s);
+  int commits = 0;
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
+    commits += record("e").owner().empty() ? 0 : 1;
+  };
+  const auto opened = open(1, "e", newcomer());
+  manager().pause();
+  EXPECT_TRUE(opened->succeeds(opened->send_write(0, 1), 100ms));
+  EXPECT_EQ(commits, 1);
+  cluster.store().on_commit = nullptr;
+}
+
+TEST_P(Holding, ASecondVmOnOneHostNeverWrites) {
+  const ProcessName& name = newcomer();
+  auto twin = open(0, "d", name);
+  EXPECT_EQ(twin->read(0), 2);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+  client->write(1, 1);
+  stop_vm();
+  world.run_for(1s);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+  restart_host(0);
+  twin = open(0, "d", name);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+  EXPECT_EQ(twin->read(0), 2);
+}
+
+TEST_P(Holding, AReaderThatCameFirstKeepsNobodyFromWriting) {
+  stop_vm();
+  const ProcessName& watcher = newcomer();
+  auto reader = open(0, "d", watcher);
+  vm = start();
+  client = open(0, "d", vm->name());
+  client->write(0, 3);
+  EXPECT_EQ(reader->read(0), 3);
+  restart_host(0);
+  reader = open(0, "d", watcher);
+  EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
+  open(0, "d", vm->name())->write(0, 5);
+}
+
+TEST_P(Holding, AClientThatCameDuringAnOutageGetsItsHoldAfterwards) {
+  stop_vm();
+  world.run_for(100ms);
+  manager().pause();
+  vm = start();
+  client = open(0, "d", vm->name());
+  client->write(0, 2);
+  const auto twin = open(0, "d", newcomer());
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+  manager().resume();
+  world.run_for(10s);
+  restart_host(0);
+  expect_held();
+}
+
+TEST_P(Holding, OneWhoseHoldWasNeverRecordedIsBarredWithItsHost) {
+  stop_vm();
+  world.run_for(100ms);
+  wires.cut(host(0), manager());
+  vm = start();
+  client = open(0, "d", vm->name());
+  client->write(0, 3);
+  wires.isolate(host(0));
+  open(1, "d", newcomer())->write(0, 4);
+  wires.heal_all();
+  world.run_for(5s);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_EQ(open(0, "d", newcomer())->read(0), 4);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, SoItIsByARollback) {
+  stop_vm();
+  world.run_for(100ms);
+  wires.cut(host(0), manager());
+  vm = start();
+  client = open(0, "d", vm->name());
+  host(0).kill();
+  wires.heal_all();
+  world.run_for(5s);
+  ASSERT_EQ(reset(), "");
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, AVmThatLostItsDiskStaysOutAfterAnAttach) {
+  host(0).kill();
+  open(1, "d", newcomer())->write(0, 3);
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("may still be running"));
+  attach(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(0, "d", newcomer())->write(0, 4);
+}
+
+TEST_P(Holding, ItsMachineNeedsNoAttachOnceItHasGone) {
+  host(0).kill();
+  open(1, "d", newcomer())->write(0, 3);
+  restart_host(0);
+  stop_vm();
+  vm = start();
+  client = open(0, "d", vm->name());
+  client->write(0, 4);
+  restart_host(0);
+  EXPECT_EQ(open(0, "d", vm->name())->read(0), 4);
+}
+
+TEST_P(Holding, AForcedAttachTakesItOnItsOwnHostToo) {
+  attach(0, /*force=*/true);
+  EXPECT_TRUE(eventually([&] { return !client->is_open(); }));
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(0, "d", newcomer())->write(0, 3);
+}
+
+TEST_P(Holding, AForcedDetachOnlySuspendsIt) {
+  detach(/*force=*/true);
+  client = open(0, "d", vm->name());
+  client->write(0, 3);
+  detach(/*force=*/true);
+  open(0, "d", newcomer())->write(0, 4);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, AFormerClientStaysOutOfTheNextDiskOfThatName) {
+  ASSERT_EQ(reset(/*force=*/true), "");
+  remove();
+  world.run_for(3min);
+  create("d");
+  attach(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(0, "d", newcomer())->write(0, 3);
+  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+}
+
+TEST_P(Holding, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
+  host(0).kill();
+  world.run_for(5s);
+  remove();
+  create("e");
+  rename("e", "d");
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, AFormerClientIsForgottenOnceItExits) {
+  ASSERT_EQ(reset(/*force=*/true), "");
+  remove();
+  ASSERT_THAT(cluster.store().records(meta::former_clients()), testing::SizeIs(1));
+  stop_vm();
+  world.run_for(2min);
+  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+}
+
+TEST_P(Holding, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
+  rename("d", "e");
+  create("d");
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(0, "d", newcomer())->write(0, 3);
+  ASSERT_EQ(run(admin::kRemoveDisks), "");
+  rename("e", "d");
+  EXPECT_EQ(open(0, "d", vm->name())->read(0), 2);
+}
+
+TEST_P(Holding, ATokenIsOneClientWhateverItsProcess) {
+  stop_vm();
+  const std::string name = name_with_token(0);
+  client = open(0, name, start()->name());
+  client->write(0, 3);
+  restart_host(0);
+  EXPECT_THAT(reset(), HasSubstr("the client with the token"));
+  client = open(0, name, newcomer());
+  client->write(0, 4);
+  attach(1, /*force=*/true);
+  attach(0);
+  EXPECT_FALSE(try_open(0, name, newcomer()));
+  open(0, name_with_token(0), newcomer())->write(0, 5);
+}
+
+TEST_P(Holding, ATokenFitsOneIncarnation) {
+  stop_vm();
+  const std::string name = name_with_token(0);
+  ASSERT_EQ(reset(), "");
+  EXPECT_FALSE(try_open(0, name));
+  EXPECT_THAT(refusal, HasSubstr("--token"));
+  for (const char* wrong : {"d~", "d~1", "d~0000000000000000", "d@s~0123456789abcdef"}) {
+    EXPECT_FALSE(try_open(0, wrong));
+    EXPECT_THAT(refusal, HasSubstr("not a valid token"));
+  }
+}
+
+TEST_P(Holding, AVmThatMovedWhileSuspendedHoldsItsDisk) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  stop_vm();
+  world.run_for(1h);
+  EXPECT_THAT(reset(), HasSubstr("in use on host1"));
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_EQ(moved->read(0), 2);
+  moved->write(0, 3);
+}
+
+TEST_P(Holding, AVmThatMovesTwiceWithoutWritingKeepsItsDisk) {
+  ASSERT_EQ(migrate(1), "");
+  const ProcessName& second = newcomer();
+  auto moved = open(1, "d", second);
+  stop_vm();
+  ASSERT_EQ(migrate(2), "");
+  const auto third = open(2, "d", newcomer());
+  EXPECT_FALSE(moved->succeeds(moved->send_read(0)));
+  EXPECT_EQ(open(1, "d", second)->read(0), 2);
+  third->write(0, 3);
+}
+
+TEST_P(Holding, AMigrationsSourceTakesAVmAgainOnceTheOldOneHasExited) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  moved->write(0, 3);
+  host(1).kill();
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  stop_vm();
+  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
+}
+
+TEST_P(Holding, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
+  restart_host(0, 10s);
+  const size_t owner = record().owner() == host(1).name() ? 1 : 2;
+  ASSERT_EQ(migrate(owner), "");
+  open(owner, "d", newcomer())->write(0, 3);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, ALeaveThatNobodyUsesLapses) {
+  ASSERT_EQ(migrate(1), "");
+  world.run_for(meta::kLeaveSeconds * 1s + 1s);
+  EXPECT_EQ(info().migrating_to(), "");
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  world.run_for(1min);
+  EXPECT_EQ(record().migration().to(), "");
+  client->write(0, 3);
+}
+
+TEST_P(Holding, ALeaveIsForOneClient) {
+  ASSERT_EQ(migrate(1), "");
+  open(1, "d", start()->name())->read(0);
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, "d", newcomer())->write(0, 4);
+}
+
+TEST_P(Holding, AResetNeitherWipesNorShrinksUnasked) {
+  create("home");
+  pb::ResetRequest request;
+  request.set_snapshot("d@s");
+  EXPECT_THAT(run(admin::kReset, request, "home"), HasSubstr("is not a clone"));
+  request.set_force(true);
+  EXPECT_EQ(run(admin::kReset, request, "home"), "");
+  pb::ResizeRequest grow;
+  grow.set_name("home");
+  grow.set_size(2 * kDiskBlocks * kBlockBytes);
+  command(admin::kResize, grow);
+  EXPECT_THAT(run(admin::kReset, {}, "home"), HasSubstr("would shrink"));
+  EXPECT_EQ(record("home").size(), grow.size());
+  EXPECT_EQ(run(admin::kReset, request, "home"), "");
+  EXPECT_EQ(record("home").size(), record().size());
+}
+
+}  // namespace
+}  // namespace millpond::host
