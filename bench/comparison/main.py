@@ -15,9 +15,9 @@ from typing import Callable
 from .results import Results, Run
 from .rows import Metrics, Row, Settings, all_rows
 from .stores import Ceph, Millpond, Store
-from .tools import BASELINE, MIB, REPOSITORY, Failure, build, build_floor, commit_of
+from .tools import EARLIER, MIB, REPOSITORY, Failure, build, build_floor, commit_of
 
-PEERS = ["head", "baseline", "ceph", "floor", "disk"]
+PEERS = ["head", *EARLIER, "ceph", "floor", "disk"]
 
 # Gives the way to measure a row on one peer, if there is one.
 Peer = Callable[[Row], Callable[[], Metrics] | None]
@@ -71,7 +71,8 @@ def prepare(name: str, arguments: argparse.Namespace, settings: Settings) -> Pee
         script, driver = arguments.folder / "ceph-cluster", from_head("rbd-storm")
         store = Ceph(script, driver, scratch, arguments.ceph_osds, arguments.ceph_order)
     else:
-        binary = from_head("millpond") if name == "head" else build(BASELINE, "millpond", scratch)
+        earlier = EARLIER.get(name)
+        binary = build(earlier, "millpond", scratch) if earlier else from_head("millpond")
         store = Millpond(binary, scratch, arguments.written_mib * MIB)
     return lambda row: partial(row.store, settings, store)
 
@@ -83,9 +84,7 @@ def describe(arguments: argparse.Namespace) -> dict[str, str]:
         "machine": f"{len(os.sched_getaffinity(0))} cores, Linux {platform.release()}",
         "head": f"the build in {arguments.build}" if arguments.build else commit_of("HEAD"),
     }
-    if "baseline" in arguments.peers:
-        about["baseline"] = commit_of(BASELINE)
-    return about
+    return about | {name: commit_of(EARLIER[name]) for name in arguments.peers if name in EARLIER}
 
 
 def measure(arguments: argparse.Namespace, file: Path) -> Results:

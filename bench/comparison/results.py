@@ -12,7 +12,12 @@ from .rows import Metrics
 # Every run's value: by row, metric and peer.
 Samples = dict[str, dict[str, dict[str, list[float]]]]
 
-COLOURS = {"head": "#0072b2", "baseline": "#56b4e9", "ceph": "#d55e00"}
+COLOURS = {
+    "head": "#0072b2",
+    "baseline": "#56b4e9",
+    "before-redesign": "#009e73",
+    "ceph": "#d55e00",
+}
 COLUMNS = 3
 
 

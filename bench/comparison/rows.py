@@ -54,6 +54,8 @@ def report_of_storm(
     store: Store, flags: list[str], on_progress: Callable[[str], None] = lambda line: None
 ) -> Any:
     command = [*store.storm_command(), *flags, "--json"]
+    if "--settle" in run(*store.storm_command(), "--help"):  # the earlier commits lack it
+        command.append("--settle")
     ended = follow_storm(command, os.environ | store.env, on_progress)
     if not ended.stdout:
         raise Failure(f"the storm stopped: {ended.stderr}")

@@ -73,8 +73,14 @@ class Millpond(Store):
     FIO_HOSTS = 8
 
     def __init__(
-        self, binary: Path, scratch: Path, written_bytes: int, layout: Sequence[str] = ()
+        self,
+        binary: Path,
+        scratch: Path,
+        written_bytes: int,
+        layout: Sequence[str] = (),
+        client: Path | None = None,
     ) -> None:
+        self.client = client or binary  # of storms
         self.layout = layout  # flags of `dev up` and their values, in place of the usual ones
         self.binary = binary
         self.written_bytes = written_bytes  # of each pool, before the cluster starts
@@ -126,7 +132,7 @@ class Millpond(Store):
         return {process["name"]: process["pid"] for process in listed if process["pid"]}
 
     def storm_command(self) -> list[str]:
-        return [str(self.binary), "bench", "storm"]
+        return [str(self.client), "bench", "storm"]
 
     def attach(self, name: str) -> FioTarget:
         self.attached += 1

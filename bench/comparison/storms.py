@@ -16,10 +16,10 @@ from .stores import Ceph, Millpond, Store
 from .tools import MIB, REPOSITORY, Failure, build_floor, run
 
 WORKLOADS = ["synthetic", "unordered", "recorded", "mornings"]
-HEADING = ["storm", "write", "read", "lag", "cpu", "net", "dev", "fetch", "desk", "wait"]
+HEADING = ["storm", "write", "read", "lag", "cpu", "net", "dev", "rest", "fetch", "desk", "wait"]
 LEGEND = """\
 write, read: p50/p99 ms. lag: the client's p99. cpu: us a request, host/node/client.
-net: bytes a guest byte/sent a written. dev: written a written, in the storm/with destage.
+net: bytes a guest byte/sent a written. dev: written a written, in the storm/in all. rest: s.
 fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s."""
 # The hosts restart between them.
 MORNINGS = {"new": [], "restarted": ["--morning=2"], "patched": ["--morning=3", "--patched"]}
@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     about = f"one of {', '.join(WORKLOADS)}, and flags of `bench storm`: synthetic:900:--aged=8M"
     add("storms", nargs="+", type=parse_storm, metavar="WORKLOAD:DESKTOPS[:FLAG...]", help=about)
     add("--program", type=Path, default=REPOSITORY / "build/millpond", help="(build/millpond)")
+    add("--client", type=Path, help="another build of it, to drive the storms")
     add("--floor", type=Path, help="the floor's source; without it there is no floor")
     add("--seconds", type=int, default=10, help="of each storm (10)")
     add("--dev-up", default="", metavar="FLAGS", help="to replace those from `bench size`")
@@ -78,6 +79,7 @@ def row_of(name: str, report: Any) -> list[str]:
         cell(cpu.get("host", 0), cpu.get("node", cpu.get("osd", 0)), cpu["client"]),
         cell(report["network_per_guest_byte"], report["sent_per_written"]),
         cell(report["device_writes_per_written"], report["write_amplification"]),
+        cell(report.get("settle_seconds", 0)),
         cell(100 * report["fetched_share"]) + f"/{report['fetched_per_needed']:.2f}",
     ]
     if tally["wait"]["count"] > 0:
@@ -115,24 +117,26 @@ def floor_row(floor: Path, seconds: int, report: Any) -> list[str]:
 def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, Any]]:
     workload = "recorded" if storm.workload == "mornings" else storm.workload
     size = [f"--workload={workload}", f"--desktops={storm.desktops}", f"--seconds={seconds}"]
-    sizing = ("--aged=", "--images=", "--seconds=")
+    sizing = ("--aged=", "--images=", "--seconds=", "--log-wraps=")
+    own = [flag for flag in storm.flags if not flag.startswith("--log-wraps=")]
     if any(flag.startswith("--seconds=") for flag in storm.flags):
         size.pop()
     with store.running(size + [flag for flag in storm.flags if flag.startswith(sizing)]):
         if storm.workload != "mornings":
-            yield storm.name(), report_of_storm(store, [*size, *storm.flags, "--keep"])
+            yield storm.name(), report_of_storm(store, [*size, *own, "--keep"])
             return
         for name, morning in MORNINGS.items():
             if morning:
                 store.restart_hosts()
-            flags = [*size, *storm.flags, *morning, "--seed=1", "--keep-images"]
+            flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
             yield f" {name}" if morning else storm.name(), report_of_storm(store, flags)
 
 
 def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]:
     floor = build_floor(arguments.floor, scratch) if arguments.floor else None
     program = arguments.program.resolve()
-    store: Store = Millpond(program, scratch, arguments.written_mib * MIB, arguments.dev_up.split())
+    written, layout = arguments.written_mib * MIB, arguments.dev_up.split()
+    store: Store = Millpond(program, scratch, written, layout, arguments.client)
     if arguments.ceph:
         store = Ceph(arguments.ceph, program, scratch, 6, arguments.ceph_order)
     for storm in arguments.storms:

@@ -9,7 +9,7 @@ from typing import Mapping
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 MIB, GIB = 1 << 20, 1 << 30
-BASELINE = "e7bae3b"  # see journal/baseline.md
+EARLIER = {"baseline": "e7bae3b", "before-redesign": "86c1b63"}  # see journal/baseline.md
 
 
 class Failure(Exception):

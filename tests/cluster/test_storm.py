@@ -47,10 +47,10 @@ def report_of(storm: subprocess.Popen[str], status: int = 0) -> Any:
 
 def test_real_boots_are_replayed_and_their_traffic_is_counted(cluster: Cluster) -> None:
     flags = ["--workload", "recorded", "--desktops", 2, "--images", 1, "--seconds", 0.1]
-    report = report_of(start_storm(cluster, *flags, "--closed-loop"))
+    report = report_of(start_storm(cluster, *flags, "--closed-loop", "--settle"))
     tally = report["tally"]
     assert report["right"] and tally["wait_to_desktop"]["count"] == 2
-    assert tally["latencies"]["others"]["count"] > 0
+    assert tally["latencies"]["others"]["count"] > 0 and report["settle_seconds"] > 0
     assert tally["image_read_bytes"] >= report["needed_image_bytes"] > 100 * MIB
     # Their host was cold, and the data compresses by less than half.
     assert report["fetched_per_needed"] > 0.5

@@ -69,9 +69,14 @@ void add_sizing(CLI::App& family, Context& context) {
   CLI::App& command = add_command(family, "size", "Print the options of `dev up` that suit a storm",
                                   {"dev up /tmp/pond $(millpond bench size --desktops 1800)"});
   add_extent_options(command, options);
+  auto& log_wraps = context.make<std::optional<uint32_t>>();
+  command
+      .add_option("--log-wraps", log_wraps,
+                  "Make the logs that much too small; else they hold the storm")
+      ->check(CLI::Range(1U, 1000U));
   add_json(command, context);
   command.callback([&] {
-    const bench::ClusterSize size = bench::cluster_for(options);
+    const bench::ClusterSize size = bench::cluster_for(options, log_wraps);
     if (context.json) {
       const nlohmann::ordered_json json{{"nodes", size.nodes},
                                         {"hosts", size.hosts},

@@ -77,6 +77,8 @@ void add_extent_options(CLI::App& command, bench::Options& options) {
   command
       .add_option("--images", options.images, "Golden images; else one for 20 desktops, up to 30")
       ->check(CLI::Range(1U, 1000U));
+  command.add_option("--speed", options.speed, "Of a replay, against its recording; else 4")
+      ->check(CLI::Range(0.1, 1000.0));
   add_size(command, "--aged", options.aged_bytes, "First scatter this much over each desktop");
 }
 
@@ -84,8 +86,8 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
   add_extent_options(command, options);
   command.add_option("--aged-snapshots", options.aged_snapshots, "Taken while ageing; else 4")
       ->check(CLI::Range(0U, 1000U));
-  command.add_option("--speed", options.speed, "Of a replay, against its recording; else 4")
-      ->check(CLI::Range(0.1, 1000.0));
+  command.add_flag("--settle", options.settle,
+                   "Wait for the servers to be at rest, before and after");
   command.add_flag("--held-out", options.held_out,
                    "Replay the recordings that are kept out of tuning");
   command.add_flag("--keep-images", options.keep_images, "Leave the images, for a later morning");
@@ -112,7 +114,7 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
           "Run part I of N, counting from 0")
       ->type_name("I/N")
       ->needs(start);
-  command.add_option("--threads", options.threads, "The client's; else one for 100 desktops")
+  command.add_option("--threads", options.threads, "The client's; else one for 150 desktops")
       ->check(CLI::Range(1U, 1024U));
   command
       .add_option_function<std::vector<std::string>>(

@@ -6,6 +6,7 @@
 
 #include "protocol/admin/client.h"
 #include "protocol/admin/uri.h"
+#include "protocol/cluster/figures.h"
 #include "protocol/meta/holds.h"
 #include "runtime/os/processes.h"
 #include "tools/dev/processes.h"
@@ -15,6 +16,7 @@ namespace millpond::bench {
 namespace {
 
 constexpr int kMostSweeps = 10;
+constexpr Duration kFiguresPatience = 10s;
 
 struct Setting {
   Setting(config::Config loaded, Site::Names named, uint32_t index, uint32_t count)
@@ -108,6 +110,18 @@ class ClusterSite final : public Site, public DiskMaker {
                        node.pool_device_written_bytes()});
     }
     co_return nodes;
+  }
+
+  Task<uint64_t> unsettled_bytes() override {
+    const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
+    uint64_t bytes = 0;
+    for (const pb::NodeStatus& node : status.nodes()) {
+      if (!node.up()) continue;
+      const pb::Figures figures =
+          co_await network_.peer(node.pool_address()).call(cluster::kFigures, {}, kFiguresPatience);
+      bytes += figures.pool().unsettled_bytes();
+    }
+    co_return bytes;
   }
 
   std::vector<Watched> processes() override {

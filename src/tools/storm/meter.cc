@@ -44,6 +44,14 @@ uint64_t growth(uint64_t before, uint64_t now) { return now >= before ? now - be
 
 }  // namespace
 
+uint64_t device_bytes_written_by(const std::vector<Watched>& processes) {
+  uint64_t bytes = 0;
+  for (const Watched& process : processes) {
+    bytes += usage_of(process.pid).value_or(Usage{}).device_written_bytes;
+  }
+  return bytes;
+}
+
 void Meter::sample_sockets(const std::vector<Watched>& processes) {
   std::vector<pid_t> pids;
   pids.reserve(processes.size());

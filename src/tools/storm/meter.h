@@ -8,6 +8,9 @@
 
 namespace millpond::bench {
 
+// By all of them, since they started.
+uint64_t device_bytes_written_by(const std::vector<Watched>& processes);
+
 // The first sample of each kind is the zero from which the rest count.
 class Meter {
  public:

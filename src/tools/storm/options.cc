@@ -15,7 +15,18 @@ constexpr uint32_t kRecordedImages = 6;
 // A real boot reads as many bytes as this many synthetic ones, and more.
 constexpr uint32_t kRecordedWeight = 5;
 constexpr uint64_t kCopies = 2;
-constexpr uint64_t kLogWraps = 4;
+// Records and partial blocks add a fifth, and a log lends blocks only while a third of it is free.
+constexpr uint64_t kLogRoomPercent = 210;
+constexpr double kRecordedBytesPerSecond = 256 * kKiB;  // written, in a recording's own time
+constexpr Duration kMeanRecording = 200s;
+
+uint64_t bytes_written_by_each(const Options& options) {
+  if (!options.recorded()) {
+    return static_cast<uint64_t>(options.seconds * kWritesPerSecond * mean_bytes(kWriteSizes));
+  }
+  const Duration time = std::clamp(longest_replay(options), kMeanRecording / 2, kMeanRecording);
+  return static_cast<uint64_t>(in_seconds(time) * kRecordedBytesPerSecond);
+}
 
 }  // namespace
 
@@ -31,17 +42,17 @@ uint32_t default_desktops(uint32_t cores, Workload workload) {
   return workload == Workload::kRecorded ? synthetic / kRecordedWeight : synthetic;
 }
 
-ClusterSize cluster_for(const Options& options) {
+ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wraps) {
   const uint32_t desktops =
       options.desktops.value_or(default_desktops(usable_cores(), options.workload));
-  const auto written = static_cast<uint64_t>(desktops * options.seconds * kWritesPerSecond *
-                                             mean_bytes(kWriteSizes));
+  const uint64_t written = desktops * bytes_written_by_each(options);
   const uint64_t stored = written + desktops * options.aged_bytes +
                           image_count(options, desktops) * image_data_bytes(options);
   ClusterSize size;
   size.hosts = ceil_div(desktops, kDesktopsPerHost) + 1;
-  size.log_bytes =
-      std::max(round_up(written * kCopies / size.nodes / kLogWraps, 64 * kMiB), 128 * kMiB);
+  const uint64_t logged = written * kCopies / size.nodes;
+  const auto room = log_wraps ? logged / *log_wraps : logged * kLogRoomPercent / 100;
+  size.log_bytes = std::max(round_up(room, 64 * kMiB), 128 * kMiB);
   // Pools are sparse files, so room to spare costs nothing.
   size.pool_bytes = std::max(round_up(3 * stored * kCopies / size.nodes, kGiB), 16 * kGiB);
   return size;

@@ -26,6 +26,7 @@ struct Options {
   double seconds = 30;
   bool closed_loop = false;
   bool booted_before = false;
+  bool settle = false;  // wait for the servers to be at rest, before the storm and after it
   std::optional<uint64_t> seed;
 
   double speed = 4;       // of the average desktop, as a multiple of its recording's
@@ -59,14 +60,14 @@ uint32_t usable_cores();
 uint32_t default_desktops(uint32_t cores, Workload workload = Workload::kSynthetic);
 
 // The cluster on one machine for a storm: 30 desktops a host, a spare host to write the images so
-// that the others stay cold, and logs that wrap several times.
+// that the others stay cold, and logs that hold the storm, or else wrap that many times.
 struct ClusterSize {
   uint32_t nodes = 3;
   uint32_t hosts = 0;
   uint64_t log_bytes = 0;
   uint64_t pool_bytes = 0;
 };
-ClusterSize cluster_for(const Options& options);
+ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wraps = {});
 
 // The defaults that follow from the number of desktops and from the storm's length.
 uint32_t image_count(const Options& options, uint32_t desktops);

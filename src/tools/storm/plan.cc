@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint32_t kSiteClones = 2000;
 constexpr uint32_t kMaxDefaultSnapshots = 200;
-constexpr size_t kDesktopsPerThread = 100;
+constexpr size_t kDesktopsPerThread = 150;
 constexpr size_t kReplaysPerThread = 30;
 constexpr double kStartsWithin = 1.0 / 3;  // of a recorded storm
 

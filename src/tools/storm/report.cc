@@ -62,6 +62,7 @@ Report& Report::operator+=(const Report& shard) {
   if (shard.worst_disk.p99_ms > worst_disk.p99_ms) worst_disk = shard.worst_disk;
   timeline.resize(std::max(timeline.size(), shard.timeline.size()));
   for (size_t i = 0; i < shard.timeline.size(); ++i) timeline[i] += shard.timeline[i];
+  settle_seconds = std::max(settle_seconds, shard.settle_seconds);
   clones += shard.clones;
   clone_seconds = std::max(clone_seconds, shard.clone_seconds);
   processes.insert(shard.processes.begin(), shard.processes.end());

@@ -82,6 +82,7 @@ struct Report {
   Latencies undisturbed;            // of the desktops that kept their connection
   WorstDisk worst_disk;
   std::vector<Latencies> timeline;
+  double settle_seconds = 0;  // from the last answer until the servers were at rest, if measured
   uint64_t clones = 0;
   double clone_seconds = 0;
   std::map<std::string, Usage> processes;  // by MACHINE/PID, since shards may share a machine

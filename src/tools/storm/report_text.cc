@@ -77,6 +77,8 @@ std::string figures(const Report& report) {
   }
   if (report.clones > 0)
     text += line("Clones", "{} in {:.2f} s", report.clones, report.clone_seconds);
+  if (report.settle_seconds > 0)
+    text += line("At rest", "{:.0f} s after the storm", report.settle_seconds);
   if (report.devices.log_bytes > 0) {
     text += line("Write amplification", "{:.2f}, all copies: {} became {} of log and {} of pool",
                  summary.write_amplification, human_size(tally.written_bytes),

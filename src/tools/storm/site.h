@@ -86,6 +86,8 @@ class Site {
   virtual Task<> detach(Names /*names*/) { co_return; }
 
   virtual Task<std::vector<NodeCounters>> counters() { co_return {}; }
+  // What the nodes have yet to move to its final place.
+  virtual Task<uint64_t> unsettled_bytes() { co_return 0; }
   virtual std::vector<Watched> processes() { return {}; }
 };
 

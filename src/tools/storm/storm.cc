@@ -11,6 +11,8 @@ namespace {
 // The nodes' counters reach the status by heartbeat, so they are given this long to arrive.
 constexpr Duration kCounterDelay = 1500ms;
 constexpr Duration kPollPause = 10ms;
+constexpr uint64_t kRestingBytesPerSecond = 8 * kMiB;
+constexpr Duration kRestPatience = 5min;
 
 Task<> await_connection(Drive& drive) { co_await drive.size(); }
 
@@ -33,12 +35,15 @@ Task<Report> Storm::run() {
   plan_.emplace(options_, choose_seed(), co_await site_->hosts(), site_->given_disks().size());
   fleet_.emplace(env_, *site_, sites_, *plan_, progress_);
   co_await fleet_->prepare();
+  if (options_.settle) co_await await_rest();
   // Hosts may fetch ahead as soon as they know what will boot.
   meter_.sample_sockets(processes());
   co_await fleet_->attach();
   co_await boot();
+  const Time ended = env_.now();
   progress_("detaching the desktops");
   co_await fleet_->detach();
+  if (options_.settle) report_.settle_seconds = in_seconds(co_await await_rest() - ended);
   const Time destaged = env_.now();
   progress_("reading everything back");
   co_await fleet_->read_back();
@@ -59,6 +64,24 @@ Task<> Storm::clean_up() {
   }
   progress_(options_.keep_images ? "removing all but the images" : "removing the disks");
   co_await fleet_->remove();
+}
+
+// A new node writes its whole log once, and any node settles what it holds when guests are quiet.
+// Gives the start of the first second without either.
+Task<Time> Storm::await_rest() {
+  progress_("waiting for the servers to be at rest");
+  for (const Time give_up = env_.now() + kRestPatience; env_.now() < give_up;) {
+    const Time began = env_.now();
+    const bool settled = co_await attempt(site_->unsettled_bytes()) == 0U;
+    const uint64_t before = device_bytes_written_by(processes());
+    co_await env_.sleep(1s);
+    if (settled && device_bytes_written_by(processes()) < before + kRestingBytesPerSecond)
+      co_return began;
+  }
+  throw Error(
+      Code::kBusy,
+      "the servers are not at rest after {} s: stop their other work, or leave out --settle",
+      kRestPatience / 1s);
 }
 
 uint64_t Storm::choose_seed() {

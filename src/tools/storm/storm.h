@@ -21,6 +21,7 @@ class Storm {
 
  private:
   uint64_t choose_seed();
+  Task<Time> await_rest();
   Task<> boot();
   Task<> boot_seats(Env& env, Site& site, size_t begin, size_t end);
   Task<> boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive);

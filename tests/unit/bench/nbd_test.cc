@@ -1,10 +1,12 @@
 // The storm's libnbd client on real sockets, against the real NBD server and a lesser one.
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include "host/nbd/protocol.h"
 #include "host/nbd/server.h"
 #include "tools/storm/nbd_link.h"
 #include "tools/storm/storm.h"
+#include "tools/storm/transmission.h"
 #include "tools/storm/uri_site.h"
 #include "unit/nbd/memory_exports.h"
 #include "unit/os/fixture.h"
@@ -103,6 +105,54 @@ Task<std::vector<uint16_t>> commands_sent_to(Env& env, uint16_t flags) {
   link.reset();
   co_await server.join();
   co_return commands;
+}
+
+// The light link's result for a read of two sectors, when the server answers with those chunks.
+struct Chunk {
+  uint16_t type;
+  std::string body;
+};
+
+Task<Result<Bytes>> read_answered_with(Env& env, std::vector<Chunk> chunks) {
+  std::array<int, 2> ends{};
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
+  const std::unique_ptr<Link> link = transmit_on(env, os::Descriptor(ends[0]), kMiB);
+  const std::unique_ptr<Stream> server = os::adopt(env, os::Descriptor(ends[1]));
+  const Promise<Bytes> data;
+  TaskGroup client(env);
+  client.spawn(relay(link->read({kBlockBytes, 2 * kSectorBytes}), data));
+  const auto request = load<nbd::Request>(co_await server->read(sizeof(nbd::Request)));
+  for (const Chunk& chunk : chunks) {
+    server->write_copy(bytes_of(nbd::Big32(0x668e33ef)));
+    server->write_copy(bytes_of(nbd::Big16(&chunk == &chunks.back() ? 1 : 0)));
+    server->write_copy(bytes_of(nbd::Big16(chunk.type)));
+    server->write_copy(bytes_of(request.cookie));
+    server->write_copy(bytes_of(nbd::Big32(chunk.body.size())));
+    server->write(Bytes::copy(chunk.body));
+  }
+  co_return co_await attempt(data.get());
+}
+
+template <class T>
+std::string text_of(T value) {
+  return std::string(Bytes::copy(bytes_of(value)).text());
+}
+
+LOOP_TEST(Transmission, AssemblesChunksAndPassesNoShortOrStrayReply) {
+  const std::string sector(kSectorBytes, 'x');
+  const auto data = [&](uint64_t at) { return Chunk{1, text_of(nbd::Big64(at)) + sector}; };
+  const Chunk hole{2, text_of(nbd::Big64(kBlockBytes)) + text_of(nbd::Big32(kSectorBytes))};
+  const Chunk second = data(kBlockBytes + kSectorBytes);
+  EXPECT_EQ(unwrap(co_await read_answered_with(env, {second, hole})).text(),
+            std::string(kSectorBytes, '\0') + sector);
+  EXPECT_FALSE(holds_zeros(unwrap(co_await read_answered_with(env, {hole, hole}))));
+  const Chunk error{0x8001, text_of(nbd::Big32(EIO)) + text_of(nbd::Big16(0))};
+  const std::vector<std::vector<Chunk>> wrong{
+      {second}, {hole, data(0)}, {hole, second, second}, {error}};
+  for (const std::vector<Chunk>& chunks : wrong) {
+    const Result<Bytes> result = co_await read_answered_with(env, chunks);
+    EXPECT_TRUE(!result && result.error().code() == Code::kIo);
+  }
 }
 
 LOOP_TEST(NbdLink, FlushesOnlyWithoutFuaAndSaysWhenItLeaves) {
