@@ -1,6 +1,7 @@
 // Measures one pool on a real file in $TMPDIR: `pool_bench transfers|beside-log|restart`. The node
 // and its client share one thread, so CPU is that of both ends.
 #include "../repeat.h"
+#include "no_metadata.h"
 #include "node/pool/service.h"
 #include "node/pool/store.h"
 #include "sim/world/open_handshake.h"
@@ -26,12 +27,6 @@ Task<> measure(Env& env, std::string name, size_t workers, uint64_t bytes,
       rate, rate * static_cast<double>(bytes) / kMiB, in_ms(times.quantile(0.5)),
       in_ms(times.quantile(0.99)), cpu_us);
 }
-
-class NoMetadata final : public meta::Store {
- public:
-  Task<pb::ReadReply> read(pb::ReadRequest /*request*/) override { panic("a read of metadata"); }
-  Task<pb::CommitReply> commit(pb::CommitRequest /*request*/) override { panic("a commit"); }
-};
 
 // A cluster of one node, with one copy.
 struct OneNode {
@@ -93,20 +88,11 @@ Task<> measure_transfers(Env& env) {
                    [&] { return node.write(16, small); });
   co_await measure(env, "write 4 MiB segments, 8 at once", 8, 4 * kMiB,
                    [&] { return node.write(1024, large); });
-  const auto reads = [&](std::string name, size_t segments, size_t workers, uint32_t count,
-                         pool::Purpose purpose) {
-    const std::span<const pool::Address> some(large.data(), std::min(segments, large.size()));
-    return measure(env, std::move(name), workers, count * kBlockBytes,
-                   [&node, some, count, purpose] { return node.read(some, count, purpose); });
-  };
+  const std::span<const pool::Address> some(large.data(), std::min<size_t>(8, large.size()));
   for (size_t i = 0; i < 16; ++i)
     co_await node.client.read(large.at(i / 2), 1024, 0, pool::Purpose::kGuest);
-  co_await reads("read 4 KiB, in the host's cache", 8, 1, 1, pool::Purpose::kGuest);
-  co_await reads("read 4 KiB, in the node's, 1 at once", 8, 1, 1, pool::Purpose::kPage);
-  co_await reads("read 4 KiB, in the node's, 32 at once", 8, 32, 1, pool::Purpose::kPage);
-  co_await reads("read 4 KiB, uncached, 32 at once", SIZE_MAX, 32, 1, pool::Purpose::kGuest);
-  co_await reads("read 1 MiB, in the node's, 8 at once", 8, 8, 256, pool::Purpose::kPage);
-  co_await reads("read 1 MiB, uncached, 8 at once", SIZE_MAX, 8, 256, pool::Purpose::kGuest);
+  co_await measure(env, "read 4 KiB, in the host's cache", 1, kBlockBytes,
+                   [&] { return node.read(some, 1, pool::Purpose::kGuest); });
 }
 
 Task<> put(poolstore::Store& store, uint32_t number, const pool::SealedBlocks& blocks) {

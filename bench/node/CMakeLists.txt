@@ -1,0 +1,5 @@
+find_package(GTest REQUIRED)
+add_executable(node_bench main.cc)
+set_target_properties(node_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_include_directories(node_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(node_bench PRIVATE node_shard runtime_os GTest::gtest)
