@@ -19,6 +19,7 @@ run: all ## a synthetic boot storm and one of real boots, each on a temporary cl
 
 test: everything ## unit tests, the simulator, and tests of real clusters
 	@scripts/install-packages run test
+	scripts/build-release -j $(JOBS)
 	$(CTEST) --test-dir build
 	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) --dist loadfile tests/cluster
 	$(PYTHON) -m pytest -q tests/promises tests/fixtures

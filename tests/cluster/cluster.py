@@ -52,6 +52,7 @@ class Cluster:
 
     def __init__(self, directory: Path, lifetime: float = 5 * PATIENCE) -> None:
         self.dir = directory
+        self.program = MILLPOND
         self.config = directory / "millpond.toml"
         self.env = dict(os.environ, MILLPOND_CONFIG=str(self.config))
         self._clients: list[nbd.NBD] = []
@@ -67,7 +68,7 @@ class Cluster:
     # Commands
 
     def cli(self, *words: object, status: int | None = 0) -> subprocess.CompletedProcess[str]:
-        return run(MILLPOND, *words, status=status, env=self.env)
+        return run(self.program, *words, status=status, env=self.env)
 
     def json(self, *words: object) -> Any:
         return json.loads(self.cli(*words, "--json").stdout)

@@ -1,0 +1,99 @@
+"""From the last release, which scripts/build-release builds, to this version."""
+
+import random
+import signal
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from cluster import KIB, MIB, MILLPOND, Cluster, assert_same
+from guest import advance, finish, start_guests
+
+RELEASE = str(Path(__file__).parents[2] / "build" / "release" / "millpond")
+MACHINES = 3
+
+pytestmark = pytest.mark.skipif(not Path(RELEASE).exists(), reason="run scripts/build-release")
+
+
+@pytest.fixture
+def old(tmp_path: Path) -> Iterator[Cluster]:
+    """Machine N is etcdN, managerN, nodeN and hostN. The logs are small, so that they wrap."""
+    cluster = Cluster(tmp_path / "pond")
+    cluster.program = RELEASE
+    try:
+        counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
+        cluster.up(**counts, log_size="16M", pool_size="1G", node_cache="8M", host_memory="32M")
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+def store_a_family(cluster: Cluster) -> dict[str, bytes]:
+    """An image, a clone with odd writes, a snapshot of that, and its clone. Returns their bytes."""
+    chance = random.Random(1)
+    contents = bytearray(chance.randbytes(12 * MIB))
+    cluster.create("base", len(contents))
+    cluster.write("base", 0, bytes(contents))
+    stored = {}
+    for parent, child in (("base", "child"), ("child", "grandchild")):
+        cluster.cli("snapshot", "create", f"{parent}@s")
+        stored[parent] = stored[f"{parent}@s"] = bytes(contents)
+        cluster.cli("clone", f"{parent}@s", child)
+        client = cluster.open(child)
+        for _ in range(50):
+            data = chance.randbytes(chance.choice([512, 4 * KIB, 37 * KIB]))
+            offset = chance.randrange(0, len(contents) - len(data), 512)
+            client.pwrite(data, offset)
+            contents[offset : offset + len(data)] = data
+        client.shutdown()
+    return {**stored, "grandchild": bytes(contents)}
+
+
+def assert_stored(cluster: Cluster, stored: dict[str, bytes], host: str) -> None:
+    for export, contents in stored.items():
+        assert_same(cluster.read(export, host=host), contents, export)
+
+
+def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
+    stored = store_a_family(old)
+    guests = start_guests(old, 2)
+    old.kill_all()  # Their last writes are only in the logs.
+    for guest in guests:
+        guest.stop()
+
+    old.program = MILLPOND
+    old.up()
+    old.wait_for_health("ok")
+    assert_stored(old, stored, "host0")
+    for guest in guests:
+        guest.check(old.read(guest.disk))
+    assert old.json("check")["faults"] == []
+
+
+def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
+    stored = store_a_family(old)
+    old.cli("disk", "detach", "base", "child", "grandchild")
+    hosts = [f"host{number}" for number in range(MACHINES)]
+    guests = [guest for host in hosts for guest in start_guests(old, 1, host, reconnects=True)]
+
+    old.program = MILLPOND
+    for number in range(MACHINES):
+        machine = [f"{role}{number}" for role in ("etcd", "manager", "node", "host")]
+        old.kill(*machine, number=signal.SIGTERM)
+        advance([guest for guest in guests if guest.host not in machine])
+        old.start(*machine)
+        old.wait_for_health("ok")
+        advance(guests)
+        # Hosts of both versions make, and read, what the other version reads and made.
+        name = f"mixed{number}"
+        old.cli("clone", "child@s", name)
+        old.write(name, 0, bytes([number + 1]) * MIB, hosts[number])
+        old.cli("snapshot", "create", f"{name}@s")
+        stored[f"{name}@s"] = bytes([number + 1]) * MIB + stored["child@s"][MIB:]
+        for host in hosts:
+            assert_stored(old, {f"{name}@s": stored[f"{name}@s"]}, host)
+
+    finish(guests)
+    assert_stored(old, stored, "host1")
+    assert old.json("check")["faults"] == []
