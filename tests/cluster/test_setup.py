@@ -139,3 +139,20 @@ def test_a_node_refuses_a_file_that_holds_something_else(tmp_path: Path) -> None
         assert str(a / "data" / name) in site.machines["a"].refused("node")
         assert (a / "data" / name).read_bytes() == precious
         (a / "data" / name).unlink()
+
+
+def test_a_server_with_ten_drives(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    a = site.machines["a"]
+    drives = [tmp_path / f"nvme{number}" for number in range(10)]
+    told = a.cli("init", f"a={site.addresses['a']}", *site.options("a"), "--drives", *drives).stdout
+    assert all(f"install -d -o millpond {drive}\n" in told for drive in drives)
+    site.join("b", "--address", site.addresses["b"], "--drives", tmp_path / "only")
+    assert list(site.machines["b"].settings()["node"]) == ["b"]
+
+    with contextlib.ExitStack() as processes:
+        for name, role in (("a", "etcd"), ("a", "manager"), ("a", "node"), ("b", "node")):
+            processes.enter_context(site.running(name, role))
+        wait_until(lambda: sum(node["up"] for node in a.status()["nodes"]) == 11, "every drive")
+        nodes = {node["name"]: node for node in a.status()["nodes"]}
+        assert nodes["a.10"]["drive"] == f"{drives[9]}/pool" and nodes["a.10"]["domain"] == "a"

@@ -154,7 +154,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
   for (const auto& [name, drive] : stopped) {
     add(status, pb::Problem::WARNING, fmt::format("the drive of node {} cannot be used", name),
         failure_text(drive),
-        "replace it, or take it out of the configuration, and restart the node");
+        "replace it, or take it out of the configuration, and `systemctl reload millpond-node`");
   }
   if (share != UINT64_MAX) {
     add(status, pb::Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),

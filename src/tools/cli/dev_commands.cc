@@ -31,7 +31,7 @@ void up(Context& context, const std::string& dir, const dev::Layout& layout) {
     fmt::print(stderr, "Watch it at http://{}/ or with `millpond top`.\n", page);
   }
   fmt::print(stderr, "The cluster serves, with {} and {}. To use it:\n",
-             count_text(status.nodes_size(), "node"), count_text(status.hosts_size(), "host"));
+             count_text(config.nodes.size(), "node"), count_text(status.hosts_size(), "host"));
   fmt::print("export MILLPOND_CONFIG={}\n", shell_word(file));
 }
 
@@ -59,6 +59,7 @@ void start(const std::string& dir, const std::string& name) {
 void add_layout(CLI::App& command, dev::Layout& layout) {
   add_count(command, "--nodes", layout.nodes, 1, kMostProcesses,
             "Storage nodes; default 3, or 4 with 3 copies");
+  add_count(command, "--drives", layout.drives, 1, 64, "Drives of each node; default 1");
   add_count(command, "--hosts", layout.hosts, 0, kMostProcesses, "Hosts; default 2");
   add_count(command, "--managers", layout.managers, 1, 16, "Managers; default 1");
   add_count(command, "--etcd", layout.etcd, 1, 7,

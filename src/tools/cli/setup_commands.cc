@@ -32,8 +32,17 @@ void add_machine(CLI::App& command, setup::Machine& machine) {
   add_path("--data", machine.data, "For the log, the pool and etcd; default /var/lib/millpond");
   add_path("--log", machine.log, "A file, directory or empty block device for the log");
   add_path("--pool", machine.pool, "A file, directory or empty block device for the pool");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--drives",
+          [&](const std::vector<std::string>& paths) {
+            machine.drives.assign(paths.begin(), paths.end());
+          },
+          "Empty block devices or directories, each for a log and a pool")
+      ->type_name("PATH")
+      ->excludes("--log", "--pool");
   add_size(command, "--log-size", machine.log_bytes,
-           "Of a file; default 8G, or a tenth of the free space if less");
+           "Default a sixteenth of the pool, from 1G to 64G");
   add_size(command, "--pool-size", machine.pool_bytes, "Of a file; default 70% of the free space");
   command
       .add_option("--domain", machine.domain,
@@ -135,7 +144,7 @@ void add_init(CLI::App& app, Context& context) {
       add_command(app, "init",
                   "Write a new cluster's configuration, key and certificates, on its first machine",
                   {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
-                   "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --log /dev/nvme0n1 --pool /dev/sdb"});
+                   "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --drives /dev/nvme0n1 /dev/nvme1n1"});
   add_operands(command, "NAME=ADDRESS", founders,
                "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
   add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies,

@@ -21,6 +21,8 @@ std::string literal(const T& value) {
   return out.str();
 }
 
+std::string key_for(const std::string& name) { return name.contains('.') ? literal(name) : name; }
+
 std::string line_for(const Setting& setting) {
   const std::string value = std::visit([](const auto& any) { return literal(any); }, setting.value);
   const std::string line = fmt::format("{} = {}", setting.key, value);
@@ -65,10 +67,15 @@ std::string Draft::text() const { return absl::StrJoin(lines_, "\n") + "\n"; }
 
 void Draft::add(const std::string& role, const std::string& name,
                 const std::vector<Setting>& settings) {
-  const std::string key = name.contains('.') ? literal(name) : name;
   lines_.emplace_back();
-  lines_.push_back(name.empty() ? fmt::format("[{}]", role) : fmt::format("[{}.{}]", role, key));
+  lines_.push_back(name.empty() ? fmt::format("[{}]", role)
+                                : fmt::format("[{}.{}]", role, key_for(name)));
   for (const Setting& setting : settings) lines_.push_back(line_for(setting));
+}
+
+void Draft::add_drive(const std::string& node, const std::string& name,
+                      const std::vector<Setting>& settings) {
+  add(fmt::format("node.{}.drive", key_for(node)), name, settings);
 }
 
 void Draft::set(const std::string& role, const std::string& name, const Setting& setting) {

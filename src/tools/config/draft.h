@@ -25,6 +25,9 @@ class Draft {
   bool has(const std::string& role, const std::string& name) const;
   void add(const std::string& role, const std::string& name, const std::vector<Setting>& settings);
   void set(const std::string& role, const std::string& name, const Setting& setting);
+  // Adds [node.NODE.drive.NAME].
+  void add_drive(const std::string& node, const std::string& name,
+                 const std::vector<Setting>& settings);
   void remove_all(const std::string& role);
 
   const std::filesystem::path& file() const { return file_; }

@@ -88,10 +88,23 @@ class Planner {
     if (wanted && *wanted != present) draft_.set(role, name, {key, exact_size(*wanted)});
   }
 
+  // They take their sizes from the node's table.
+  void add_drives(const std::string& node, const std::vector<node::DriveOptions>& present,
+                  size_t wanted) {
+    for (size_t number = 1, count = present.size(); count < wanted; ++number) {
+      const std::string name = fmt::format("{}.{}", node, number);
+      if (std::ranges::count(present, name, &node::DriveOptions::name) != 0) continue;
+      draft_.add_drive(node, std::to_string(number),
+                       {{"path", fmt::format("{}/drive{}/", node, number)}});
+      ++count;
+    }
+  }
+
   void plan_nodes() {
     for (const node::Options& node : old_.nodes) {
       adjust("node", node.name, "destage_limit", layout_.destage_limit, node.destage_limit);
       adjust("node", node.name, "cache", layout_.node_cache_bytes, node.cache_bytes);
+      add_drives(node.name, node.drives, layout_.drives.value_or(0));
     }
     const node::Options model = old_.nodes.empty() ? node::Options() : old_.nodes.front();
     const node::DriveOptions drive = model.drives.empty() ? node::DriveOptions() : model.drives[0];
@@ -109,6 +122,7 @@ class Planner {
            {"pool_size", exact_size(layout_.pool_bytes.value_or(drive.pool_bytes))},
            {"cache", exact_size(layout_.node_cache_bytes.value_or(model.cache_bytes))},
            {"destage_limit", exact_size(layout_.destage_limit.value_or(model.destage_limit))}});
+      add_drives(name, {drive}, layout_.drives ? *layout_.drives : model.drives.size());
     }
   }
 

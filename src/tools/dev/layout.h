@@ -11,6 +11,7 @@ namespace millpond::dev {
 // What is not set stays as it is in an existing cluster, and has its default in a new one.
 struct Layout {
   std::optional<int> nodes;
+  std::optional<int> drives;  // of each node
   std::optional<int> hosts;
   std::optional<int> managers;
   std::optional<int> etcd;

@@ -126,6 +126,13 @@ std::optional<std::string> cause_of_death(const Process& process) {
                      process.log.string(), absl::StrJoin(last, ""));
 }
 
+void reload_nodes(const std::vector<Process>& processes) {
+  for (const Process& process : processes) {
+    const std::optional<Identity> identity = Identity::load(process.pid_file);
+    if (identity && process.role == "node") identity->signal(SIGHUP);
+  }
+}
+
 void stop(const std::vector<Process>& processes) {
   stop_together(processes, {"host"}, 10s);
   stop_together(processes, {"node", "manager"}, 10s);

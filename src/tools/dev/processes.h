@@ -32,6 +32,9 @@ void launch(const config::Config& config, Process& process);
 // Why a process that this one launched has ended, with its last words. Nothing while it runs.
 std::optional<std::string> cause_of_death(const Process& process);
 
+// Has the nodes that run take their drives from the configuration again.
+void reload_nodes(const std::vector<Process>& processes);
+
 // Asks each to stop, hosts first and etcd last, and kills those that take too long.
 void stop(const std::vector<Process>& processes);
 

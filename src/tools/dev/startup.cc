@@ -83,13 +83,23 @@ class Watch {
            });
   }
 
+  // A node with several drives runs on without it.
+  bool has_failed(const node::DriveOptions& drive) const {
+    return std::ranges::any_of(status_.problems(), [&](const pb::Problem& problem) {
+      return problem.why().starts_with(drive.pool_path + ":");
+    });
+  }
+
   bool is_listed_as_up(const Process& process) const {
-    const auto is_it = [&](const auto& member) {
-      return member.name() == process.name && member.up();
+    const auto is_up = [](const auto& members, const std::string& name) {
+      return std::ranges::any_of(
+          members, [&](const auto& each) { return each.name() == name && each.up(); });
     };
-    if (process.role == "node") return std::ranges::any_of(status_.nodes(), is_it);
-    if (process.role == "host") return std::ranges::any_of(status_.hosts(), is_it);
-    return true;
+    if (process.role == "host") return is_up(status_.hosts(), process.name);
+    if (process.role != "node") return true;
+    return std::ranges::all_of(
+        config::find_own(config_, config_.nodes, "node", process.name).drives,
+        [&](const auto& drive) { return is_up(status_.nodes(), drive.name) || has_failed(drive); });
   }
 
   Task<> await_process(rpc::Network& network, const Process& process) {
@@ -153,6 +163,7 @@ pb::ClusterStatus up(const fs::path& dir, const Layout& layout, const OnWait& on
   os::create_directories(dir);
   os::Descriptor lock = process::lock_directory(dir);
   const config::Config config = lay_out(dir, layout);
+  if (layout.drives) reload_nodes(processes(config));
   const bool is_new = !fs::exists(processes(config).front().pid_file);
   try {
     return start_all(config, std::move(lock), on_wait);

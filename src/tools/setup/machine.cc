@@ -1,9 +1,12 @@
 #include "tools/setup/machine.h"
 
 #include <grp.h>
+#include <sys/stat.h>
 
+#include <fstream>
 #include <regex>
 
+#include "node/role/division.h"
 #include "runtime/base/address.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
@@ -18,9 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 using config::Setting;
 
-// A minute of a node's share of a large boot storm.
-constexpr uint64_t kUsualLogBytes = 8 * kGiB;
-
 os::Endpoint resolve(const std::string& address) {
   return os::Endpoint::resolve(address, os::Endpoint::Lookup::kNames).front();
 }
@@ -34,28 +34,71 @@ uint64_t free_bytes(fs::path path) {
   return fs::space(path).available;
 }
 
-// A device is used whole. A file gets `share` of its file system's free space, up to `most`.
-void add_store(std::vector<Setting>& settings, const std::string& key, const fs::path& path,
-               std::optional<uint64_t> bytes, double share, uint64_t most) {
-  settings.push_back({key, fs::absolute(path).string(), "a file, a directory or a block device"});
-  if (fs::is_block_file(path)) return;
-  config::require_no_missing_device(fs::absolute(path));
+// `share` of the free space where `path` will be.
+uint64_t room_at(const fs::path& path, double share) {
   const auto room =
       static_cast<uint64_t>(share * static_cast<double>(free_bytes(fs::absolute(path))));
-  const uint64_t usual = std::min(most, round_down(room, room > 4 * kGiB ? kGiB : kMiB));
-  settings.push_back(
-      {key + "_size", config::exact_size(bytes.value_or(usual)), "when the file is first made"});
+  return round_down(room, room > 4 * kGiB ? kGiB : kMiB);
 }
 
-std::vector<Setting> node_settings(const Place& place, const Machine& machine) {
-  std::vector<Setting> settings{{"log_address", place.address(Port::kLog)},
-                                {"pool_address", place.address(Port::kPool)}};
-  add_store(settings, "log", machine.log.empty() ? machine.data / "log" : machine.log,
-            machine.log_bytes, 0.1, kUsualLogBytes);
-  add_store(settings, "pool", machine.pool.empty() ? machine.data / "pool" : machine.pool,
-            machine.pool_bytes, 0.7, UINT64_MAX);
-  if (!machine.domain.empty()) settings.push_back({"domain", machine.domain});
+dev_t file_system_of(fs::path path) {
+  struct stat status{};
+  for (path = fs::absolute(path); stat(path.c_str(), &status) != 0;) path = path.parent_path();
+  return status.st_dev;
+}
+
+Setting size_setting(std::string key, uint64_t bytes) {
+  return {std::move(key), config::exact_size(bytes), "when it is first made"};
+}
+
+// A device is used whole.
+void add_log_and_pool(std::vector<Setting>& settings, const Machine& machine) {
+  const fs::path log = fs::absolute(machine.log.empty() ? machine.data / "log" : machine.log);
+  const fs::path pool = fs::absolute(machine.pool.empty() ? machine.data / "pool" : machine.pool);
+  for (const fs::path& path : {log, pool}) config::require_no_missing_device(path);
+  const uint64_t pool_bytes =
+      fs::is_block_file(pool)
+          ? std::max<int64_t>(std::ifstream(pool, std::ios::ate).tellg(), 16 * kGiB)
+          : machine.pool_bytes.value_or(room_at(pool, 0.7));
+  const uint64_t log_bytes = std::min(node::usual_log_bytes(pool_bytes), room_at(log, 0.1));
+  settings.push_back({"log", log.string(), "a file, a directory or a block device"});
+  if (!fs::is_block_file(log)) {
+    settings.push_back(size_setting("log_size", machine.log_bytes.value_or(log_bytes)));
+  }
+  settings.push_back({"pool", pool.string(), "likewise"});
+  if (!fs::is_block_file(pool)) settings.push_back(size_setting("pool_size", pool_bytes));
+}
+
+// What does not exist yet is to be a directory. Those of one file system divide it.
+std::vector<Setting> drive_settings(const fs::path& path, const Machine& machine) {
+  const bool is_directory = !fs::exists(path) || fs::is_directory(path);
+  std::vector<Setting> settings{{"path", fs::absolute(is_directory ? path / "" : path).string()}};
+  if (is_directory) {
+    const auto sharers = std::ranges::count(machine.drives, file_system_of(path), file_system_of);
+    const uint64_t room = room_at(path, 0.8 / static_cast<double>(sharers));
+    settings.push_back(size_setting("pool_size", machine.pool_bytes.value_or(room)));
+  }
+  if (machine.log_bytes) settings.push_back(size_setting("log_size", *machine.log_bytes));
   return settings;
+}
+
+void add_node(config::Draft& draft, const std::string& name, const Place& place,
+              const Machine& machine) {
+  std::vector<Setting> settings;
+  if (machine.drives.empty()) {
+    settings = {{"log_address", place.address(Port::kLog)},
+                {"pool_address", place.address(Port::kPool)}};
+    add_log_and_pool(settings, machine);
+  } else {
+    const int first = place.first_port + node::kUsualFirstPort - Place::kUsualPort;
+    settings = {
+        {"address", fmt::format("{}:{}", place.host, first), "the first of a run of ports"}};
+  }
+  if (!machine.domain.empty()) settings.push_back({"domain", machine.domain});
+  draft.add("node", name, settings);
+  for (size_t i = 0; i < machine.drives.size(); ++i) {
+    draft.add_drive(name, std::to_string(i + 1), drive_settings(machine.drives[i], machine));
+  }
 }
 
 std::vector<Setting> host_settings(const Place& place, const Machine& machine) {
@@ -73,7 +116,8 @@ void require_fit_places(const fs::path& file, const Machine& machine, bool runs_
   if (runs_etcd) config::require_lasting(machine.data, file);
   if (machine.runs_host) config::require_reachable(machine.socket, file);
   if (!machine.runs_node) return;
-  for (const fs::path& store : {machine.log, machine.pool}) {
+  for (const fs::path& store :
+       machine.drives.empty() ? std::vector{machine.log, machine.pool} : machine.drives) {
     config::require_no_missing_device(store);
     config::require_lasting(store.empty() ? machine.data : store, file);
   }
@@ -115,7 +159,7 @@ void describe_machine(config::Draft& draft, const std::string& name, const Place
   draft.set("cluster", "", {"machine", name, "the one that this file is for"});
   if (draft.has("etcd", name))
     draft.set("etcd", name, {"dir", fs::absolute(machine.data / "etcd").string()});
-  if (machine.runs_node) draft.add("node", name, node_settings(place, machine));
+  if (machine.runs_node) add_node(draft, name, place, machine);
   if (machine.runs_host) draft.add("host", name, host_settings(place, machine));
 }
 

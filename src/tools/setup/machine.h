@@ -34,6 +34,7 @@ struct Machine {
   std::filesystem::path data = "/var/lib/millpond";
   std::filesystem::path log;
   std::filesystem::path pool;
+  std::vector<std::filesystem::path> drives;  // in place of those two
   std::optional<uint64_t> log_bytes;
   std::optional<uint64_t> pool_bytes;
   std::string domain;

@@ -1,1 +1,1 @@
-millpond_test(cleaner storage_cleaner node_pool node_shard manager_repair sim_world)
+millpond_test(cleaner storage_cleaner node_shard manager_repair sim_world)

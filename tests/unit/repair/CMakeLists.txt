@@ -1,1 +1,1 @@
-millpond_test(repair node_pool manager_repair sim_world)
+millpond_test(repair node_shard manager_repair sim_world)

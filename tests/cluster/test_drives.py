@@ -1,0 +1,128 @@
+"""Nodes with several drives, which come and go while the others serve."""
+
+import contextlib
+import os
+import signal
+import urllib.request
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+from cluster import MIB, Cluster, assert_same, run, wait_until
+from guest import advance, finish, start_guests
+
+
+def name_drive(cluster: Cluster, node: str, drive: str, path: object) -> None:
+    with cluster.config.open("a") as config:
+        config.write(f'\n[node.{node}.drive.{drive}]\npath = "{path}"\n')
+    cluster.signal(signal.SIGHUP, node)
+
+
+def problems(cluster: Cluster) -> str:
+    return str(cluster.status()["problems"])
+
+
+@contextlib.contextmanager
+def device_with_4k_sectors(backing: Path) -> Iterator[str]:
+    run("truncate", "--size=256M", backing)
+    made = run("losetup", "--find", "--show", "--sector-size=4096", backing, status=None)
+    if made.returncode != 0:
+        pytest.skip("loop devices need root")
+    try:
+        yield made.stdout.strip()
+    finally:
+        run("losetup", "--detach", made.stdout.strip())
+
+
+def test_nodes_grow_to_ten_drives_under_load(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(drives=2, log_size="8M", pool_size="256M")
+    guests = start_guests(cluster, 2)
+    before = cluster.processes()
+    cluster.up(drives=10)
+    nodes = cluster.json("node", "ls")
+    assert len(nodes) == 30 and all(node["up"] for node in nodes)
+    assert len({node["domain"] for node in nodes}) == 3
+    assert cluster.processes() == before and "stopping drive" not in cluster.log("node0")
+    data = os.urandom(32 * MIB)
+    cluster.create("cold", len(data))
+    cluster.write("cold", 0, data)
+    cluster.cli("disk", "detach", "cold")
+
+    address = cluster.settings()["node"]["node0"]["metrics_address"]
+    with urllib.request.urlopen(f"http://{address}/metrics") as page:
+        assert 'millpond_pool_used_bytes{node="node0.9"}' in page.read().decode()
+
+    cluster.wait_for_health("ok")
+    cluster.kill("node0")
+    advance(guests)
+    assert_same(cluster.read("cold", host="host1"), data)
+    finish(guests)
+
+
+def test_a_device_dies_and_is_replaced(cluster: Cluster, tmp_path: Path) -> None:
+    backing = tmp_path / "backing"
+    with device_with_4k_sectors(backing) as device:
+        name_drive(cluster, "node0", "1", device)
+        cluster.wait_for_member("node0.1", up=True)
+        guests = start_guests(cluster, 1) + start_guests(cluster, 1, "host1")
+        pid = cluster.processes()["node0"]["pid"]
+
+        os.truncate(backing, 0)
+        run("losetup", "--set-capacity", device)
+        wait_until(lambda: "node node0.1 is" in problems(cluster), "status naming the drive")
+        advance(guests)
+        cluster.wait_for_member("node0", up=True)
+
+        os.truncate(backing, 256 * MIB)
+        run("losetup", "--set-capacity", device)
+        cluster.signal(signal.SIGHUP, "node0")
+        wait_until(lambda: cluster.log("node0").count("node node0.1 serves") == 2, "the new drive")
+        cluster.wait_for_health("ok")
+        finish(guests)
+        assert cluster.json("check")["faults"] == []
+        assert cluster.processes()["node0"]["pid"] == pid
+        assert cluster.log("node0").count("stopping drive") == 1
+        cluster.down()
+
+
+def test_a_raw_device_holds_a_log_and_a_pool(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(log_size="16M")
+    with device_with_4k_sectors(tmp_path / "backing") as device:
+        name_drive(cluster, "node0", "raw", device)
+        cluster.wait_for_member("node0.raw", up=True)
+        # The machine's copies must now go to the device.
+        cluster.cli("node", "drain", "node0")
+        cluster.kill("node1")
+        data = os.urandom(24 * MIB)
+        cluster.create("disk", len(data))
+        cluster.write("disk", 0, data)
+        cluster.cli("snapshot", "create", "disk@s")
+        assert_same(cluster.read("disk@s"), data)
+        cluster.kill("node0", "node2")
+        cluster.start("node0")
+        assert_same(cluster.read("disk@s", host="host1"), data)
+        raw = next(node for node in cluster.json("node", "ls") if node["name"] == "node0.raw")
+        assert raw["drive"] == device and raw["pool"]["used_bytes"] >= len(data)
+        cluster.down()
+
+
+def test_mistakes_stop_no_drive_that_runs(cluster: Cluster, tmp_path: Path) -> None:
+    foreign = tmp_path / "foreign"
+    foreign.write_bytes(b"theirs" * 4 * MIB)
+    name_drive(cluster, "node0", "foreign", foreign)
+    name_drive(cluster, "node0", "absent", "/dev/disk/by-id/none")
+    for words in ("holds something other than a Millpond drive", "there is no device"):
+        wait_until(lambda: words in problems(cluster), words)
+    assert foreign.read_bytes() == b"theirs" * 4 * MIB
+
+    good = cluster.config.read_text()
+    pid = cluster.processes()["node0"]["pid"]
+    cluster.config.write_text(good + "[node.node0.drive.again]\npath = 'node0/'\n")
+    os.kill(pid, signal.SIGHUP)
+    wait_until(lambda: "is also a part of drive node0" in cluster.log("node0"), "the refusal")
+    cluster.config.write_text(good)
+    assert cluster.status()["health"] == "ok"
+    assert "stopping drive node0\n" not in cluster.log("node0")
