@@ -162,12 +162,12 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     assert_same(buffer.to_bytearray(), data)
 
 
-def test_a_paused_qemu_that_is_dropped_for_its_memory_sees_no_error(
+def test_a_paused_qemu_keeps_its_connection_and_holds_nobody_up(
     cluster: Cluster, port: Port
 ) -> None:
     cluster.create("other", "40M")
     cluster.write("d", 0, b"a" * (32 * MIB))
-    command = port.qemu_io("d", "reconnect-delay=300")
+    command = port.qemu_io("d", "reconnect-delay=0")
     with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as qemu:
         try:
             assert qemu.stdin and qemu.stdout
@@ -179,8 +179,10 @@ def test_a_paused_qemu_that_is_dropped_for_its_memory_sees_no_error(
             qemu.send_signal(SIGSTOP)
             cluster.thaw("host0")
             wait_until(lambda: not port.has_unread_request(), "its request to be read")
-            assert_same(cluster.read("other", 0, 4 * MIB), bytes(4 * MIB))
-            assert "stalled on memory" in cluster.log("host0")
+            # It has all the memory that reads can share, so these are answered in pieces.
+            cluster.write("other", 0, b"b" * (9 * MIB))
+            assert_same(cluster.read("other", 0, 4 * MIB), b"b" * (4 * MIB))
+            run("qemu-io", "-r", "-f", "raw", cluster.uri("other"), "-c", "read -P 98 512 8M")
             qemu.send_signal(SIGCONT)
             output = qemu.communicate(timeout=PATIENCE)[0]
         finally:

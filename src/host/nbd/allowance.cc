@@ -1,21 +1,24 @@
 #include "host/nbd/allowance.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 namespace millpond::nbd {
+namespace {
 
-Allowance::Charge::Charge(Allowance& from, uint64_t bytes, std::optional<Semaphore::Permit> loan)
-    : from_(&from), bytes_(bytes), loan_(std::move(loan)) {
-  account() += bytes_;
-  if (!borrowed()) from_->shared_.own += bytes_;
+constexpr uint64_t kAlwaysGranted = kPieceBytes + kRequestOverheadBytes;
+
+}  // namespace
+
+Allowance::Charge::Charge(Allowance& from, uint64_t bytes, bool borrowed)
+    : from_(&from), bytes_(bytes), borrowed_(borrowed) {
+  (borrowed_ ? from.borrowed_ : from.own_) += bytes_;
+  (borrowed_ ? from.shared_.borrowed : from.shared_.own) += bytes_;
 }
 
 Allowance::Charge::~Charge() {
   if (from_ == nullptr) return;
-  account() -= bytes_;
-  if (!borrowed()) from_->shared_.own -= bytes_;
+  (borrowed_ ? from_->borrowed_ : from_->own_) -= bytes_;
+  (borrowed_ ? from_->shared_.borrowed : from_->shared_.own) -= bytes_;
   from_->returned_.notify_all();
 }
 
@@ -30,29 +33,24 @@ uint64_t Allowance::backlog_limit() const {
 }
 
 std::optional<Allowance::Charge> Allowance::try_take(uint64_t bytes) {
-  if (own_ + bytes > own_limit()) return std::nullopt;
-  return Charge(*this, bytes, std::nullopt);
+  if (own_ + bytes <= own_limit()) return Charge(*this, bytes, false);
+  if (may_borrow(bytes)) return Charge(*this, bytes, true);
+  if (own_ == 0 && bytes <= kAlwaysGranted) return Charge(*this, bytes, false);
+  return std::nullopt;
 }
 
-Task<Allowance::Charge> Allowance::take(uint64_t bytes) {
+Task<std::optional<Allowance::Charge>> Allowance::take(uint64_t bytes) {
   while (true) {
-    if (std::optional<Charge> charge = try_take(bytes)) co_return std::move(*charge);
-    if (may_borrow(bytes)) break;
+    std::optional<Charge> charge = try_take(bytes);
+    if (charge || own_ + borrowed_ == 0) co_return charge;
     co_await returned_.wait();
   }
-  queued_ = true;
-  ++shared_.waiting;
-  const absl::Cleanup leave_queue = [this] {
-    queued_ = false;
-    --shared_.waiting;
-  };
-  co_return Charge(*this, bytes, co_await shared_.bytes.acquire(bytes));
 }
 
 bool Allowance::may_borrow(uint64_t bytes) const {
   if (borrowed_ != 0 && borrowed_ + bytes > limits_.borrowed_bytes) return false;
-  if (bytes > own_limit()) return true;
-  return shared_.waiting == 0 && shared_.bytes.held() + bytes <= limits_.shared_bytes / 2;
+  if (bytes <= own_limit()) return shared_.borrowed + bytes <= limits_.shared_bytes / 2;
+  return shared_.borrowed == 0 || shared_.borrowed + bytes <= limits_.shared_bytes;
 }
 
 }  // namespace millpond::nbd

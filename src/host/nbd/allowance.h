@@ -1,27 +1,31 @@
 // Memory for requests in flight. Everything here belongs to the server's thread.
 #pragma once
 
+#include <optional>
+
 #include "host/nbd/limits.h"
-#include "runtime/io/sync.h"
+#include "runtime/io/task.h"
 
 namespace millpond::nbd {
 
-// What all the connections of a server may borrow, in one direction.
-struct SharedMemory {
-  explicit SharedMemory(const Limits& limits) : bytes(limits.shared_bytes) {}
+// Charged to every request for its frames and its reply, which also bounds how many are in flight.
+inline constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
+// A request of up to this much is always served whole. A longer one may be served in such pieces.
+inline constexpr uint32_t kPieceBytes = 256 * kKiB;
 
-  Semaphore bytes;
-  uint64_t own = 0;  // what they hold without borrowing
+// What all the connections of a server hold, in one direction.
+struct SharedMemory {
+  uint64_t own = 0;
+  uint64_t borrowed = 0;
   size_t connections = 0;
-  size_t waiting = 0;
 };
 
 // What one connection may hold, in one direction.
 //
-// A request that fits in the connection's own bytes never waits for another connection, so stalled
-// and throttled clients cannot hold it up. Beyond them a connection borrows: to go deeper, only
-// while half of the shared memory is free; and for a request too large for its own bytes, in turn
-// with the other connections.
+// A connection never waits for another, so stalled and throttled clients cannot hold it up. It has
+// bytes of its own, which always suffice for one piece. Beyond them it borrows what happens to be
+// free: to go deeper, only from the first half of the shared memory; and from all of it for a
+// request too large for its own bytes.
 class Allowance {
  public:
   // Gives its bytes back when destroyed. The Allowance must outlive it.
@@ -30,19 +34,18 @@ class Allowance {
     Charge(Charge&& other) noexcept
         : from_(std::exchange(other.from_, nullptr)),
           bytes_(other.bytes_),
-          loan_(std::move(other.loan_)) {}
+          borrowed_(other.borrowed_) {}
     ~Charge();
 
-    bool borrowed() const { return loan_.has_value(); }
+    bool borrowed() const { return borrowed_; }
 
    private:
     friend class Allowance;
-    Charge(Allowance& from, uint64_t bytes, std::optional<Semaphore::Permit> loan);
-    uint64_t& account() const { return borrowed() ? from_->borrowed_ : from_->own_; }
+    Charge(Allowance& from, uint64_t bytes, bool borrowed);
 
     Allowance* from_;
     uint64_t bytes_;
-    std::optional<Semaphore::Permit> loan_;
+    bool borrowed_;
   };
 
   Allowance(const Limits& limits, SharedMemory& shared) : limits_(limits), shared_(shared) {
@@ -54,12 +57,10 @@ class Allowance {
   // How much of its replies a client may leave untaken, and still be read from.
   uint64_t backlog_limit() const;
 
-  // From the connection's own bytes, if they suffice now.
   std::optional<Charge> try_take(uint64_t bytes);
-  // One caller at a time.
-  Task<Charge> take(uint64_t bytes);
-
-  bool others_wait() const { return shared_.waiting > (queued_ ? 1 : 0); }
+  // Waits only for what this connection holds. Gives nothing if `bytes` is more than a piece needs,
+  // and others hold what is lacking. One caller at a time.
+  Task<std::optional<Charge>> take(uint64_t bytes);
 
  private:
   uint64_t own_limit() const;
@@ -69,7 +70,6 @@ class Allowance {
   SharedMemory& shared_;
   uint64_t own_ = 0;
   uint64_t borrowed_ = 0;
-  bool queued_ = false;  // among those that `shared_` counts as waiting
   Condition returned_;
 };
 

@@ -8,8 +8,6 @@
 namespace millpond::nbd {
 namespace {
 
-// Charged to every request for its frames and its reply, which also bounds how many are in flight.
-constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 // A cache request is a hint: this much of its range is fetched.
 constexpr uint32_t kMaxPrefetchBytes = kMiB;
 // The payload of a refused write is skipped. Beyond this it is no mistake worth waiting out.
@@ -25,7 +23,7 @@ uint64_t memory_for(const Request& request) {
     case kCmdWrite:
       return kRequestOverheadBytes + request.length;
     case kCmdCache:
-      return kRequestOverheadBytes + prefetch_bytes(request);
+      return kRequestOverheadBytes + std::min(prefetch_bytes(request), kPieceBytes);
     case kCmdBlockStatus:
       return kRequestOverheadBytes + kMaxDescriptors * sizeof(StatusDescriptor);
     default:
@@ -107,7 +105,8 @@ Task<> Connection::receive() {
       watch_for_hang_up();
       co_await stream_->drain(read_allowance_.backlog_limit());
     }
-    const auto request = load<Request>(co_await stream_->read(sizeof(Request)));
+    while (!stream_->has(sizeof(Request))) co_await stream_->arrival();
+    const auto request = load<Request>(stream_->take_in_place(sizeof(Request)));
     if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");
     if (request.command == kCmdDisconnect) {
       parting_ = Parting::kGoodbye;
@@ -124,15 +123,23 @@ Task<> Connection::receive() {
 
     Allowance& allowance = is_mutation(request) ? write_allowance_ : read_allowance_;
     std::optional<Allowance::Charge> charge = allowance.try_take(memory_for(request));
-    if (!charge) charge.emplace(co_await wait_for_room(allowance, memory_for(request)));
+    if (!charge) {
+      watch_for_hang_up();
+      std::optional<Allowance::Charge> awaited = co_await allowance.take(memory_for(request));
+      if (!awaited) {
+        co_await serve_in_pieces(request, allowance);
+        continue;
+      }
+      charge.emplace(std::move(*awaited));
+    }
     if (!is_mutation(request)) {
       inspections_.spawn(inspect(request, std::move(*charge)));
       continue;
     }
     Bytes payload;
     if (request.command == kCmdWrite) {
-      payload = co_await (charge->borrowed() ? read_borrowed_payload(request.length)
-                                             : stream_->read(request.length));
+      while (!stream_->has(request.length)) co_await stream_->arrival();
+      payload = stream_->take(request.length);
     }
     mutations_.spawn(mutate(request, std::move(payload), std::move(*charge)));
   }
@@ -147,25 +154,17 @@ Task<> Connection::refuse(Request request, Bytes reply) {
   stream_->write(std::move(reply));
 }
 
-Task<Allowance::Charge> Connection::wait_for_room(Allowance& allowance, uint64_t bytes) {
-  watch_for_hang_up();
-  return allowance.take(bytes);
-}
-
-Task<Bytes> Connection::read_borrowed_payload(uint32_t length) {
-  TaskGroup guard(commons_.scheduler);
-  guard.spawn(close_if_hoarding(write_allowance_));
-  co_return co_await stream_->read(length);
-}
-
 Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*charge*/) {
+  std::optional<Error> failure;
   try {
     co_await (request.command == kCmdWrite ? export_->write(request.offset, std::move(payload))
                                            : export_->zero(request.offset, request.length));
-    stream_->write(success_reply(request));
   } catch (const Error& error) {
-    fail(request, error);
+    failure.emplace(error);
   }
+  while (reply_open_) co_await reply_closed_.wait();
+  if (failure) co_return fail(request, *failure);
+  stream_->write(success_reply(request));
 }
 
 Task<> Connection::inspect(Request request, Allowance::Charge charge) {
@@ -175,7 +174,10 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
     } else if (request.command == kCmdBlockStatus) {
       co_await report_status(request);
     } else {
-      co_await export_->read(request.offset, prefetch_bytes(request));
+      for (uint32_t done = 0; done < prefetch_bytes(request); done += kPieceBytes) {
+        co_await export_->read(request.offset + done,
+                               std::min(kPieceBytes, prefetch_bytes(request) - done));
+      }
       stream_->write(success_reply(request));
     }
   } catch (const Error& error) {
@@ -199,14 +201,12 @@ Task<> Connection::report_status(Request request) {
 }
 
 Task<> Connection::hold_until_sent(Allowance::Charge /*charge*/) {
-  TaskGroup guard(commons_.scheduler);
-  guard.spawn(close_if_hoarding(read_allowance_));
   co_await stream_->drain(read_allowance_.backlog_limit());
 }
 
 void Connection::send(const Request& request, Rope data) {
   CHECK(total_size(data) == request.length);
-  stream_->write(read_reply(request, terms_));
+  stream_->write(read_reply(request, terms_, true));
   for (Bytes& piece : data) stream_->write(std::move(piece));
 }
 
@@ -235,16 +235,6 @@ Task<> Connection::close_after(Task<> event) {
 
 Task<> Connection::cut_off_once_revoked() {
   (void)co_await attempt(export_->revoked());
-  cut_off();
-}
-
-// Runs for as long as the client keeps the server waiting with borrowed memory.
-Task<> Connection::close_if_hoarding(const Allowance& allowance) {
-  do {
-    co_await commons_.scheduler.sleep(commons_.limits.patience);
-  } while (!allowance.others_wait());
-  spdlog::warn("closing an NBD connection: its client has stalled on memory that others need");
-  probe("nbd.hoarder_closed");
   cut_off();
 }
 

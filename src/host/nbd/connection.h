@@ -15,7 +15,7 @@ namespace millpond::nbd {
 // What the connections of one server share.
 struct Commons {
   Commons(Scheduler& loop, Exports& offered, const Limits& bounds)
-      : scheduler(loop), exports(offered), limits(bounds), for_reads(bounds), for_writes(bounds) {}
+      : scheduler(loop), exports(offered), limits(bounds) {}
 
   Scheduler& scheduler;
   Exports& exports;
@@ -43,8 +43,10 @@ class Connection {
   Task<> converse();
   Task<> receive();
   Task<> refuse(Request request, Bytes reply);
-  Task<Allowance::Charge> wait_for_room(Allowance& allowance, uint64_t bytes);
-  Task<Bytes> read_borrowed_payload(uint32_t length);
+
+  Task<> serve_in_pieces(Request request, Allowance& allowance);
+  Task<> write_in_pieces(Request request);
+  Task<> read_in_pieces(Request request, Allowance::Charge charge);
 
   Task<> mutate(Request request, Bytes payload, Allowance::Charge charge);
   Task<> inspect(Request request, Allowance::Charge charge);
@@ -56,7 +58,6 @@ class Connection {
   Task<> answer_and_close();
   Task<> close_after(Task<> event);
   Task<> cut_off_once_revoked();
-  Task<> close_if_hoarding(const Allowance& allowance);
   void watch_for_hang_up();
 
   Commons& commons_;
@@ -68,6 +69,9 @@ class Connection {
   Condition advanced_;
   Parting parting_ = Parting::kHungUp;
   bool watching_hang_up_ = false;
+  // A read's reply is leaving in pieces. No other read is in flight then, and writes' replies wait.
+  bool reply_open_ = false;
+  Condition reply_closed_;
   Allowance read_allowance_;
   Allowance write_allowance_;
 

@@ -13,7 +13,7 @@ struct Limits {
 
   // Further clients are turned away.
   size_t connections = 16384;
-  // Remote clients that have yet to prove the key. Each has `patience` for all of that.
+  // Remote clients that have yet to prove the key. Each has `patience` for all of that: see Lobby.
   size_t strangers = 256;
 
   // These apply to reads and to writes separately: see Allowance.
@@ -24,8 +24,8 @@ struct Limits {
   uint64_t borrowed_bytes = 16 * kMiB;
   uint64_t shared_bytes = 64 * kMiB;
 
-  // How long the server waits for a client: for each step of the handshake, for it to take its last
-  // replies, and while it holds shared memory that others want. An idle client may stay for ever.
+  // How long the server waits for a client: for each step of the handshake, and for it to take its
+  // last replies. An idle client may stay for ever.
   Duration patience = 10s;
 };
 

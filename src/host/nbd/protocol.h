@@ -151,6 +151,7 @@ inline constexpr uint16_t kFlagOneExtent = 1 << 3;
 inline constexpr uint16_t kFlagFastZero = 1 << 4;
 
 inline constexpr uint16_t kChunkDone = 1 << 0;
+inline constexpr uint16_t kChunkNone = 0;
 inline constexpr uint16_t kChunkOffsetData = 1;
 inline constexpr uint16_t kChunkBlockStatus = 5;
 inline constexpr uint16_t kChunkError = (1 << 15) + 1;

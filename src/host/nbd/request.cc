@@ -105,10 +105,16 @@ Bytes error_reply(const Request& request, const Terms& terms, Refusal refusal) {
                why);
 }
 
-Bytes read_reply(const Request& request, const Terms& terms) {
+Bytes read_reply(const Request& request, const Terms& terms, bool last) {
   if (!terms.structured_replies) return success_reply(request);
-  return frame(DataChunk{.header = only_chunk<DataChunk>(request, kChunkOffsetData, request.length),
-                         .offset = request.offset});
+  ChunkHeader header = only_chunk<DataChunk>(request, kChunkOffsetData, request.length);
+  if (!last) header.flags = 0;
+  return frame(DataChunk{.header = header, .offset = request.offset});
+}
+
+Bytes end_of_reply(const Request& request, const Terms& terms) {
+  if (!terms.structured_replies) return {};
+  return frame(only_chunk<ChunkHeader>(request, kChunkNone, 0));
 }
 
 Bytes status_reply(const Request& request, uint32_t context, std::span<const Run> runs, bool last) {

@@ -26,8 +26,9 @@ std::optional<Refusal> refusal_for(const Error& error);
 
 Bytes success_reply(const Request& request);
 Bytes error_reply(const Request& request, const Terms& terms, Refusal refusal);
-// The data follows it.
-Bytes read_reply(const Request& request, const Terms& terms);
+// The data follows it, and unless that is the `last`, an error or end_of_reply().
+Bytes read_reply(const Request& request, const Terms& terms, bool last);
+Bytes end_of_reply(const Request& request, const Terms& terms);
 // One chunk for each context.
 Bytes status_reply(const Request& request, uint32_t context, std::span<const Run> runs, bool last);
 

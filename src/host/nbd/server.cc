@@ -4,17 +4,18 @@
 
 #include "host/nbd/haggling.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/lobby.h"
 
 namespace millpond::nbd {
 
 Server::Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits)
     : commons_(env, exports, limits), serving_(env), accepting_(env) {
-  accepting_.spawn(accept_clients(std::move(listener), false));
+  accepting_.spawn(accept_clients(std::move(listener)));
 }
 
 void Server::serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls) {
   start_tls_ = std::move(start_tls);
-  accepting_.spawn(accept_clients(std::move(listener), true));
+  accepting_.spawn(accept_strangers(std::move(listener)));
 }
 
 Task<> Server::shut_down() {
@@ -23,29 +24,24 @@ Task<> Server::shut_down() {
   co_await serving_.join();
 }
 
-Task<> Server::accept_clients(std::unique_ptr<Listener> listener, bool remote) {
-  while (true) {
-    std::unique_ptr<Stream> stream = co_await listener->accept();
-    if (!remote) {
-      admit(std::move(stream), std::nullopt);
-    } else if (strangers_ < commons_.limits.strangers) {
-      ++strangers_;
-      accepting_.spawn(admit_stranger(std::move(stream)));
-    }
-  }
+Task<> Server::accept_clients(std::unique_ptr<Listener> listener) {
+  while (true) admit(co_await listener->accept(), std::nullopt);
+}
+
+Task<> Server::accept_strangers(std::unique_ptr<Listener> listener) {
+  Lobby lobby(
+      commons_.scheduler, commons_.limits.strangers, commons_.limits.patience,
+      [this](std::unique_ptr<Stream> stream) { return secure(std::move(stream)); },
+      [](const Error& error) {
+        spdlog::debug("a remote NBD client is turned away: {}", error.what());
+      });
+  co_await lobby.receive_from(*listener);
 }
 
 Task<> Server::secure(std::unique_ptr<Stream> stream) {
   const uint32_t flags =
       co_await demand_tls({commons_.scheduler, *stream, commons_.limits.patience});
   admit(co_await start_tls_(std::move(stream)), Remote{flags, &seats_});
-}
-
-Task<> Server::admit_stranger(std::unique_ptr<Stream> stream) {
-  const Result<> secured = co_await attempt(
-      with_timeout(commons_.scheduler, commons_.limits.patience, secure(std::move(stream))));
-  if (!secured) spdlog::debug("a remote NBD client is turned away: {}", secured.error().what());
-  --strangers_;
 }
 
 void Server::admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote) {

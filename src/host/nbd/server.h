@@ -26,15 +26,14 @@ class Server {
   Task<> shut_down();
 
  private:
-  Task<> accept_clients(std::unique_ptr<Listener> listener, bool remote);
+  Task<> accept_clients(std::unique_ptr<Listener> listener);
+  Task<> accept_strangers(std::unique_ptr<Listener> listener);
   Task<> secure(std::unique_ptr<Stream> stream);
-  Task<> admit_stranger(std::unique_ptr<Stream> stream);
   void admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote);
   Task<> serve(std::list<Connection>::iterator connection);
 
   Commons commons_;
   StartTls start_tls_;
-  size_t strangers_ = 0;
   Seats seats_;
   std::list<Connection> connections_;
   TaskGroup serving_;

@@ -41,7 +41,7 @@ class Inbox {
   void close_gap(size_t filled);
 
  private:
-  static constexpr size_t kReadAheadBytes = 256 * kKiB;
+  static constexpr size_t kReadAheadBytes = 64 * kKiB;
   static constexpr size_t kBulkBytes = 64 * kKiB;
 
   void reallocate(size_t capacity);

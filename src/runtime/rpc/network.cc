@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "runtime/io/sync.h"
+#include "runtime/io/lobby.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/channel.h"
 
@@ -124,27 +124,21 @@ std::string Network::address_of(uint64_t peer) const { return state_->addresses.
 
 struct Server::State {
   Task<> accept_all() {
-    for (;;) {
-      Semaphore::Permit place = co_await handshakes.acquire();
-      std::unique_ptr<Stream> stream = co_await listener->accept();
-      tasks.spawn(serve(std::move(stream), std::move(place)));
-    }
+    Lobby lobby(
+        network.env(), kMaxHandshakes, kHandshakeTimeout,
+        [this](std::unique_ptr<Stream> stream) { return vet(std::move(stream)); },
+        [this](const Error& error) { warn(error); });
+    co_await lobby.receive_from(*listener);
   }
 
-  Task<> serve(std::unique_ptr<Stream> stream, Semaphore::Permit place) {
-    Result<std::unique_ptr<Stream>> trusted = co_await attempt(with_timeout(
-        network.env(), kHandshakeTimeout, network.handshake().as_server(std::move(stream))));
-    place = {};
-    if (trusted) {
-      co_await Channel::run(
-          std::make_shared<Channel>(network.env(), std::move(*trusted), &router, tasks));
-    } else if (trusted.error().code() != Code::kUnavailable) {
-      warn(trusted.error());
-    }
+  Task<> vet(std::unique_ptr<Stream> stream) {
+    std::unique_ptr<Stream> trusted = co_await network.handshake().as_server(std::move(stream));
+    tasks.spawn(
+        Channel::run(std::make_shared<Channel>(network.env(), std::move(trusted), &router, tasks)));
   }
 
   void warn(const Error& error) {
-    if (network.env().now() < quiet_until) return;
+    if (error.code() == Code::kUnavailable || network.env().now() < quiet_until) return;
     quiet_until = network.env().now() + kWarningInterval;
     spdlog::warn("refused a connection to {}: {}", listener->address(), error.what());
   }
@@ -153,7 +147,6 @@ struct Server::State {
   std::unique_ptr<Listener> listener;
   const Router& router;
   Time quiet_until = Time::min();
-  Semaphore handshakes{kMaxHandshakes};
   TaskGroup tasks{network.env()};
 };
 

@@ -67,12 +67,21 @@ Task<NbdClient::Reply> NbdClient::receive() {
   co_return reply;
 }
 
-// The server answers every request in one chunk.
+// The server answers in one chunk, but for a read in pieces, whose outcome follows its data.
 Task<NbdClient::Reply> NbdClient::receive_chunk(Bytes start) {
   const Bytes rest = co_await stream_->read(sizeof(nbd::ChunkHeader) - start.size());
-  const auto header = load<nbd::ChunkHeader>(flatten({start, rest}));
-  CHECK(structured_ && header.magic == nbd::kChunkMagic && header.flags == nbd::kChunkDone);
-  const Bytes body = co_await stream_->read(header.length);
+  auto header = load<nbd::ChunkHeader>(flatten({start, rest}));
+  CHECK(structured_ && header.magic == nbd::kChunkMagic);
+  Bytes body = co_await stream_->read(header.length);
+  if (header.flags != nbd::kChunkDone) {
+    const auto end = load<nbd::ChunkHeader>(co_await stream_->read(sizeof(nbd::ChunkHeader)));
+    CHECK(header.type == nbd::kChunkOffsetData && end.magic == nbd::kChunkMagic);
+    CHECK(end.cookie == header.cookie && end.flags == nbd::kChunkDone);
+    if (end.type != nbd::kChunkNone) {
+      header = end;
+      body = co_await stream_->read(header.length);
+    }
+  }
 
   Reply reply{.cookie = header.cookie};
   const nbd::Request request = answered(reply.cookie);

@@ -74,6 +74,7 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
     }
     sockets_.insert(sockets_.end(), {near, far});
     far->caller = {.process = caller, .program = "guest"};
+    if (!address.starts_with('/')) far->caller.address = from.name();
     port.waiting.push_back(far->stream());
     port.changed.notify_all();
     co_return near->stream();

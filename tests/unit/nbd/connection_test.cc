@@ -174,25 +174,6 @@ TEST_F(ConnectionTest, AClientThatDoesNotReadHoldsBoundedMemory) {
   for (int i = 0; i < 1000; ++i) ASSERT_EQ(stalled.reply().error, 0);
 }
 
-TEST_F(ConnectionTest, AClientThatStallsOnSharedMemoryIsDroppedOnceOthersNeedIt) {
-  const ProbeCount reached("nbd.hoarder_closed");
-  start(kTight);
-  for (const uint16_t command : {kCmdWrite, kCmdRead}) {
-    const int before = disk.disconnections;
-    RawClient stalled = open();
-    stalled.request(command, 0, kMaxPayloadBytes);
-    world.run_for(1min);
-    RawClient bystander = open("other");
-    EXPECT_EQ(bystander.call(command, 0, 32 * kKiB).error, 0);
-    EXPECT_EQ(disk.disconnections, before);
-
-    EXPECT_EQ(bystander.call(command, 0, kMiB).error, 0);
-    EXPECT_EQ(disk.disconnections, before + 1);
-    EXPECT_EQ(disk.parting, Parting::kCutOff);
-  }
-  EXPECT_GT(reached(), 0);
-}
-
 TEST_F(ConnectionTest, ClientsBeyondTheLimitAreTurnedAway) {
   const ProbeCount reached("nbd.too_many_clients");
   start({.connections = 1});

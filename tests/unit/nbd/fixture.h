@@ -117,11 +117,17 @@ class RawClient {
   }
 
   Reply chunk(const ChunkHeader& header) {
-    EXPECT_EQ(header.flags, kChunkDone);
     Reply reply{.cookie = header.cookie, .structured = true};
     if (header.type == kChunkOffsetData) {
       EXPECT_EQ(receive<Big64>(), sent_.at(header.cookie).offset);
       reply.payload = receive(header.length - sizeof(Big64));
+      if (header.flags != kChunkDone) {
+        const Reply end = chunk(receive<ChunkHeader>());
+        EXPECT_EQ(end.cookie, reply.cookie);
+        return end.error == 0 ? reply : end;
+      }
+    } else if (header.type == kChunkNone) {
+      EXPECT_EQ(header.length, 0);
     } else if (header.type == kChunkBlockStatus) {
       EXPECT_EQ(receive<Big32>(), kAllocationContextId);
       reply.payload = receive(header.length - sizeof(Big32));
@@ -131,6 +137,7 @@ class RawClient {
       reply.payload = receive(receive<Big16>());
       EXPECT_EQ(header.length, sizeof(Big32) + sizeof(Big16) + reply.payload.size());
     }
+    EXPECT_EQ(header.flags, kChunkDone);
     return reply;
   }
 

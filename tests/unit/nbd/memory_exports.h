@@ -19,7 +19,8 @@ struct MemoryDisk {
   std::map<uint64_t, Bytes> sectors;  // by offset
   bool writes_held = false;
   bool busy = false;
-  std::optional<Code> fault;  // of every request
+  std::optional<Code> fault;  // of every request that reaches beyond `sound_bytes`
+  uint64_t sound_bytes = 0;
   Condition changed;
   Promise<> revocation;
 
@@ -88,7 +89,7 @@ class MemoryExport final : public Export {
   void admit(uint64_t offset, uint64_t length) const {
     CHECK(!disconnected_ && length > 0 && (offset | length) % kSectorBytes == 0);
     CHECK(offset < disk_.info.size && length <= disk_.info.size - offset);
-    if (disk_.fault) throw Error(*disk_.fault, "as ordered");
+    if (disk_.fault && offset + length > disk_.sound_bytes) throw Error(*disk_.fault, "as ordered");
   }
 
   MemoryDisk& disk_;

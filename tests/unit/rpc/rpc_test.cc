@@ -248,5 +248,27 @@ TEST_F(RpcTest, BothEndsGiveUpOnAStalledHandshake) {
   EXPECT_FALSE(run(stream->read(1)));
 }
 
+TEST_F(RpcTest, StrangersThatFillEveryPlaceKeepNobodyOut) {
+  const ProbeCount reached("lobby.stranger_put_out");
+  const StalledHandshake until_a_byte;
+  Network guarded(server_process.env(), until_a_byte);
+  const Server guarded_server(guarded, server_process.env().listen("server:2"), router);
+  const auto dial = [&](sim::Process& from) {
+    return world.run(from, from.env().connect("server:2"));
+  };
+  const auto is_served = [&](Stream& stream) {
+    stream.write(Bytes::copy("!"));
+    stream.write(encode_header({.kind = Kind::kPing}));
+    return run(with_timeout(client.env(), 500ms, stream.read(sizeof(FrameHeader)))).has_value();
+  };
+  const auto slow = dial(client);
+  sim::Process& stranger = world.process("stranger");
+  std::vector<std::unique_ptr<Stream>> silent(1500);
+  for (auto& stream : silent) stream = dial(stranger);
+  EXPECT_TRUE(is_served(*dial(client)));
+  EXPECT_TRUE(is_served(*slow)) << "the oldest of all is from another address";
+  EXPECT_GE(reached(), silent.size() - 512);
+}
+
 }  // namespace
 }  // namespace millpond::rpc

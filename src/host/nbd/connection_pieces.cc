@@ -1,0 +1,62 @@
+// Long requests that find the shared memory taken. They pass through the connection's own, a piece
+// at a time, and nothing more is read from the client meanwhile.
+#include <absl/cleanup/cleanup.h>
+
+#include "host/nbd/connection.h"
+#include "host/nbd/request.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::nbd {
+
+Task<> Connection::serve_in_pieces(Request request, Allowance& allowance) {
+  probe("nbd.served_in_pieces");
+  std::optional<Allowance::Charge> charge =
+      co_await allowance.take(kRequestOverheadBytes + kPieceBytes);
+  CHECK(charge.has_value());
+  if (request.command == kCmdWrite) co_return co_await write_in_pieces(request);
+  // A reply that has begun must be finished, even if the intake is cancelled.
+  inspections_.spawn(read_in_pieces(request, std::move(*charge)));
+  co_await inspections_.join();
+}
+
+Task<> Connection::write_in_pieces(Request request) {
+  for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
+    const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
+    Bytes piece = co_await stream_->read(length);
+    const Result<> written = co_await attempt(export_->write(request.offset + done, piece));
+    if (written) continue;
+    // EPERM would say that nothing has changed.
+    if (done > 0 && written.error().code() == Code::kDenied) co_return cut_off();
+    co_await skip(*stream_, request.length - done - length);
+    co_return fail(request, written.error());
+  }
+  stream_->write(success_reply(request));
+}
+
+Task<> Connection::read_in_pieces(Request request, Allowance::Charge /*charge*/) {
+  Result<Rope> piece = co_await attempt(export_->read(request.offset, kPieceBytes));
+  if (!piece) co_return fail(request, piece.error());
+  reply_open_ = true;
+  const absl::Cleanup let_others_reply = [this] {
+    reply_open_ = false;
+    reply_closed_.notify_all();
+  };
+  stream_->write(read_reply(request, terms_, false));
+  uint32_t done = 0;
+  while (piece) {
+    done += total_size(*piece);
+    for (Bytes& part : *piece) stream_->write(std::move(part));
+    co_await stream_->drain(done == request.length ? read_allowance_.backlog_limit() : 0);
+    if (done == request.length) co_return stream_->write(end_of_reply(request, terms_));
+    const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
+    piece = co_await attempt(export_->read(request.offset + done, length));
+  }
+  // A simple reply has said that all is well, and only a closed connection can take that back.
+  if (!terms_.structured_replies) co_return cut_off();
+  for (; done < request.length; done += kPieceBytes) {
+    stream_->write(Bytes::zeros(std::min<uint32_t>(kPieceBytes, request.length - done)));
+  }
+  fail(request, piece.error());
+}
+
+}  // namespace millpond::nbd
