@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "runtime/os/socket.h"
+#include "runtime/os/strain.h"
 #include "runtime/os/workers.h"
 
 namespace millpond::os {
@@ -40,7 +41,7 @@ class Driver {
 };
 
 // Throws if the kernel is older than 6.1 or refuses.
-std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler);
+std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler, const Strain& strain);
 std::unique_ptr<Driver> make_epoll_driver(const Scheduler& scheduler, Workers& blocking);
 
 }  // namespace millpond::os

@@ -7,6 +7,7 @@
 #include "runtime/os/driver.h"
 #include "runtime/os/os.h"
 #include "runtime/os/processes.h"
+#include "runtime/os/strain.h"
 #include "runtime/os/workers.h"
 
 namespace millpond::os {
@@ -27,6 +28,9 @@ class Loop final : public Env {
   Workers& blocking() { return blocking_; }
   // For looking up names, so that a name server that is down holds up no file.
   Workers& resolvers() { return resolvers_; }
+  // For parts of requests that the loop has no time for.
+  Workers& helpers() { return helpers_; }
+  Strain& strain() { return strain_; }
 
   Time now() const override;
   uint64_t random() override;
@@ -54,6 +58,8 @@ class Loop final : public Env {
   Workers background_;
   Workers blocking_;
   Workers resolvers_;
+  Workers helpers_;
+  Strain strain_;
   std::unique_ptr<Driver> driver_;
 };
 

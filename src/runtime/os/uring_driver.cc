@@ -11,10 +11,11 @@ namespace {
 
 // Small messages arrive through one standing (multishot) receive, into the ring's buffers. A large
 // read withdraws it, so that the kernel fills the reader's own buffer; so does a full inbox.
+// Under strain, large transfers are left to the kernel's workers, which make the copies.
 class UringSocket final : public Socket, public std::enable_shared_from_this<UringSocket> {
  public:
-  UringSocket(Descriptor fd, Agenda& agenda, Ring& ring)
-      : Socket(std::move(fd), agenda), ring_(ring) {}
+  UringSocket(Descriptor fd, Agenda& agenda, Ring& ring, const Strain& strain)
+      : Socket(std::move(fd), agenda), ring_(ring), strain_(strain) {}
 
  private:
   enum class Receive : uint8_t { kNone, kStanding, kWithdrawing, kOnce, kDirect };
@@ -44,7 +45,13 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
   void start_send() {
     sender_.socket = shared_from_this();
     ring_.start(sender_, [this](io_uring_sqe* entry) {
-      io_uring_prep_sendmsg(entry, fd(), &outbox_.offer(), MSG_NOSIGNAL);
+      const msghdr& offer = outbox_.offer();
+      if (offer.msg_iovlen == 1) {
+        io_uring_prep_send(entry, fd(), offer.msg_iov->iov_base, outbox_.offered(), MSG_NOSIGNAL);
+      } else {
+        io_uring_prep_sendmsg(entry, fd(), &offer, MSG_NOSIGNAL);
+      }
+      if (strain_.wants_help_with(outbox_.offered())) entry->flags |= IOSQE_ASYNC;
     });
   }
 
@@ -56,6 +63,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
         unsettled_ = kSmallReadsToSettle;
         const std::span<uint8_t> gap = inbox_.open_gap();
         io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
+        if (strain_.wants_help_with(gap.size())) entry->flags |= IOSQE_ASYNC;
         return;
       }
       if (unsettled_ > 0) {
@@ -82,6 +90,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
   }
 
   Ring& ring_;
+  const Strain& strain_;
   Slot<&UringSocket::finish_send> sender_;
   Slot<&UringSocket::finish_receive> receiver_;
   Receive receive_ = Receive::kNone;
@@ -131,7 +140,8 @@ void prepare_file_call(io_uring_sqe* entry, FileCall& call) {
 
 class UringDriver final : public Driver {
  public:
-  explicit UringDriver(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  UringDriver(const Scheduler& scheduler, const Strain& strain)
+      : scheduler_(scheduler), strain_(strain) {}
 
   void turn(Time deadline) override {
     // The kernel holds back a submission's disk requests until it has made all of its sends.
@@ -142,7 +152,7 @@ class UringDriver final : public Driver {
   }
 
   std::shared_ptr<Socket> adopt(Descriptor fd) override {
-    return std::make_shared<UringSocket>(std::move(fd), agenda_, ring_);
+    return std::make_shared<UringSocket>(std::move(fd), agenda_, ring_, strain_);
   }
 
   Task<> wait_for_hint(int fd, int events) override {
@@ -166,6 +176,7 @@ class UringDriver final : public Driver {
 
  private:
   const Scheduler& scheduler_;
+  const Strain& strain_;
   Socket::Agenda agenda_;
   Ring ring_;
   bool files_waiting_ = false;
@@ -173,8 +184,8 @@ class UringDriver final : public Driver {
 
 }  // namespace
 
-std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler) {
-  return std::make_unique<UringDriver>(scheduler);
+std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler, const Strain& strain) {
+  return std::make_unique<UringDriver>(scheduler, strain);
 }
 
 }  // namespace millpond::os

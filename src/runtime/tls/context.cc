@@ -54,18 +54,18 @@ Context::Context(Key key, std::string identity, uint64_t bytes_per_key)
   SSL_CTX_set_psk_find_session_callback(context, Callbacks::find);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  reveal_secrets(context);
 }
 
 Task<std::unique_ptr<Session>> Context::connect(std::unique_ptr<Stream> stream) const {
-  Session::Ssl ssl(SSL_new(context_.get()));
+  Ssl ssl(SSL_new(context_.get()));
   SSL_set_verify(ssl.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl.get());
   return Session::establish(std::move(ssl), std::move(stream), bytes_per_key_);
 }
 
 Task<std::unique_ptr<Session>> Context::accept(std::unique_ptr<Stream> stream) const {
-  Session::Ssl ssl(SSL_new(context_.get()));
+  Ssl ssl(SSL_new(context_.get()));
   SSL_set_accept_state(ssl.get());
   return Session::establish(std::move(ssl), std::move(stream), bytes_per_key_);
 }

@@ -1,6 +1,7 @@
 #include "runtime/tls/session.h"
 
-#include <array>
+#include "runtime/base/probe.h"
+#include "runtime/os/loop.h"
 
 namespace millpond::tls {
 
@@ -18,191 +19,156 @@ struct ThisScheduler : std::suspend_always {
   Scheduler* scheduler = nullptr;
 };
 
+// From this size on, a read takes records from the wire by the armful.
+constexpr size_t kBulkBytes = 64 * kKiB;
+constexpr size_t kMostAtOnce = kMiB;
+
 }  // namespace
 
-// OpenSSL's view of the wire.
-struct Session::Wiring {
-  static Session& session_of(BIO* bio) { return *static_cast<Session*>(BIO_get_data(bio)); }
-
-  static int read(BIO* bio, char* to, size_t size, size_t* count) {
-    Session& session = session_of(bio);
-    BIO_clear_retry_flags(bio);
-    if (session.sealed_.empty()) {
-      session.lacking_ = size;
-      BIO_set_retry_read(bio);
-      return 0;
-    }
-    *count = session.sealed_.text().copy(to, size);
-    session.sealed_ = *count < session.sealed_.size() ? session.sealed_.slice(*count) : Bytes();
-    return 1;
-  }
-
-  static int write(BIO* bio, const char* from, size_t size, size_t* count) {
-    Session& session = session_of(bio);
-    session.wire_->write(Bytes::copy(std::string_view(from, size)));
-    session.bytes_under_key_ += size;
-    *count = size;
-    return 1;
-  }
-
-  static long control(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
-    return command == BIO_CTRL_FLUSH ? 1 : 0;
-  }
-
-  static const BIO_METHOD* method() {
-    static const BIO_METHOD* const shared = [] {
-      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "stream");
-      BIO_meth_set_read_ex(made, read);
-      BIO_meth_set_write_ex(made, write);
-      BIO_meth_set_ctrl(made, control);
-      return made;
-    }();
-    return shared;
-  }
-};
-
-Session::Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire,
+Session::Session(Scheduler& scheduler, const Secrets& secrets, std::unique_ptr<Stream> wire,
                  uint64_t bytes_per_key)
-    : wire_(std::move(wire)),
-      ssl_(std::move(ssl)),
-      bytes_per_key_(bytes_per_key),
-      sealer_(scheduler) {
-  BIO* bio = BIO_new(Wiring::method());
-  CHECK(ssl_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_.get(), bio, bio);
-  sealer_.spawn(keep_sealing());
+    : loop_(dynamic_cast<os::Loop*>(&scheduler)),
+      wire_(std::move(wire)),
+      opener_(std::make_shared<Opener>(secrets.receiving)),
+      outgoing_(new Outgoing{.sealer = {secrets.sending, bytes_per_key}}),
+      tasks_(scheduler) {
+  tasks_.spawn(keep_sealing());
 }
 
 Task<std::unique_ptr<Session>> Session::establish(Ssl ssl, std::unique_ptr<Stream> wire,
                                                   uint64_t bytes_per_key) {
   Scheduler* scheduler = co_await ThisScheduler();
-  std::unique_ptr<Session> session(
-      new Session(*scheduler, std::move(ssl), std::move(wire), bytes_per_key));
-  co_await session->shake_hands();
-  co_return session;
+  const Secrets secrets = co_await negotiate(std::move(ssl), *wire);
+  co_return std::unique_ptr<Session>(
+      new Session(*scheduler, secrets, std::move(wire), bytes_per_key));
 }
 
-Task<> Session::shake_hands() {
-  while (true) {
-    ERR_clear_error();
-    const int result = SSL_do_handshake(ssl_.get());
-    // OpenSSL counts a session that rests on a pre-shared key as reused.
-    if (result == 1 && SSL_session_reused(ssl_.get()) == 1) co_return;
-    if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) break;
-    sealed_ = co_await wire_->read(lacking_);
-  }
-  const std::string reason = last_error();
-  co_await wire_->drain(0);  // the alert, which tells the peer that it was refused
-  throw Error(Code::kDenied, "the two ends do not have the same key (TLS: {})", reason);
+bool Session::wants_help_with(size_t bytes) const {
+  return loop_ != nullptr && loop_->strain().wants_help_with(bytes);
 }
 
 Task<Bytes> Session::read_some(size_t least, size_t most) {
-  while (!has(least, most)) co_await arrival();
-  co_return opened_.take(least, most);
+  while (!has(least)) co_await arrival();
+  co_return take(std::min(most, opener_->size()));
 }
 
-bool Session::has(size_t least, size_t most) {
+bool Session::has(size_t size) {
   while (!closed_) {
-    const size_t at_hand = opened_.size() + SSL_pending(ssl_.get());
-    opened_.expect(std::clamp(at_hand, least, most));
-    if (opened_.satisfied()) return true;
-
-    const std::span<uint8_t> gap = opened_.open_gap();
-    size_t count = 0;
-    ERR_clear_error();
-    const int result = SSL_read_ex(ssl_.get(), gap.data(), gap.size(), &count);
-    opened_.close_gap(count);
-    if (result == 1) continue;
-    const int error = SSL_get_error(ssl_.get(), result);
-    if (error != SSL_ERROR_WANT_READ) {
+    if (helped_to_open_) return false;
+    key_requested_ |= opener_->take_key_request();
+    if (opener_->size() >= size) return true;
+    if (opener_->state() != Opener::State::kOpen) {
       // After an orderly end of the peer's sending, it can still be answered.
-      if (error != SSL_ERROR_ZERO_RETURN) close();
-      throw Error(Code::kUnavailable, "the TLS session has ended: {}", last_error());
+      if (opener_->state() == Opener::State::kBroken) close();
+      throw Error(Code::kUnavailable, "the TLS session has ended: {}",
+                  closed_ ? "a record is not authentic, or is an alert" : "closed by the peer");
     }
-    if (!wire_->has(lacking_)) return false;
-    sealed_ = wire_->take(lacking_);
+    if (!open_more(size)) return false;
   }
   throw Error(Code::kUnavailable, "the connection was closed");
 }
 
+bool Session::open_more(size_t wanted) {
+  opener_->tidy();
+  // Records are longer than what they hold, so this much is sure to come.
+  const size_t due = wanted - std::min(wanted, opener_->size() + opener_->unopened());
+  const size_t count = due >= kBulkBytes ? std::min(due, kMostAtOnce) : opener_->lacking();
+  if (!wire_->has(count)) return false;
+  if (wants_help_with(count)) {
+    probe("tls.opened_with_help");
+    helped_to_open_ = true;
+    tasks_.spawn(open_with_help(wire_->take(count), wanted));
+  } else {
+    opener_->open(wire_->take_in_place(count), wanted);
+  }
+  return true;
+}
+
+Task<> Session::open_with_help(Bytes sealed, size_t wanted) {
+  co_await loop_->helpers().run(
+      [opener = opener_, sealed = std::move(sealed), wanted] { opener->open(sealed, wanted); });
+  helped_to_open_ = false;
+  opened_.notify_all();
+}
+
 void Session::write(Bytes bytes) {
   if (closed_) return;
-  unsealed_.push(std::move(bytes));
+  outgoing_->unsealed.push(std::move(bytes));
   changed_.notify_all();
 }
 
-size_t Session::backlog() const { return closed_ ? 0 : unsealed_.size() + wire_->backlog(); }
+void Session::write_copy(ByteSpan bytes) {
+  if (closed_) return;
+  outgoing_->unsealed.push_copy(bytes);
+  changed_.notify_all();
+}
+
+size_t Session::backlog() const {
+  return closed_ ? 0 : outgoing_->unsealed.size() + wire_->backlog();
+}
 
 Task<> Session::drain(size_t limit) {
   while (backlog() > limit) {
-    if (unsealed_.size() > limit) {
+    if (outgoing_->unsealed.size() > limit) {
       co_await changed_.wait();
     } else {
-      co_await wire_->drain(limit - unsealed_.size());
+      co_await wire_->drain(limit - outgoing_->unsealed.size());
     }
   }
 }
 
 Task<> Session::finish() {
   co_await drain(0);
-  // OpenSSL forbids this after a fatal error, and each of those closes the session.
-  if (!closed_) SSL_shutdown(ssl_.get());
+  if (!closed_) wire_->write(outgoing_->sealer.farewell());
   co_await drain(0);
 }
 
 void Session::close() {
   closed_ = true;
   wire_->close();
+  opened_.notify_all();
   changed_.notify_all();
 }
 
 std::unique_ptr<Stream> Session::unwrap(std::unique_ptr<Session> session) {
-  while (!session->closed_ && session->unsealed_.size() > 0) session->seal_some();
+  Outgoing& outgoing = *session->outgoing_;
+  CHECK(session->outgoing_.use_count() == 1);
+  while (!session->closed_ && outgoing.unsealed.size() > 0) {
+    outgoing.seal(outgoing.unsealed.offer());
+    session->send_sealed();
+  }
   return std::move(session->wire_);
 }
 
 // Sealing keeps pace with the wire, so a large write never holds the loop for long.
 Task<> Session::keep_sealing() {
+  constexpr size_t kAheadBytes = 256 * kKiB;
+  os::Outbox& unsealed = outgoing_->unsealed;
   while (!closed_) {
-    if (unsealed_.size() == 0) {
+    if (unsealed.size() == 0) {
       co_await changed_.wait();
-    } else {
-      seal_some();
-      changed_.notify_all();
-      co_await wire_->drain(256 * kKiB);
+      continue;
     }
+    if (std::exchange(key_requested_, false)) outgoing_->sealer.change_key_soon();
+    const msghdr& offer = unsealed.offer();
+    if (wants_help_with(unsealed.offered())) {
+      co_await loop_->helpers().run([outgoing = outgoing_, offer] { outgoing->seal(offer); });
+    } else {
+      outgoing_->seal(offer);
+    }
+    send_sealed();
+    changed_.notify_all();
+    if (wire_->backlog() > kAheadBytes) co_await wire_->drain(kAheadBytes);
   }
 }
 
-// Small pieces share a record, and large ones are sealed from where they lie.
-void Session::seal_some() {
-  std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  size_t filled = 0;
-  const msghdr& offer = unsealed_.offer();
-  for (const iovec& vector : std::span(offer.msg_iov, offer.msg_iovlen)) {
-    const ByteSpan piece(static_cast<const uint8_t*>(vector.iov_base), vector.iov_len);
-    if (filled + piece.size() > record.size()) seal({record.data(), std::exchange(filled, 0)});
-    if (piece.size() > record.size()) {
-      seal(piece);
-    } else {
-      std::ranges::copy(piece, record.begin() + filled);
-      filled += piece.size();
-    }
-  }
-  seal({record.data(), filled});
-  unsealed_.pop(unsealed_.offered());
+void Session::Outgoing::seal(const msghdr& offer) {
+  sealed = sealer.seal({offer.msg_iov, offer.msg_iovlen}, unsealed.offered());
 }
 
-void Session::seal(ByteSpan bytes) {
-  size_t count = 0;
-  if (bytes.empty() || closed_) return;
-  if (bytes_under_key_ >= bytes_per_key_ &&
-      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-    bytes_under_key_ = 0;
-  }
-  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &count) != 1) close();
+void Session::send_sealed() {
+  wire_->write(std::move(outgoing_->sealed));
+  outgoing_->unsealed.pop(outgoing_->unsealed.offered());
 }
 
 }  // namespace millpond::tls

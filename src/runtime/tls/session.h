@@ -1,33 +1,34 @@
-// A TLS session over another stream, which it owns. It belongs to that stream's thread.
+// A TLS session over another stream, which it owns. It belongs to that stream's thread, and while
+// that is busy has helpers seal and open what is large.
 //
-// It takes from that stream only the bytes that OpenSSL asks for, so it never reads past the end of
-// a record, and can hand the stream back.
+// It takes from that stream no record beyond those that a read needs, so it can hand the stream
+// back.
 #pragma once
-
-#include <openssl/ssl.h>
 
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
-#include "runtime/os/inbox.h"
 #include "runtime/os/outbox.h"
-#include "runtime/tls/openssl.h"
+#include "runtime/tls/negotiation.h"
+
+namespace millpond::os {
+class Loop;
+}
 
 namespace millpond::tls {
 
 class Session final : public Stream {
  public:
-  using Ssl = Owned<SSL, SSL_free>;
-
   // Runs the handshake that `ssl` is set up for. The sending key changes after `bytes_per_key`.
   static Task<std::unique_ptr<Session>> establish(Ssl ssl, std::unique_ptr<Stream> wire,
                                                   uint64_t bytes_per_key);
 
   Task<Bytes> read_some(size_t least, size_t most) override;
-  bool has(size_t size) override { return has(size, size); }
-  Waiter arrival() override { return wire_->arrival(); }
-  Bytes take(size_t size) override { return opened_.take(size, size); }
-  ByteSpan take_in_place(size_t size) override { return opened_.take_in_place(size); }
+  bool has(size_t size) override;
+  Waiter arrival() override { return helped_to_open_ ? opened_.wait() : wire_->arrival(); }
+  Bytes take(size_t size) override { return opener_->take(size); }
+  ByteSpan take_in_place(size_t size) override { return opener_->take_in_place(size); }
   void write(Bytes bytes) override;
+  void write_copy(ByteSpan bytes) override;
   size_t backlog() const override;
   Task<> drain(size_t limit) override;
   void pace(uint64_t bytes_per_second) override { wire_->pace(bytes_per_second); }
@@ -39,30 +40,38 @@ class Session final : public Stream {
   Peer peer() const override { return wire_->peer(); }
 
   const Stream& wire() const { return *wire_; }
-  // Leaves TLS. Both ends must do so at the same point, having read all that the other wrote.
+  // Leaves TLS. Both ends must do so at the same point, having read all that the other wrote, and
+  // written little.
   static std::unique_ptr<Stream> unwrap(std::unique_ptr<Session> session);
 
  private:
-  struct Wiring;
+  // A helper may be using these after the session has gone.
+  struct Outgoing {
+    void seal(const msghdr& offer);
 
-  Session(Scheduler& scheduler, Ssl ssl, std::unique_ptr<Stream> wire, uint64_t bytes_per_key);
-  Task<> shake_hands();
-  bool has(size_t least, size_t most);
+    Sealer sealer;
+    os::Outbox unsealed;
+    Bytes sealed;
+  };
+
+  Session(Scheduler& scheduler, const Secrets& secrets, std::unique_ptr<Stream> wire,
+          uint64_t bytes_per_key);
+  bool wants_help_with(size_t bytes) const;
+  bool open_more(size_t wanted);
+  Task<> open_with_help(Bytes sealed, size_t wanted);
   Task<> keep_sealing();
-  void seal_some();
-  void seal(ByteSpan bytes);
+  void send_sealed();
 
+  os::Loop* const loop_;  // null in a simulation
   std::unique_ptr<Stream> wire_;
-  Ssl ssl_;
-  const uint64_t bytes_per_key_;
-  uint64_t bytes_under_key_ = 0;
-  Bytes sealed_;        // from the wire, for OpenSSL to take
-  size_t lacking_ = 0;  // what it last asked for in vain
-  os::Inbox opened_;
-  os::Outbox unsealed_;
+  const std::shared_ptr<Opener> opener_;
+  const std::shared_ptr<Outgoing> outgoing_;
+  bool helped_to_open_ = false;  // a helper has the opener
+  bool key_requested_ = false;
   bool closed_ = false;
-  Condition changed_;  // unsealed_ or closed_
-  TaskGroup sealer_;
+  Condition opened_;
+  Condition changed_;  // what is unsealed, or closed_
+  TaskGroup tasks_;
 };
 
 }  // namespace millpond::tls

@@ -1,8 +1,10 @@
 #include <sys/stat.h>
 
 #include "runtime/os/files.h"
+#include "runtime/os/loop.h"
 #include "runtime/tls/handshake.h"
 #include "unit/os/fixture.h"
+#include "unit/probe_count.h"
 
 namespace millpond::tls {
 namespace {
@@ -103,7 +105,7 @@ LOOP_TEST(Handshakes, RefuseWhatIsNotTls) {
   EXPECT_EQ(co_await error_of(handshake.as_server(std::move(server))), Code::kDenied);
 }
 
-LOOP_TEST(Sessions, CarryAnyMixOfSizesAcrossCancelledReads) {
+Task<> carry_a_mix(Env& env) {
   const auto [client, server] =
       co_await secure(env, co_await connect_pair(env), Encryption::kAlways, Encryption::kAlways);
   std::mt19937_64 random(1);
@@ -126,6 +128,26 @@ LOOP_TEST(Sessions, CarryAnyMixOfSizesAcrossCancelledReads) {
     rest = rest.slice(got->size());
   }
   co_await drainer.join();
+}
+
+LOOP_TEST(Sessions, CarryAnyMixOfSizesAcrossCancelledReads) { co_await carry_a_mix(env); }
+
+LOOP_TEST(Sessions, CarryTheSameWithHelp) {
+  const ProbeCount helped("tls.opened_with_help");
+  os::Loop::of(env).strain().always_help();
+  co_await carry_a_mix(env);
+  EXPECT_GT(helped(), 0);
+}
+
+LOOP_TEST(Sessions, MayGoWhileHelpersWork) {
+  os::Loop::of(env).strain().always_help();
+  for (int round = 0; round < 20; ++round) {
+    const auto [client, server] =
+        co_await secure(env, co_await connect_pair(env), Encryption::kAlways, Encryption::kAlways);
+    client->write(Bytes::zeros(64 * kMiB));
+    EXPECT_EQ(co_await error_of(with_timeout(env, round * 100us, server->read(65 * kMiB))),
+              Code::kUnavailable);
+  }
 }
 
 LOOP_TEST(Sessions, EndWhenTheWireIsTamperedWith) {

@@ -1,0 +1,34 @@
+#include "runtime/os/strain.h"
+
+#include <ctime>
+
+namespace millpond::os {
+namespace {
+
+constexpr Duration kSpan = 20ms;
+// Shares of a core. Help lowers the share, so it ends only well below where it began.
+constexpr double kStrained = 0.7;
+constexpr double kRelaxed = 0.2;
+constexpr size_t kLeastHelpedBytes = 32 * kKiB;
+
+}  // namespace
+
+// It goes by the thread's own time on a core, so a machine that has no core to spare gives no help.
+void Strain::watch(Time now) {
+  if (now < since_ + kSpan) return;
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Duration worked = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  const double share = 1.0 * (worked - worked_before_) / (now - since_);
+  if (share > kStrained) least_helped_ = kLeastHelpedBytes;
+  if (share < kRelaxed) least_helped_ = SIZE_MAX;
+  since_ = now;
+  worked_before_ = worked;
+}
+
+void Strain::always_help() {
+  since_ = kNever - kSpan;
+  least_helped_ = kLeastHelpedBytes;
+}
+
+}  // namespace millpond::os
