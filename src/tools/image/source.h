@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/base/error.h"
 #include "tools/image/convert.h"
 
 namespace millpond::image {
