@@ -187,7 +187,12 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     return;
   }
   const Time now = links_.env().now();
-  if (pending.durable.none()) links_.note_first_copy(now - pending.sent_at);
+  if (pending.durable.none()) {
+    pending.first_copy_took = now - pending.sent_at;
+    links_.appending().note_answer(now, pending.first_copy_took);
+  }
+  if (pending.first_choices[index])
+    link.note_copy(now, now - pending.sent_at, pending.first_copy_took);
   pending.durable.set(index);
   if (pending.durable.count() < copies_) {
     // If this copy was late too, the delay was probably not the other node's, which gets as long

@@ -69,6 +69,7 @@ class Appender : private Tenant {
     MemberSet first_choices;
     Time sent_at;
     Time hedge_at;
+    Duration first_copy_took;
     Condition done;
   };
 

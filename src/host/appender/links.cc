@@ -19,6 +19,8 @@ bool is_last_resort(const pb::NodeView& view) {
   return view.node().draining() || view.ailment() == pb::STALLED;
 }
 
+bool is_ailing(const pb::NodeView& view) { return view.ailment() != pb::SOUND; }
+
 }  // namespace
 
 bool same_members(const LogSet& a, const LogSet& b) {
@@ -67,7 +69,7 @@ Task<> Links::keep_choosing() {
 }
 
 // The logs that the managers dealt to this host, and then the rest by rendezvous hashing, which
-// scatters the hosts of a failed node.
+// scatters the hosts of a failed node. A slow node comes after all the sound ones.
 std::vector<const pb::NodeView*> Links::ranked_nodes() const {
   std::vector<const pb::NodeView*> nodes;
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
@@ -75,7 +77,7 @@ std::vector<const pb::NodeView*> Links::ranked_nodes() const {
     const pb::Node& node = view->node();
     const auto& dealt = directory().view().logs();
     const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
-    return std::tuple(is_last_resort(*view), place, mix(rank_seed_, node.id()));
+    return std::tuple(is_last_resort(*view), is_ailing(*view), place, mix(rank_seed_, node.id()));
   });
   return nodes;
 }
@@ -103,6 +105,8 @@ void Links::choose() {
     }
     domains.insert(node.domain());
   }
+  const NodeId spare = chosen.size() > copies() ? chosen.rbegin()->node() : 0;
+  shared_.ailing_spare = spare != 0 && is_ailing(*directory().node(spare)) ? spare : 0;
   candidates_ = std::move(candidates);
   if (settled && !same_members(chosen, log_set_)) {
     if (!shared_.tenants.empty()) {

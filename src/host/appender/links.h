@@ -53,7 +53,6 @@ class Links {
 
   // How long a record waits for its first choices before it also goes to the spare.
   Duration hedge_delay() const { return appending_.patience(); }
-  void note_first_copy(Duration took) { appending_.note_answer(env().now(), took); }
   Hedging& appending() { return appending_; }
   Hedging& fetching() { return fetching_; }
 

@@ -11,8 +11,6 @@ constexpr Duration kSilenceIsFailure = 1s;
 constexpr Duration kRenewTimeout = 1s;
 constexpr Duration kAppendTimeout = 3s;
 constexpr Duration kReconnectPause = 100ms;
-constexpr Duration kLeastPenalty = 50ms;
-constexpr Duration kMostPenalty = 10s;
 // Allows this host's clock to run a tenth slower than the node's.
 constexpr Duration kUsableLease = log::kLease * 9 / 10;
 
@@ -47,16 +45,16 @@ bool NodeLink::alive() const { return accepting_ && env().now() < heard_ + kSile
 bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSilenceIsFailure; }
 
 bool NodeLink::lagging(Time now, Duration patience) const {
-  return now < late_until_ || (unanswered_ > 0 && now > progress_ + patience);
+  return shared_.ailing_spare == node_ || standing_.is_avoided(now) ||
+         (unanswered_ > 0 && now > progress_ + patience);
 }
 
 void NodeLink::mark_late() {
-  const Time now = env().now();
-  if (now < late_until_) return;
-  const bool relapse = now < late_until_ + std::max(penalty_, 4 * kLeastPenalty);
-  penalty_ = relapse ? std::min(2 * penalty_, kMostPenalty) : kLeastPenalty;
-  late_until_ = now + penalty_;
-  probe("appender.node_late");
+  if (standing_.failed(env().now())) probe("appender.node_late");
+}
+
+void NodeLink::note_copy(Time now, Duration took, Duration rival) {
+  if (standing_.answered(now, took, rival)) probe("appender.node_slow");
 }
 
 void NodeLink::append(const Bytes& preamble, const Bytes& data) {
@@ -108,7 +106,8 @@ Task<> NodeLink::renew() {
   accepting_ = reply.accepting();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
-  shared_.credits.set_grant(node_, {.share = reply.share(), .burst = reply.burst()});
+  const admission::Grant grant{.share = reply.share(), .burst = reply.burst()};
+  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
 
   const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
     const auto found = shared_.tenants.find(tenure.disk());

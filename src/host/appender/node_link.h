@@ -9,6 +9,7 @@
 
 #include "host/appender/tenant.h"
 #include "protocol/cluster/directory.h"
+#include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 #include "storage/admission/credits.h"
@@ -33,7 +34,8 @@ class NodeLink {
     SessionId session;
     admission::Credits credits{network.env()};
     Tenants tenants;
-    Condition news;  // a node has been heard from after a silence, or under a new boot id
+    NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
+    Condition news;           // a node has been heard from after a silence, or under a new boot id
   };
 
   NodeLink(Shared& shared, NodeId node);
@@ -50,10 +52,12 @@ class NodeLink {
   // Too new to tell whether it is alive.
   bool untried() const;
   bool connected() const { return connection_ && connection_->is_open(); }
-  // It has been late recently, or has answered no append for `patience`.
+  // It has been late or slow recently, or has answered no append for `patience`.
   bool lagging(Time now, Duration patience) const;
   // Makes it lag for a while: for longer if this keeps happening.
   void mark_late();
+  // It has made a copy of a record, whose first copy took `rival`.
+  void note_copy(Time now, Duration took, Duration rival);
 
   // `preamble` is the boot id and the record's header.
   void append(const Bytes& preamble, const Bytes& data);
@@ -87,8 +91,7 @@ class NodeLink {
   std::shared_ptr<rpc::Connection> connection_;
   uint64_t unanswered_ = 0;
   Time progress_;  // the last answer, or the first append after a time with none unanswered
-  Time late_until_ = Time::min();
-  Duration penalty_{};
+  Standing standing_{50ms, 10s};
 
   TaskGroup tasks_;
 };

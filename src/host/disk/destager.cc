@@ -5,6 +5,7 @@
 #include "host/disk/bases.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 #include "storage/pool/origin.h"
 
 namespace millpond::disk {
@@ -77,7 +78,7 @@ Time Destager::due_at() const {
 
 Task<> Destager::run() {
   Env& env = context_.env;
-  Duration pause = kLeastRetryPause;
+  Backoff backoff(kLeastRetryPause, kMostRetryPause);
   while (!tenure_.has_ended()) {
     if (!is_pressing() && env.now() < due_at()) {
       co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : kNever);
@@ -85,9 +86,9 @@ Task<> Destager::run() {
     }
     const std::shared_ptr<const LayerView> view = stack_.view();
     // If the last try ran out of room, a second batch could take what the first needs again.
-    const Result<> done = co_await attempt(run_flights(pause == kLeastRetryPause));
+    const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));
     if (done) {
-      pause = kLeastRetryPause;
+      backoff.reset();
       continue;
     }
     if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
@@ -96,11 +97,11 @@ Task<> Destager::run() {
       spdlog::error("disk {}: {}, and is read from the log instead", tenure_.record().name(),
                     done.error().what());
     }
-    if (pause < kMostRetryPause && 2 * pause >= kMostRetryPause && !tenure_.has_ended()) {
+    if (backoff.pause() < kMostRetryPause && 2 * backoff.pause() >= kMostRetryPause &&
+        !tenure_.has_ended()) {
       spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
     }
-    co_await env.sleep(pause);
-    pause = std::min(2 * pause, kMostRetryPause);
+    co_await backoff.wait(env);
   }
 }
 

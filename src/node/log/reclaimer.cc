@@ -40,7 +40,7 @@ Reclaimer::Watch& Reclaimer::watch(DiskId id, const Index::Disk& disk, Time now)
     watch.patience = {.since = disk.since,
                       .ask_at = now,
                       .audit_at = now + kShortestAuditGap,
-                      .audit_gap = kShortestAuditGap};
+                      .audits = {2 * kShortestAuditGap, kLongestAuditGap}};
   }
   return watch;
 }
@@ -130,8 +130,7 @@ std::vector<DiskId> Reclaimer::choose_stragglers() {
   std::vector<DiskId> chosen;
   for (const auto& [audit_at, id] : due) {
     Patience& patience = watches_.at(id).patience;
-    patience.audit_gap = std::min(2 * patience.audit_gap, kLongestAuditGap);
-    patience.audit_at = now + patience.audit_gap;
+    patience.audit_at = now + patience.audits.next();
     chosen.push_back(id);
   }
   return chosen;

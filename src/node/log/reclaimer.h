@@ -6,6 +6,7 @@
 
 #include "node/log/writer.h"
 #include "protocol/meta/client.h"
+#include "runtime/io/backoff.h"
 #include "runtime/rpc/connection.h"
 
 namespace millpond::logstore {
@@ -32,7 +33,7 @@ class Reclaimer {
     bool overdue = false;  // it is to destage
     Time ask_at;
     Time audit_at;
-    Duration audit_gap{};
+    Backoff audits{{}, {}};
   };
   struct Watch {
     std::shared_ptr<rpc::Connection> owner;

@@ -1,5 +1,7 @@
 #include "node/pool/device.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
@@ -10,7 +12,9 @@ constexpr uint64_t kBlocksPerPiece = 64;
 constexpr uint64_t kBlocksInFlight = 128;
 // A batch ends with a few pages of its map, and its disk sends no more until they are written. So
 // they pass the large segments of other disks.
-constexpr uint64_t kSmallSegmentBlocks = 16;
+constexpr int64_t kSmallSegmentBlocks = 16;
+// While destage is waiting, it writes this much for each byte that upkeep does.
+constexpr int64_t kDestagePerUpkeep = 9;
 
 }  // namespace
 
@@ -22,10 +26,27 @@ Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   return file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync);
 }
 
-Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image) {
-  for (const Run& run : runs) throttle_.expect(run.count * kBlockBytes);
-  Semaphore::Permit turn;
-  if (image.size() > kSmallSegmentBlocks) turn = co_await order_.acquire();
+Task<Semaphore::Permit> Device::take_turn(int64_t blocks, bool is_upkeep) {
+  if (is_upkeep) {
+    const Semaphore::Permit first = co_await upkeep_order_.acquire();
+    while (destages_waiting_ > 0 && owed_to_destage_ > 0) co_await destage_began_.wait();
+    owed_to_destage_ = kDestagePerUpkeep * blocks;
+    throttle_.expect(blocks * kBlockBytes);
+    co_return co_await order_.acquire();
+  }
+  throttle_.expect(blocks * kBlockBytes);
+  ++destages_waiting_;
+  const absl::Cleanup began = [&] {
+    --destages_waiting_;
+    owed_to_destage_ -= blocks;
+    destage_began_.notify_all();
+  };
+  if (blocks <= kSmallSegmentBlocks) co_return {};
+  co_return co_await order_.acquire();
+}
+
+Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep) {
+  Semaphore::Permit turn = co_await take_turn(std::ssize(image), is_upkeep);
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
   Result<> outcome;
   TaskGroup pieces(env_);

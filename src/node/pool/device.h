@@ -1,11 +1,13 @@
 // A segment's bytes on the pool's device, for one thread.
 //
 // The log usually shares the device, and each of its syncs waits for whatever was written before.
-// So segments go out one after another, in modest pieces, at the pace of a Throttle.
+// So segments go out one after another, in modest pieces, at the pace of a Throttle. Destage
+// goes first, and upkeep gets a tenth of the device however much destage is waiting.
 #pragma once
 
 #include "node/pool/format.h"
 #include "node/pool/throttle.h"
+#include "runtime/io/backoff.h"
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
 
@@ -14,10 +16,10 @@ namespace millpond::poolstore {
 // What `read()` gives, after a few tries if need be. A start frees whatever it does not find.
 template <class Read>
 Task<Result<Bytes>> patiently(Env& env, Read read) {
-  for (Duration pause = 1ms;; pause *= 2) {
+  for (Backoff backoff(1ms, 1s);;) {
     Result<Bytes> bytes = co_await attempt(read());
-    if (bytes || pause > 64ms) co_return bytes;
-    co_await env.sleep(pause);
+    if (bytes || backoff.pause() > 64ms) co_return bytes;
+    co_await env.sleep(backoff.next());
   }
 }
 
@@ -26,7 +28,7 @@ class Device {
   Device(Env& env, File& file, Pace pace);
 
   // A block in each piece. Durable at the next sync.
-  Task<> write(const Runs& runs, const std::vector<Bytes>& image);
+  Task<> write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep);
 
   // For the index, past the queue of segments.
   Task<Bytes> read_blocks(Run run) {
@@ -39,10 +41,16 @@ class Device {
   uint64_t bytes_written() const { return bytes_written_; }
 
  private:
+  Task<Semaphore::Permit> take_turn(int64_t blocks, bool is_upkeep);
+
   Env& env_;
   File& file_;
   Throttle throttle_;
   Semaphore order_;  // held by the large segment whose pieces are going out
+  Semaphore upkeep_order_;
+  int destages_waiting_ = 0;
+  int64_t owed_to_destage_ = 0;  // in blocks, since upkeep last had a turn
+  Condition destage_began_;
   Semaphore in_flight_;
   uint64_t bytes_written_ = 0;
 };

@@ -100,7 +100,8 @@ Task<Mender::Outcome> Mender::restore(Order order) {
                          .group_version = order.group_version,
                          .blocks = std::move(blocks),
                          .fill_limit = order.fill_limit,
-                         .replace = had_copy});
+                         .replace = had_copy,
+                         .is_upkeep = true});
     repaired_bytes_ += order.blocks * kBlockBytes;
   }
   co_return complete ? Outcome::kRestored : Outcome::kDamaged;

@@ -54,7 +54,8 @@ Task<> Settler::settle(Name name) {
   co_await store_.put({.name = name,
                        .group_version = store_.groups().at(name.group).version,
                        .blocks = std::move(*blocks),
-                       .replace = true});
+                       .replace = true,
+                       .is_upkeep = true});
   probe("poolstore.settled");
 }
 

@@ -166,7 +166,7 @@ Task<> Store::put(NewSegment segment) {
   }
   Runs runs = space_.allocate(needed, is_confined());
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
-  queued_bytes_ += needed * kBlockBytes;
+  if (!segment.is_upkeep) queued_bytes_ += needed * kBlockBytes;
   reserved_blocks_ += stored_blocks(segment.count()) - needed;
   const Promise<> done = writing_[name];
   tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
@@ -178,7 +178,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
-    co_await device_.write(runs, segment.image());
+    co_await device_.write(runs, segment.image(), segment.is_upkeep);
   } catch (const Error& error) {
     probe("poolstore.write_error");
     for (const Slot slot : slots) index_.release(slot);
@@ -194,7 +194,8 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
 }
 
 Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
-  const drive::Waits::Timing timing(file_->segments());
+  std::optional<drive::Waits::Timing> timing;
+  if (!segment.is_upkeep) timing.emplace(file_->segments());
   const auto count = static_cast<uint16_t>(segment.count());
   try {
     Slots slots = co_await write_data(segment, runs);
@@ -228,7 +229,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     spare(segment.pins);
     done.fail(error);
   }
-  queued_bytes_ -= blocks_of(runs) * kBlockBytes;
+  if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
   reserved_blocks_ -= stored_blocks(count) - blocks_of(runs);
   writing_.erase(segment.name);
 }

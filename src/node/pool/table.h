@@ -30,7 +30,8 @@ struct NewSegment {
   uint32_t group_version = 0;
   pool::SealedBlocks blocks = {};  // one with no data is stored as damaged, unless it has a sector
   uint64_t fill_limit = UINT64_MAX;
-  bool replace = false;  // takes the place of a damaged or scattered copy
+  bool replace = false;    // takes the place of a damaged or scattered copy
+  bool is_upkeep = false;  // cleaning, repair or settling, for which no guest is waiting
   // Only if it is scattered.
   std::vector<Sector> sectors = {};
   Pins pins = {};

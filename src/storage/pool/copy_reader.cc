@@ -10,9 +10,10 @@ namespace {
 
 constexpr uint32_t kStretchBlocks = 256;
 constexpr uint32_t kSmallBlocks = 16;
-constexpr Duration kMinPatience = 3ms;
-constexpr Duration kMaxPatience = 30ms;
+// For another copy, once one that has every committed segment lacks this one.
+constexpr Duration kPatienceIfAbsent = 30ms;
 constexpr Duration kPatiencePerBlock = 20us;
+constexpr int64_t kMostBlocksAhead = 1400;
 constexpr Duration kUpkeepPatience = 1s;
 constexpr uint32_t kLateReadsToAvoid = 3;
 constexpr uint32_t kMaxHints = 16;
@@ -35,17 +36,17 @@ struct CopyReader::Round {
   uint32_t count;
   SealedBlocks& blocks;
   Purpose purpose;
+  const Nodes& nodes;
   Answers answers;
   Nodes waited_for;
   size_t answered = 0;
   bool complete = false;
-  Condition progress;
 };
 
 Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpose) {
   SealedBlocks blocks;
   if (groups_.find(address.group) == nullptr) co_await groups_.refresh(address.group);
-  for (Duration pause = 10ms;; pause = std::min<Duration>(2 * pause, 250ms)) {
+  for (Backoff backoff(10ms, 250ms);;) {
     const pb::GroupView* view = groups_.find(address.group);
     if (view == nullptr) throw Error(Code::kDamaged, "there is no group {}", address.group);
     const Revision revision = view->revision();
@@ -64,7 +65,7 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
     }
     if (!answers.proved_absent && !answers.all_answered) {
       probe("pool.no_copy_in_reach");
-      co_await peers_.env().sleep(pause);
+      co_await peers_.extras().before_retry(backoff);
       continue;
     }
     co_await groups_.refresh(address.group);
@@ -84,25 +85,23 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
                                           SealedBlocks& blocks, Purpose purpose) {
   Env& env = peers_.env();
   rank(nodes, address);
-  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
-  Round round{.address = address, .count = count, .blocks = blocks, .purpose = purpose};
+  Round round{
+      .address = address, .count = count, .blocks = blocks, .purpose = purpose, .nodes = nodes};
   const int64_t long_blocks = round.lane() == Lane::kLongRead ? count : 0;
   long_blocks_asked_ += long_blocks;
   const absl::Cleanup answered = [&] { long_blocks_asked_ -= long_blocks; };
-  TaskGroup calls(env);
+  HedgedCalls calls(env, hedging_);
   for (size_t i = 0; i < nodes.size() && !round.complete; ++i) {
     round.waited_for.push_back(nodes[i]);
-    calls.spawn(ask_one(round, nodes[i]));
+    calls.start(ask_one(round, nodes[i]));
     if (i + 1 == nodes.size()) break;
-    if (!co_await round.progress.wait_until(env.now() + patience(round, nodes[i + 1])) &&
-        !round.complete) {
+    if (!co_await calls.wait_for_turn(extra_patience(round)) && !round.complete) {
       probe("pool.hedged_read");
-      hedge_credit_ = std::max(hedge_credit_ - kHedgeCost, -kMaxHedgeCredit);
     }
   }
   while (!round.complete && !round.waited_for.empty()) {
-    const Time deadline = round.answers.proved_absent ? env.now() + kMaxPatience : kNever;
-    if (!co_await round.progress.wait_until(deadline)) break;
+    const Time deadline = round.answers.proved_absent ? env.now() + kPatienceIfAbsent : kNever;
+    if (!co_await calls.wait_until(deadline)) break;
   }
   if (!round.waited_for.empty() && round.waited_for.front() == nodes.front()) {
     note_late(nodes.front());
@@ -125,7 +124,8 @@ void CopyReader::rank(Nodes& nodes, Address address) {
   std::rotate(nodes.begin(), nodes.begin() + hash_of(address) % nodes.size(), nodes.end());
   const Time now = peers_.env().now();
   const auto doubt = [&](NodeId node) {
-    return int{!peers_.is_up(node)} + 2 * int{peers_.health(node).reads.is_avoided(now)};
+    return int{!peers_.is_up(node)} + int{!peers_.is_sound(node)} +
+           3 * int{peers_.health(node).reads.is_avoided(now)};
   };
   for (auto rest = nodes.begin(); rest + 1 < nodes.end(); ++rest) {
     const auto best = std::ranges::min_element(rest, nodes.end(), {}, doubt);
@@ -133,20 +133,15 @@ void CopyReader::rank(Nodes& nodes, Address address) {
   }
 }
 
-// How long to wait before also asking `next`: several times what it would be expected to take.
-Duration CopyReader::patience(const Round& round, NodeId next) {
+Duration CopyReader::extra_patience(const Round& round) const {
   if (round.purpose == Purpose::kUpkeep) return kUpkeepPatience;
-  const Duration transfer = kPatiencePerBlock * round.count;
-  if (hedge_credit_ < kHedgeCost) return kMaxPatience + transfer;
   // A stream's reads wait for each other, and a second copy would only lengthen that queue.
   const int64_t others = round.lane() == Lane::kLongRead ? long_blocks_asked_ - round.count : 0;
-  const Duration expected = 4 * peers_.health(next).read_latency + kPatiencePerBlock * others;
-  return std::clamp(expected, kMinPatience, kMaxPatience) + transfer;
+  return kPatiencePerBlock * (round.count + std::min(others, kMostBlocksAhead));
 }
 
 Task<> CopyReader::ask_one(Round& round, NodeId node) {
   const Time start = peers_.env().now();
-  Health& health = peers_.health(node);
   try {
     Rope request{encode_transfer(
         {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
@@ -154,16 +149,11 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
     ++round.answered;
-    health.late_reads = 0;
-    health.reads.succeeded();
-    if (round.lane() == Lane::kSmall) {
-      health.read_latency += (peers_.env().now() - start - health.read_latency) / 16;
-    }
+    note_answer(round, node, start);
   } catch (const Error&) {
-    health.reads.failed(peers_.env().now());
+    peers_.health(node).reads.failed(peers_.env().now());
   }
   round.waited_for.erase(std::ranges::find(round.waited_for, node));
-  round.progress.notify_all();
 }
 
 void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
@@ -201,6 +191,20 @@ void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
     probe("pool.copy_damaged");
     round.answers.damaged.push_back(node);
   }
+}
+
+void CopyReader::note_answer(const Round& round, NodeId node, Time asked) {
+  const Time now = peers_.env().now();
+  Health& health = peers_.health(node);
+  health.late_reads = 0;
+  if (round.lane() != Lane::kSmall) return health.reads.succeeded(now);
+  hedging_.note_answer(now, now - asked);
+  // One stall would otherwise hide another copy's slowness for dozens of reads.
+  health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
+  const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
+  const Duration rival = peers_.health(other).read_latency;
+  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
+    probe("pool.slow_node_avoided");
 }
 
 void CopyReader::note_late(NodeId node) {

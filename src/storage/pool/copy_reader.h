@@ -42,24 +42,20 @@ class CopyReader {
   Task<Answers> ask(Nodes nodes, Address address, uint32_t count, SealedBlocks& blocks,
                     Purpose purpose);
   void rank(Nodes& nodes, Address address);
-  Duration patience(const Round& round, NodeId next);
+  Duration extra_patience(const Round& round) const;
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
+  void note_answer(const Round& round, NodeId node, Time asked);
   void note_late(NodeId node);
   void request_mending(const Answers& answers, Address address);
   Task<> send_hint(NodeId node, Address address);
 
   Peers& peers_;
   GroupRecords& groups_;
-  int32_t hedge_credit_ = kMaxHedgeCredit;
+  Hedging hedging_{peers_.extras()};
   int64_t long_blocks_asked_ = 0;
   uint32_t hints_in_flight_ = 0;
   TaskGroup hints_;
-
-  // A read earns one credit, so early hedges add at most a tenth to the load of busy nodes. Reads
-  // that are late together have all counted on the same credit, so it can go into debt.
-  static constexpr int32_t kHedgeCost = 10;
-  static constexpr int32_t kMaxHedgeCredit = 64 * kHedgeCost;
 };
 
 }  // namespace millpond::pool

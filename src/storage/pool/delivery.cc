@@ -51,10 +51,17 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());
+  const bool was_sound = peers.is_sound(transfer.node);
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
       co_await is_backlogged(peers, transfer.node);
+      // It could hold the disk's records in every log for minutes. One that was known to be slow
+      // has been chosen for want of a better, and is waited for.
+      if (!result && was_sound && !peers.is_sound(transfer.node)) {
+        probe("pool.slow_write_given_up");
+        throw Error(Code::kUnavailable, "the node has been found to be slow");
+      }
     }
   }
   co_return std::move(*result);
@@ -116,16 +123,18 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parc
   co_return false;
 }
 
-Task<> send_copy(Peers& peers, Transfer transfer, const Parcel& parcel) {
+Task<> send_copy(Peers& peers, Transfer transfer, const Parcel& parcel,
+                 std::optional<WriteQueue::Entry>& entry) {
   Env& env = peers.env();
   Health& health = peers.health(transfer.node);
+  const absl::Cleanup ended = [&] { entry.reset(); };
   try {
     if (!co_await send_by_reference(peers, transfer, parcel)) {
       Rope body;
       append_blocks(body, parcel.sealed);
       co_await send(peers, kWrite, transfer, std::move(body));
     }
-    health.writes.succeeded();
+    health.writes.succeeded(env.now());
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) {
       health.full_until = env.now() + 250ms;
@@ -145,10 +154,10 @@ bool has_changed(const Block& block) {
 // A failure does not cancel the other copies, or deleting them could overtake them.
 Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks,
                           const Origin* origin) {
-  for (const NodeId node : nodes) peers.health(node).writing_blocks += transfer.count;
-  const absl::Cleanup answered = [&] {
-    for (const NodeId node : nodes) peers.health(node).writing_blocks -= transfer.count;
-  };
+  std::vector<std::optional<WriteQueue::Entry>> entries(nodes.size());
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    entries[i].emplace(peers.health(nodes[i]).writing, peers.env(), transfer.count);
+  }
   const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
   const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;
   const Parcel parcel{*blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all),
@@ -156,7 +165,7 @@ Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBl
   std::vector<Task<Result<>>> copies;
   for (const NodeId node : nodes) {
     transfer.node = node;
-    copies.push_back(attempt(send_copy(peers, transfer, parcel)));
+    copies.push_back(attempt(send_copy(peers, transfer, parcel, entries[copies.size()])));
   }
   bool stored = true;
   for (const Result<>& copy : co_await gather(peers.env(), std::move(copies))) {

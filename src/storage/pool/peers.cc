@@ -1,18 +1,18 @@
 #include "storage/pool/peers.h"
 
+#include "protocol/cluster/ailment.h"
 #include "protocol/pool/shard_of.h"
 
 namespace millpond::pool {
 
-void Standing::failed(Time now) {
-  if (is_avoided(now)) return;
-  penalty_ = std::clamp<Duration>(2 * penalty_, 250ms, 4s);
-  avoided_until_ = now + penalty_;
-}
-
 bool Peers::is_up(NodeId node) const {
   const pb::NodeView* view = directory_.node(node);
   return view != nullptr && view->up();
+}
+
+bool Peers::is_sound(NodeId node) const {
+  const pb::NodeView* view = directory_.node(node);
+  return view != nullptr && cluster::is_sound(*view);
 }
 
 rpc::Caller& Peers::caller(NodeId node, Lane lane) {

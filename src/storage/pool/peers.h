@@ -5,8 +5,10 @@
 
 #include "protocol/cluster/directory.h"
 #include "protocol/pool/protocol.h"
+#include "runtime/io/standing.h"
 #include "runtime/rpc/network.h"
 #include "storage/pool/shard_links.h"
+#include "storage/pool/write_queue.h"
 
 namespace millpond::pool {
 
@@ -15,26 +17,14 @@ using Nodes = absl::InlinedVector<NodeId, 3>;
 // Separate connections, so that a guest's read never queues behind megabytes.
 enum class Lane : uint8_t { kSmall, kLongRead, kBackground };
 
-// Avoids a node after it fails, for longer each time that it fails again.
-class Standing {
- public:
-  bool is_avoided(Time now) const { return now < avoided_until_; }
-  void succeeded() { penalty_ = 0ns; }
-  void failed(Time now);
-
- private:
-  Time avoided_until_ = Time::min();
-  Duration penalty_ = 0ns;
-};
-
 struct Health {
-  Standing reads;
-  Standing writes;
+  Standing reads{250ms, 8s};
+  Standing writes{250ms, 4s};
   Duration read_latency = 0ns;  // a moving average, of small reads
   uint32_t late_reads = 0;      // in a row
   Time full_until = Time::min();
   Time by_value_until = Time::min();  // it has refused references
-  uint64_t writing_blocks = 0;        // sent by this thread, and not yet answered
+  WriteQueue writing;
 };
 
 struct Inventory {
@@ -48,11 +38,13 @@ class Peers {
       : network_(network), directory_(directory), shards_(network) {}
 
   Env& env() const { return network_.env(); }
+  Extras& extras() const { return network_.extras(); }
   cluster::Directory& directory() const { return directory_; }
 
   void pace_background(uint64_t bytes_per_second) { background_pace_ = bytes_per_second; }
 
   bool is_up(NodeId node) const;
+  bool is_sound(NodeId node) const;
   // Stays valid.
   Health& health(NodeId node) { return health_[node]; }
   // Throws kUnavailable if the directory has no such node.

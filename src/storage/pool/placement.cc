@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "protocol/cluster/ailment.h"
 #include "protocol/pool/space.h"
 
 namespace millpond::pool {
@@ -11,9 +12,12 @@ namespace {
 // A large cluster is sampled, so that choosing costs the same at any size.
 constexpr size_t kMaxCandidates = 128;
 constexpr double kQueueAversion = 4;
+// Differences in nodes' times well below this say nothing about their speed.
+constexpr Duration kNoticeableWait = 200ms;
+constexpr Duration kLongestWaitIfPreferred = 500ms;
 
 // A group is as fit as its worst node.
-enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kGood };
+enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kSlow, kGood };
 
 Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
   if (group.closed()) return Fitness::kOutOfReach;
@@ -31,6 +35,8 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
       worst = std::min(worst, Fitness::kDoubtful);
     } else if (node->node().draining()) {
       worst = std::min(worst, Fitness::kDraining);
+    } else if (!cluster::is_sound(*node)) {
+      worst = std::min(worst, cluster::is_usable(*node) ? Fitness::kSlow : Fitness::kDoubtful);
     }
   }
   return worst;
@@ -46,7 +52,8 @@ double odds_of(double share, int copies) {
 // Each node's room is shared among its groups, since a new node is in fewer of them. A node that
 // has more of our segments to write than the others is drawn less often, so that a few large
 // batches keep all of them busy. A queue is measured against its node's room: equal queues would
-// mean equal shares, and some nodes would be full while others had room.
+// mean equal shares, and some nodes would be full while others had room. Likewise a node that
+// has been taking longer than the quickest, so each is given about as much as it can write.
 const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>& candidates,
                           Purpose purpose) {
   absl::flat_hash_map<NodeId, double> memberships;
@@ -57,6 +64,11 @@ const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>&
   for (const auto& [node, count] : memberships)
     all_room += room_on(*peers.directory().node(node), purpose);
   const double usual_room = static_cast<double>(all_room) / static_cast<double>(memberships.size());
+  const Time now = peers.env().now();
+  Duration shortest = Duration::max();
+  for (const auto& [node, count] : memberships) {
+    shortest = std::min(shortest, peers.health(node).writing.expected(now));
+  }
   std::vector<double> sums;
   sums.reserve(candidates.size());
   double total = 0;
@@ -65,14 +77,22 @@ const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>&
     for (const NodeId node : view->group().nodes()) {
       const auto room = static_cast<double>(room_on(*peers.directory().node(node), purpose));
       const double queue =
-          static_cast<double>(peers.health(node).writing_blocks) / kMaxSegmentBlocks;
+          static_cast<double>(peers.health(node).writing.blocks()) / kMaxSegmentBlocks;
+      const double delay = in_seconds(peers.health(node).writing.expected(now) - shortest) /
+                           in_seconds(shortest + kNoticeableWait);
       weight *= odds_of(room / static_cast<double>(all_room), view->group().nodes_size()) /
-                memberships[node] / std::pow(1 + queue * usual_room / room, kQueueAversion);
+                memberships[node] / std::pow(1 + delay + queue * usual_room / room, kQueueAversion);
     }
     sums.push_back(total += weight);
   }
   const double point = total * static_cast<double>(peers.env().random() >> 11) * 0x1p-53;
   return *candidates[std::ranges::lower_bound(sums, point) - sums.begin()];
+}
+
+bool keeps_up(Peers& peers, const pb::Group& group) {
+  return std::ranges::all_of(group.nodes(), [&](NodeId node) {
+    return peers.health(node).writing.expected(peers.env().now()) < kLongestWaitIfPreferred;
+  });
 }
 
 Placement placement_in(const pb::GroupView& view, Fitness fitness) {
@@ -89,7 +109,8 @@ Placement placement_in(const pb::GroupView& view, Fitness fitness) {
 std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
                                       uint64_t bytes, Purpose purpose) {
   if (const pb::GroupView* view = groups.find(preferred);
-      view != nullptr && fitness_of(peers, view->group(), bytes, purpose) == Fitness::kGood) {
+      view != nullptr && fitness_of(peers, view->group(), bytes, purpose) == Fitness::kGood &&
+      keeps_up(peers, view->group())) {
     return placement_in(*view, Fitness::kGood);
   }
   Fitness best = Fitness::kOutOfReach;

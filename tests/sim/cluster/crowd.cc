@@ -79,7 +79,7 @@ void Crowd::start() {
 }
 
 Task<> Crowd::send(Desktop& desktop, Kind kind, double rate) {
-  const uint32_t bytes = desktop.habit.bytes;
+  const uint32_t bytes = kind == kReads ? kBlockBytes : desktop.habit.write_bytes;
   const uint64_t first = kind == kReads ? 0 : kImageDataBytes / bytes;
   const uint64_t end = (kind == kReads ? kImageDataBytes : kImageBytes) / bytes;
   for (Duration due = stage_.world.now();;) {

@@ -14,7 +14,7 @@ struct Habit {
   size_t disks = 0;
   double writes = 0;  // a second, for each disk
   double reads = 0;
-  uint32_t bytes = kBlockBytes;
+  uint32_t write_bytes = kBlockBytes;  // reads are of one block
   int depth = 16;
   std::optional<size_t> host = std::nullopt;  // else they are dealt to all
 };

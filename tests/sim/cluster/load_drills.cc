@@ -11,8 +11,12 @@ namespace millpond::sim {
 namespace {
 
 // The pools are what gives out. All else follows from their speed, which keeps a drill cheap.
-constexpr uint64_t kPoolSpeed = 2 * kMiB;
-constexpr uint64_t kLogSpeed = 64 * kMiB;
+constexpr uint64_t kPoolSpeed = 8 * kMiB;
+constexpr uint64_t kLogSpeed = 256 * kMiB;
+// The least that a request waits for a silent node. Here that is more than a request takes.
+constexpr Duration kHedgeDelay = 3ms;
+constexpr uint64_t kLogBytes = 256 * kMiB;
+constexpr uint32_t kWriteBytes = 32 * kKiB;
 
 using Fault = std::function<void(World&, Member&)>;
 
@@ -49,7 +53,7 @@ Plan busy_plan(int nodes, int hosts, uint64_t log_bytes) {
   plan.log_bytes = log_bytes;
   plan.pool_bytes = 4 * kGiB;
   plan.cache_bytes = 4 * kMiB;
-  plan.host_bytes = 32 * kMiB;
+  plan.host_bytes = 256 * kMiB;
   plan.repair_delay = 5s;
   return plan;
 }
@@ -63,6 +67,7 @@ class Trial {
     for (const Habit& habit : habits) world.run(stage.process, crowd_.add(habit));
     world.run_for(10s);
     for (const Member* node : stage.cluster.members(Role::kNode)) {
+      node->log().on_durable = node->pool().on_durable = nullptr;
       node->log().write_speed = kLogSpeed;
       node->pool().write_speed = kPoolSpeed;
     }
@@ -70,8 +75,10 @@ class Trial {
     crowd_.start();
   }
 
-  // The writes of a block that the pools can take in a second.
-  static double capacity(int nodes) { return static_cast<double>(kPoolSpeed) * nodes / 2 / 4400; }
+  // The writes that the pools can take in a second.
+  static double capacity(int nodes) {
+    return static_cast<double>(kPoolSpeed) * nodes / 2 / (kWriteBytes * 1.03);
+  }
 
   Member& node(size_t index) { return *stage.cluster.members(Role::kNode).at(index); }
   Duration now() const { return world.now() - start_; }
@@ -123,8 +130,8 @@ class Trial {
 
 // Disks that ask for `load` times what `nodes` pools can take.
 Habit asking(std::string name, size_t disks, double load, int nodes, double reads = 0) {
-  return {std::move(name), disks, load * Trial::capacity(nodes) / static_cast<double>(disks),
-          reads};
+  return {std::move(name), disks, load * Trial::capacity(nodes) / static_cast<double>(disks), reads,
+          kWriteBytes};
 }
 
 void kill_node(World& /*world*/, Member& node) { node.process.kill(); }
@@ -139,7 +146,7 @@ void drill_slow_node(Score& score, const Fault& slow_down) {
     double read_ms;
   };
   const auto outcome = [&](const Fault& fault) {
-    Plan plan = busy_plan(kNodes, 6, 32 * kMiB);
+    Plan plan = busy_plan(kNodes, 6, kLogBytes);
     plan.repair_delay = 1h;
     Outcome found{};
     {
@@ -177,7 +184,7 @@ Fault slower_drive(Drive& (Member::*which)(size_t) const, int times) {
 // At 80% of what the others can carry, through the rebuilding of its copies.
 void drill_stopped_node(Score& score, const Fault& stop) {
   constexpr int kNodes = 4;
-  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB), {asking("desktop", 60, 0.8, kNodes - 1, 20)});
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {asking("desktop", 60, 0.8, kNodes - 1, 20)});
   trial.run_until(20s);
   stop(trial.world, trial.node(0));
   trial.run_until(60s);
@@ -189,7 +196,7 @@ void drill_stopped_node(Score& score, const Fault& stop) {
       worst = std::max(worst, (trial.*tally)("desktop", at, at + 1s).percentile(0.99));
     }
     score.at_most(fmt::format("the worst second's p99 of {} in ms", kind), in_ms(worst),
-                  2 * in_ms(before.percentile(0.99)));
+                  in_ms(before.percentile(0.99) + std::max(before.percentile(0.99), kHedgeDelay)));
     score.at_most(fmt::format("the longest of the {} in ms", kind),
                   in_ms((trial.*tally)("desktop", 20s, 60s).longest()),
                   in_ms(before.longest() + 100ms));
@@ -207,7 +214,7 @@ double worst_swing(const Trial& trial, std::string_view habit, Duration from, Du
 
 void drill_overload(Score& score, double load) {
   constexpr int kNodes = 4;
-  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB),
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes),
               {asking("hog", 60, load, kNodes), asking("light", 30, 0.1, kNodes, 10)});
   trial.run_until(100s);
   score.at_least(
@@ -221,16 +228,15 @@ void drill_overload(Score& score, double load) {
                 20);
 }
 
-void drill_crowd(Score& score, size_t disks) {
+// Each disk has as much log and as much destage as 9,000 have from 512 MiB and 32 MiB/s.
+void drill_crowd(Score& score, size_t scale) {
   constexpr int kNodes = 3;
-  // As many bytes of log and of destage for each disk as 9,000 have from 512 MiB and 32 MiB/s.
-  const uint64_t scale = 9000 / disks;
-  Trial trial(score, busy_plan(kNodes, 24, 512 * kMiB / scale),
-              {asking("desktop", disks, 3.0 * 16 / static_cast<double>(scale), kNodes, 0.2)});
-  for (size_t i = 0; i < kNodes; ++i) {
-    trial.node(i).pool().write_speed *= 16 / scale;
-    trial.node(i).log().write_speed *= 16 / scale;
-  }
+  const uint64_t speed = 32 * kMiB / scale;
+  const size_t disks = 9000 / scale;
+  const double rate = 3.0 * static_cast<double>(speed * kNodes / 2 / kBlockBytes);
+  Trial trial(score, busy_plan(kNodes, static_cast<int>(48 / scale), 512 * kMiB / scale),
+              {{"desktop", disks, rate / static_cast<double>(disks), 0.2}});
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = speed;
   trial.run_until(130s);
   score.at_most("the worst second's distance from the mean",
                 worst_swing(trial, "desktop", 30s, 130s), 0.25);
@@ -257,7 +263,7 @@ void drill_takeover(Score& score) {
   constexpr size_t kLost = 30;
   Habit lost = asking("lost", kLost, 1, kNodes);
   lost.host = 0;
-  Trial trial(score, busy_plan(kNodes, 6, 32 * kMiB), {lost, asking("hog", 60, 2, kNodes)});
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {lost, asking("hog", 60, 2, kNodes)});
   trial.run_until(40s);
   trial.stage.cluster.members(Role::kHost).front()->process.kill();
   trial.node(score.seed % kNodes).process.kill();
@@ -282,7 +288,7 @@ Drills all_drills() {
   return {
       {"overload-1.5", [](Score& score) { drill_overload(score, 1.5); }},
       {"overload-3", [](Score& score) { drill_overload(score, 3); }},
-      {"crowd-1125", [](Score& score) { drill_crowd(score, 1125); }},
+      {"crowd", [](Score& score) { drill_crowd(score, 8); }},
       {"takeover", drill_takeover},
       {"killed", stopped(kill_node)},
       {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},

@@ -151,7 +151,10 @@ uint64_t Drive::apply(const Write& write) {
   for (size_t at = 0; at < write.bytes.size(); at += kBlockBytes) {
     const uint64_t index = (write.offset + at) / kBlockBytes;
     durable_.blocks.try_emplace(index);
-    unsynced_[index].push_back({applied_, stored_form(write.bytes.slice(at, kBlockBytes))});
+    // A crowd writes gigabytes of one block, which are kept once.
+    const Bytes block = write.bytes.slice(at, kBlockBytes);
+    if (block != full_form(last_stored_)) last_stored_ = stored_form(block);
+    unsynced_[index].push_back({applied_, last_stored_});
   }
   return applied_;
 }

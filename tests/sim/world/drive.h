@@ -97,6 +97,7 @@ class Drive {
   uint64_t applied_ = 0;
   const Handle* holder_ = nullptr;
   uint64_t closings_ = 0;
+  Bytes last_stored_;
   Duration busy_until_{};
   Counts counts_;
 };

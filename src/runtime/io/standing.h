@@ -1,0 +1,33 @@
+// Whether one peer is worth asking first, for requests of one kind.
+#pragma once
+
+#include "runtime/io/backoff.h"
+
+namespace millpond {
+
+// A peer is avoided for a while after it has failed, and once most of its answers have been far
+// slower than another's. The first answer after that decides whether it is avoided again.
+class Standing {
+ public:
+  Standing(Duration least_penalty, Duration most_penalty) : penalty_(least_penalty, most_penalty) {}
+
+  bool is_avoided(Time now) const { return penalty_.is_avoided(now); }
+
+  // Both return whether the peer has begun to be avoided.
+  bool failed(Time now) { return penalty_.impose(now); }
+  // `rival` is what another peer took, or usually takes.
+  bool answered(Time now, Duration took, Duration rival) {
+    const bool is_slow = took > rival * 5 / 2 + 300us;
+    slow_share_ += ((is_slow ? 1 : 0) - slow_share_) / 32;
+    if (is_slow && slow_share_ > 0.5) return penalty_.impose(now);
+    succeeded(now);
+    return false;
+  }
+  void succeeded(Time now) { penalty_.pardon(now); }
+
+ private:
+  Penalty penalty_;
+  double slow_share_ = 0;
+};
+
+}  // namespace millpond
