@@ -1,6 +1,8 @@
 # The block cache and the read path
 
-Hosts and nodes use the same cache (`src/storage/pool/block_cache.h`, `read_through.h`). In a storm many
+The first two sections are of a cache that [another has replaced](extent-cache.md).
+
+Hosts and nodes use the same cache. In a storm many
 clones read one boot set, while exports, backups and virus scans read whole disks once.
 
 All times here come from a 32-core machine that was running other builds and clusters, at a load

@@ -4,7 +4,8 @@ Desktops fall on hosts by chance, so a host holds one or two clones of an image,
 little for a boot. Most reads of the image go to a node: a round trip and two more wake-ups. Yet other
 hosts have just read the same blocks in the same order.
 
-Reading only on demand is the parent of commit 242f4e0, which adds prefetching. Prefetching is kept.
+Reading only on demand is the parent of commit 242f4e0, which adds prefetching. It was kept until
+[boot sets](boot-cache.md) replaced it.
 
 ## The design
 

@@ -201,11 +201,6 @@ class Rig {
         read.set_steps(steps);
         return {pool::kReadSteps.id, rpc::encode(read)};
       }
-      case 6: {
-        pb::Steps taken;
-        taken.set_steps(steps);
-        return {pool::kFollow.id, rpc::encode(taken)};
-      }
       default:
         return {pool::kWrite.id, write(transfer)};
     }

@@ -1,1 +1,1 @@
-millpond_library(host_disk host_appender host_nbd protocol_control storage_cleaner)
+millpond_library(host_disk host_appender host_cache host_nbd protocol_control storage_cleaner)

@@ -8,13 +8,18 @@
 namespace millpond::disk {
 
 struct Budget {
+  // Three quarters of what a host has beyond this go to blocks alone.
+  static constexpr uint64_t kEvenlyDivided = kGiB;
+
   explicit Budget(uint64_t memory)
-      : blocks(memory / 4),
-        pages(memory / 8),
-        tails(memory / 4),
-        batch(std::min(memory / 32, 32 * kMiB)),
-        cleaning(memory / 64),
-        requests(memory / 4) {}
+      : Budget(memory, std::min(memory, (memory + 3 * kEvenlyDivided) / 4)) {}
+  Budget(uint64_t memory, uint64_t divided)
+      : blocks(divided / 4 + memory - divided),
+        pages(divided / 8),
+        tails(divided / 4),
+        batch(std::min(divided / 32, 32 * kMiB)),
+        cleaning(divided / 64),
+        requests(divided / 4) {}
 
   uint64_t destaging() const { return 2 * batch; }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "host/appender/links.h"
+#include "host/cache/host_cache.h"
 #include "host/disk/budget.h"
 #include "host/disk/meter.h"
 #include "host/disk/slow_requests.h"
@@ -41,6 +42,7 @@ struct Context {
         pool(network, directory, meta, budget.blocks),
         pages(env, pool, budget.pages),
         chains(pages),
+        cache(network, directory, meta, pool, chains),
         tails{.limit = budget.tails},
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
@@ -57,6 +59,7 @@ struct Context {
   pool::Client pool;
   map::PageCache pages;
   map::Chains chains;
+  cache::HostCache cache;
   TailMemory tails;
   Semaphore destaging;  // both in bytes
   Semaphore cleaning;

@@ -46,14 +46,17 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
 }  // namespace
 
 Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
+  clone.note_read(blocks_of(offset, length));
+  pool::Favour favour = pool::Favour::kNo;
   if (tail.find(offset, length).empty()) {
     std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
     if (cached) co_return std::move(*cached);
+    favour = clone.note_miss(blocks_of(offset, length));
   }
   co_return co_await with_fresh_view(
-      context.env, stack, [this, offset, length](const LayerView& view) {
+      context.env, stack, [this, offset, length, favour](const LayerView& view) {
         Pieces pieces = tail.find(offset, length);
-        return pieces.empty() ? view.read(context.env, context.pool, offset, length)
+        return pieces.empty() ? view.read(context.env, context.pool, offset, length, favour)
                               : read_mixed(*this, view, std::move(pieces), offset, length);
       });
 }

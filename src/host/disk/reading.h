@@ -1,6 +1,7 @@
 // Reads of an attached disk: the tail, laid over the layers.
 #pragma once
 
+#include "host/cache/clone.h"
 #include "host/disk/allocation.h"
 #include "host/disk/stack.h"
 #include "host/disk/tail.h"
@@ -14,6 +15,7 @@ struct Reading {
   Tenure& tenure;
   Stack& stack;
   const Tail& tail;
+  mutable cache::Clone clone{context.cache.library(), tenure.record().origin_layer()};
   mutable map::Extents scratch{};
 
   Task<Rope> read(uint64_t offset, uint64_t length) const;

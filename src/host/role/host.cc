@@ -32,6 +32,7 @@ class Host {
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
+    orders_.router().on(images::kWarm, std::bind_front(&cache::HostCache::warm, &context_.cache));
   }
 
   Task<> run(Promise<> stop) {
@@ -65,6 +66,7 @@ class Host {
     record.set_socket(options_.socket);
     co_await uplink_.register_host(record);
     tasks_.spawn(uplink_.stay_registered(std::move(record)));
+    context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
     if (remote) nbd_->serve_remote(std::move(remote), options_.start_tls);
@@ -85,6 +87,7 @@ class Host {
     for (const auto& [node, sighting] : context_.links.directory().sightings()) {
       *report.add_sightings() = sighting;
     }
+    *report.mutable_cache() = context_.cache.report();
     report.set_clock_ns(network_.env().now().time_since_epoch().count());
     return heartbeat;
   }

@@ -1,4 +1,4 @@
-// The host role: serves disks over NBD. It keeps nothing durable.
+// The host role: serves disks over NBD. It keeps nothing durable but a cache.
 #pragma once
 
 #include <string>
@@ -21,6 +21,8 @@ struct Options {
   std::string remote_key_file;
   nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
+  std::string cache_path;  // of a file or a device for images' blocks; empty for none
+  uint64_t cache_bytes = 0;
   uint64_t destage_pace = 0;  // in bytes a second to each node; 0 for no limit
 };
 

@@ -260,6 +260,11 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
     host.set_disks(heard->report.disks());
     host.set_logs(heard->report.logs());
     host.set_map_bytes(heard->report.map_bytes());
+    *host.mutable_cache() = heard->report.cache();
+    if (const std::string& failure = host.cache().file_failure(); !failure.empty()) {
+      add(status, Problem::WARNING, fmt::format("host {} cannot use its cache file", name), failure,
+          "mend that, or its boots are read from the nodes after each restart");
+    }
     if (context_.hosts.is_silent(record.session())) {
       add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),
           "too few nodes hear from it", "check the network between it and the nodes");

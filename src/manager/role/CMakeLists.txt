@@ -1,1 +1,1 @@
-millpond_library(manager_role manager_health)
+millpond_library(manager_role manager_health manager_images)

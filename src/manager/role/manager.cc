@@ -8,6 +8,7 @@
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
 #include "manager/health/status.h"
+#include "manager/images/librarian.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
 #include "protocol/admin/methods.h"
@@ -69,6 +70,7 @@ class Manager {
   Task<pb::PulseReply> pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
+  Task<pb::ClusterStatus> status(pb::StatusRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
 
@@ -90,6 +92,7 @@ class Manager {
   Status status_;
   Chronicle chronicle_;
   rpc::Router router_;
+  Librarian librarian_;
   TaskGroup tasks_;
   rpc::Server server_;
 };
@@ -112,6 +115,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                cleaner_},
       status_(context_, store_, peers_, failover_),
       chronicle_(context_, peers_),
+      librarian_(context_.meta, router_, [this](LayerId layer) { return leads(layer); }),
       tasks_(env_),
       server_(network, env_.listen(options.address), router_) {
   store_.on_roster_change = [this](Revision revision) {
@@ -123,6 +127,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
   tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
   tasks_.spawn(cleaner_.run());
+  tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
                                 {.delay = options.repair_delay,
                                  .reports = [this] { return liveness_.last_pool_reports(); },
@@ -164,7 +169,13 @@ void Manager::add_routes() {
   on(admin::kExcuseNode, excuse_node);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
-  router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
+  on(admin::kStatus, &Manager::status);
+}
+
+Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
+  pb::ClusterStatus status = co_await status_.answer(std::move(request));
+  librarian_.describe(status);
+  co_return status;
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {

@@ -56,11 +56,8 @@ struct Step {
 static_assert(sizeof(Step) == 32);
 
 inline constexpr size_t kMostStepsAtOnce = 96;
-// How much of a disk's way through a layer counts as its boot: about 600 MB.
-inline constexpr size_t kMostBootSteps = 65536;
 
-// What a disk has just read from one layer. The answer is what others read next.
-inline constexpr rpc::Method<pb::Steps, pb::Steps> kFollow{0x0408};
+// Hosts of 0.2.0 also call 0x0408, for advice, and go on when it fails. Never reuse that id.
 
 // The answer is the blocks of all the steps. One that is bad or missing is all zeros.
 inline constexpr rpc::Method<pb::ReadStepsRequest, rpc::Raw> kReadSteps{0x0409};

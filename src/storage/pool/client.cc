@@ -11,6 +11,7 @@ namespace millpond::pool {
 namespace {
 
 constexpr size_t kEraseBatch = 512;
+constexpr int kMostNodesGreeted = 32;
 
 Task<> list_copies(Peers& peers, NodeId node, GroupId group, std::set<StoredSegment>& all) {
   for (SegmentId from;;) {
@@ -98,6 +99,7 @@ void Client::pace_writes(uint64_t bytes_per_second) {
 }
 
 void Client::connect_ahead() {
+  if (state_->peers.directory().view().nodes_size() > kMostNodesGreeted) return;
   for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {
     if (!view.up() || !state_->greeted.insert(view.node().id()).second) continue;
     state_->tidying.spawn(greet(state_->peers, view.node().id()));

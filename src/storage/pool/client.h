@@ -71,7 +71,8 @@ class Client : public BlockSource {
   // It ignores `blocks`, and throws nothing.
   Task<> erase(std::vector<StoredSegment> segments);
 
-  // Connects to the nodes that it has not tried yet, so that a guest's first reads need not.
+  // Connects to the nodes that it has not tried yet, so that a guest's first reads need not. In a
+  // large cluster it does nothing, since every host would keep a connection to every pool.
   void connect_ahead();
 
   // The fastest that segments are sent to any one node, or 0 for no limit. Set it before any use.

@@ -28,6 +28,7 @@ void define(CLI::App& app, Context& context) {
   app.fallthrough()->require_subcommand(1);
   add_disk_commands(app, context);
   add_snapshot_commands(app, context);
+  add_image_commands(app, context);
   add_cluster_commands(app, context);
   add_top_command(app, context);
   add_slow_command(app, context);

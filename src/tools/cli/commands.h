@@ -9,6 +9,7 @@ namespace millpond::cli {
 void add_disk_commands(CLI::App& app, Context& context);
 void add_backup_commands(CLI::App& family, Context& context);  // to `disk`
 void add_snapshot_commands(CLI::App& app, Context& context);
+void add_image_commands(CLI::App& app, Context& context);
 // status, check, and `node` and `host` with their subcommands.
 void add_cluster_commands(CLI::App& app, Context& context);
 // Comes after add_cluster_commands: `node` and `host` with no subcommand run that role.

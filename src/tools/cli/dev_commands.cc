@@ -75,7 +75,9 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
       ->type_name("RATE");
   add_size(command, "--node-cache", layout.node_cache_bytes, "Each node's read cache; default 1G");
   add_size(command, "--host-memory", layout.host_memory_bytes,
-           "Each host's maps and cache; default 1G");
+           "Each host's maps and cache; default its share of the machine, from 1G to 8G");
+  add_size(command, "--host-cache", layout.host_cache_bytes,
+           "Each host's file of images' blocks, or 0 for none; default its share of the disk");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");
 }

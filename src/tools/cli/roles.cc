@@ -14,6 +14,7 @@
 #include "runtime/os/os.h"
 #include "tools/cli/node_role.h"
 #include "tools/cli/role_startup.h"
+#include "tools/config/host_sizes.h"
 
 namespace millpond::cli {
 namespace {
@@ -88,6 +89,7 @@ void run_host(Context& context, const std::string& name) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
   make_parent(options.socket);
+  config::prepare_cache(options);
   const auto itself = [&](Env& /*env*/) -> Task<std::vector<monitor::Member>> {
     co_return {{options.name, {options.address}}};
   };

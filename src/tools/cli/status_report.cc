@@ -54,6 +54,39 @@ Json node_json(const pb::NodeStatus& node) {
           {"pool_address", node.pool_address()}};
 }
 
+// Since the hosts started.
+std::string hits_text(uint64_t read_bytes, uint64_t node_bytes) {
+  if (read_bytes == 0) return "-";
+  return fmt::format("{}%", (read_bytes - std::min(read_bytes, node_bytes)) * 100 / read_bytes);
+}
+
+std::string caches_text(const pb::ClusterStatus& status) {
+  uint64_t read_bytes = 0;
+  uint64_t node_bytes = 0;
+  for (const pb::HostStatus& host : status.hosts()) {
+    read_bytes += host.cache().read_bytes();
+    node_bytes += host.cache().node_read_bytes();
+  }
+  const auto up = std::ranges::count_if(status.hosts(), &pb::HostStatus::up);
+  const auto warm = std::ranges::count_if(status.images(), [&](const pb::ImageStatus& image) {
+    return up > 0 && image.warm_hosts() == up;
+  });
+  return fmt::format("{} of {} warm on every host{}", warm,
+                     count_text(status.images_size(), "image"),
+                     read_bytes == 0 ? "" : "; " + hits_text(read_bytes, node_bytes) + " hits");
+}
+
+Json cache_json(const pb::CacheReport& cache) {
+  return {{"read_bytes", cache.read_bytes()},
+          {"file_read_bytes", cache.file_read_bytes()},
+          {"node_read_bytes", cache.node_read_bytes()},
+          {"fetched_ahead_bytes", cache.fetched_ahead_bytes()},
+          {"memory_bytes", cache.memory_bytes()},
+          {"memory_capacity_bytes", cache.memory_capacity_bytes()},
+          {"file_bytes", cache.file_bytes()},
+          {"file_capacity_bytes", cache.file_capacity_bytes()}};
+}
+
 void add_summary(Table& table, const pb::ClusterStatus& status) {
   uint64_t attached = 0;
   for (const pb::HostStatus& host : status.hosts()) attached += host.disks();
@@ -68,6 +101,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Log", space_text(status.log())});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
+  table.add({"Caches", caches_text(status)});
   table.add({"Totals",
              fmt::format("{} written, {} destaged, {} cleaned", human_size(status.written_bytes()),
                          human_size(status.destaged_bytes()), human_size(status.cleaned_bytes()))});
@@ -102,10 +136,12 @@ void print_nodes(const pb::ClusterStatus& status) {
 }
 
 void print_hosts(const pb::ClusterStatus& status) {
-  Table table({"NAME", "STATE", ">DISKS", ">MAPS", "ADDRESS", "SOCKET"});
+  Table table({"NAME", "STATE", ">DISKS", ">MAPS", ">HITS", ">WARM IMAGES", "ADDRESS", "SOCKET"});
   for (const pb::HostStatus& host : status.hosts()) {
     table.add({host.name(), host.up() ? "up" : "down", std::to_string(host.disks()),
-               human_size(host.map_bytes()), host.address(), host.socket()});
+               human_size(host.map_bytes()),
+               hits_text(host.cache().read_bytes(), host.cache().node_read_bytes()),
+               std::to_string(host.cache().warm_size()), host.address(), host.socket()});
   }
   table.print();
 }
@@ -122,6 +158,7 @@ Json status_json(const pb::ClusterStatus& status) {
                  {"cleaned_bytes", status.cleaned_bytes()}}},
                {"nodes", Json::array()},
                {"hosts", Json::array()},
+               {"images", monitor::images_json(status)},
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
   for (const pb::NodeStatus& node : status.nodes()) json["nodes"].push_back(node_json(node));
@@ -131,6 +168,7 @@ Json status_json(const pb::ClusterStatus& status) {
                              {"socket", host.socket()},
                              {"disks", host.disks()},
                              {"map_bytes", host.map_bytes()},
+                             {"cache", cache_json(host.cache())},
                              {"address", host.address()}});
   }
   for (const pb::ManagerStatus& manager : status.managers()) {

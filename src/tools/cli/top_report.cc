@@ -26,6 +26,11 @@ double share_of(const monitor::Fill& fill) {
 }
 std::string percent(const monitor::Fill& fill) { return whole(100 * share_of(fill)) + "%"; }
 
+std::string percent(const monitor::Caching& caching) {
+  const std::optional<double> hits = caching.hits();
+  return hits ? whole(100 * *hits) + "%" : "-";
+}
+
 std::string fill_line(std::string_view title, const monitor::Fill& fill) {
   const std::string bar(std::lround(share_of(fill) * kBarWidth), '#');
   return fmt::format("{:<8}[{:.<{}}] {:>4}  {} of {}\n", title, bar, kBarWidth, percent(fill),
@@ -51,6 +56,10 @@ std::string summary(const pb::ClusterStatus& status, const Activity& activity) {
   text += fmt::format("        {} in, {} destaged\n", speed(activity.writes.bytes),
                       speed(activity.destaged_bytes));
   text += fill_line("Pool", activity.pool);
+  const monitor::Caching& caching = activity.caching;
+  text += fmt::format("Caches  {} hits: {} from files, {} from nodes, {} fetched ahead\n",
+                      percent(caching), speed(caching.file_bytes), speed(caching.node_bytes),
+                      speed(caching.fetched_ahead_bytes));
   if (status.degraded_bytes() == 0 && activity.repaired_bytes == 0) return text;
   return text + fmt::format("Repair  {} short of a copy, copying {}\n",
                             human_size(status.degraded_bytes()), speed(activity.repaired_bytes));
@@ -78,11 +87,21 @@ List hosts_of(std::vector<monitor::HostActivity> hosts) {
   std::ranges::stable_sort(hosts, {}, [](const auto& host) {
     return std::pair(host.up, -host.reads.requests - host.writes.requests);
   });
-  List list{{"HOST", "STATE", ">DISKS", ">WR/S", ">P99 MS", ">RD/S", ">P99 MS"}};
+  List list{{"HOST", "STATE", ">DISKS", ">WR/S", ">P99 MS", ">RD/S", ">P99 MS", ">HITS", ">WARM"}};
   for (const auto& host : hosts) {
     list.rows.push_back({host.name, host.up ? "up" : "down", std::to_string(host.disks),
                          whole(host.writes.requests), ms(host.writes.p99_ms),
-                         whole(host.reads.requests), ms(host.reads.p99_ms)});
+                         whole(host.reads.requests), ms(host.reads.p99_ms), percent(host.caching),
+                         std::to_string(host.warm_images)});
+  }
+  return list;
+}
+
+List images_of(const pb::ClusterStatus& status) {
+  List list{{"IMAGE", ">BOOTS", ">WARM HOSTS"}};
+  for (const pb::ImageStatus& image : status.images()) {
+    list.rows.push_back(
+        {image.name(), std::to_string(image.boots()), std::to_string(image.warm_hosts())});
   }
   return list;
 }
@@ -115,8 +134,8 @@ std::string top_text(const monitor::Observer::View& view, size_t height) {
   const Activity& activity = view.activity;
   std::string text = summary(view.status, activity);
   std::array lists{nodes_of(activity.nodes), hosts_of(activity.hosts),
-                   disks_of("THROTTLED", activity.throttled),
-                   disks_of("BUSIEST", activity.busiest)};
+                   disks_of("THROTTLED", activity.throttled), disks_of("BUSIEST", activity.busiest),
+                   images_of(view.status)};
   share_out(lists, height - std::min<size_t>(height, std::ranges::count(text, '\n')));
   for (List& list : lists) {
     if (list.shown == 0) continue;

@@ -1,4 +1,5 @@
 #include "tools/config/config.h"
+#include "tools/config/host_sizes.h"
 
 #include <sys/un.h>
 #include <unistd.h>
@@ -47,7 +48,8 @@ class Loader {
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
     share_cores(config_.nodes, os::usable_cores());
-    for (const Section& section : processes(root, "host")) add_host(section);
+    const std::vector<Section> hosts = processes(root, "host");
+    for (const Section& section : hosts) add_host(section, usual_host_memory(hosts.size()));
     return std::move(config_);
   }
 
@@ -151,9 +153,31 @@ class Loader {
     config_.nodes.push_back(std::move(node));
   }
 
-  void add_host(const Section& section) {
-    section.allow({"address", "socket", "socket_group", "memory", "destage_pace", "remote_address",
-                   "remote_key_file", "metrics_address"});
+  // systemd names the folder, so a host that the package runs has a cache without being told.
+  void read_cache(const Section& section, host::Options& host) const {
+    host.cache_bytes = section.size("cache_size", 0, 2 * kMiB);
+    if (!section.has("cache")) {
+      const char* folder = std::getenv("STATE_DIRECTORY");
+      if (folder != nullptr) host.cache_path = fs::path(folder) / ("cache-" + host.name);
+      return;
+    }
+    if (section.text("cache") == "off") return;
+    fs::path path = section.path("cache");
+    std::error_code unreadable;
+    if (!path.has_filename() || fs::is_directory(path, unreadable)) path /= "cache-" + host.name;
+    host.cache_path = path;
+    for (const node::Options& node : config_.nodes) {
+      for (const node::DriveOptions& drive : node.drives) {
+        if (drive.log_path == host.cache_path || drive.pool_path == host.cache_path) {
+          section.refuse("cache", fmt::format("node {} stores data there", node.name));
+        }
+      }
+    }
+  }
+
+  void add_host(const Section& section, uint64_t usual_memory) {
+    section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
+                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
@@ -168,7 +192,8 @@ class Loader {
       host.remote_address = own_address(section, "remote_address");
       host.remote_key_file = section.path("remote_key_file");
     }
-    host.memory_bytes = section.size("memory", host.memory_bytes, kMiB);
+    host.memory_bytes = section.size("memory", usual_memory, kMiB);
+    read_cache(section, host);
     host.destage_pace = section.size("destage_pace", host.destage_pace);
     if (host.destage_pace != 0 && host.destage_pace < kLeastDestagePace) {
       section.refuse("destage_pace", "expected 0, or at least 12M");

@@ -2,6 +2,7 @@
 
 #include "runtime/os/files.h"
 #include "tools/config/draft.h"
+#include "tools/config/host_sizes.h"
 #include "tools/config/quantities.h"
 #include "tools/config/secrets.h"
 #include "tools/dev/ports.h"
@@ -133,17 +134,35 @@ class Planner {
     return user_directory() / fmt::format("{}-{}.sock", random_word(), name);
   }
 
+  void set_cache(const std::string& host, uint64_t bytes) {
+    draft_.set("host", host, {"cache", bytes == 0 ? "off" : host + "/cache"});
+    if (bytes != 0) draft_.set("host", host, {"cache_size", exact_size(bytes)});
+  }
+
+  // New hosts get their share of the machine, or what the first host has if that is less.
   void plan_hosts() {
     for (const host::Options& host : old_.hosts) {
       adjust("host", host.name, "memory", layout_.host_memory_bytes, host.memory_bytes);
+      if (layout_.host_cache_bytes) set_cache(host.name, *layout_.host_cache_bytes);
     }
-    const host::Options model = old_.hosts.empty() ? host::Options() : old_.hosts.front();
-    for (const std::string& name : new_names("host", old_.hosts.size(), layout_.hosts, 2)) {
+    const std::vector<std::string> names = new_names("host", old_.hosts.size(), layout_.hosts, 2);
+    if (names.empty()) return;
+    const uint64_t all = old_.hosts.size() + names.size();
+    uint64_t memory =
+        std::clamp(round_down(config::machine_memory() / 2 / all, 256 * kMiB), kGiB, 8 * kGiB);
+    uint64_t cache = std::min(round_down(config::free_bytes(dir_) / 4 / all, 64 * kMiB), 16 * kGiB);
+    if (!old_.hosts.empty()) {
+      const host::Options& first = old_.hosts.front();
+      memory = std::min(memory, first.memory_bytes);
+      cache = first.cache_path.empty() ? 0 : std::min(cache, first.cache_bytes);
+    }
+    for (const std::string& name : names) {
       draft_.add("host", name,
                  {{"address", ports_.take()},
                   {"metrics_address", ports_.take()},
                   {"socket", socket_for(name)},
-                  {"memory", exact_size(layout_.host_memory_bytes.value_or(model.memory_bytes))}});
+                  {"memory", exact_size(layout_.host_memory_bytes.value_or(memory))}});
+      set_cache(name, layout_.host_cache_bytes.value_or(cache));
     }
   }
 

@@ -21,6 +21,7 @@ struct Layout {
   std::optional<uint64_t> destage_limit;
   std::optional<uint64_t> node_cache_bytes;
   std::optional<uint64_t> host_memory_bytes;
+  std::optional<uint64_t> host_cache_bytes;  // zero for none
   std::optional<Duration> repair_delay;
 };
 

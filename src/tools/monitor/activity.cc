@@ -107,6 +107,19 @@ Fill add_fill(Fill& total, const pb::Space& space, double device_bytes) {
   return {space.used_bytes(), space.capacity_bytes(), device_bytes};
 }
 
+Caching add_caching(Caching& total, const Interval& interval) {
+  const auto add = [&](double& sum, uint64_t (pb::CacheReport::*counter)() const) {
+    const double rate = interval.rate((interval.before->host().cache().*counter)(),
+                                      (interval.after->host().cache().*counter)());
+    sum += rate;
+    return rate;
+  };
+  return {add(total.bytes, &pb::CacheReport::read_bytes),
+          add(total.file_bytes, &pb::CacheReport::file_read_bytes),
+          add(total.node_bytes, &pb::CacheReport::node_read_bytes),
+          add(total.fetched_ahead_bytes, &pb::CacheReport::fetched_ahead_bytes)};
+}
+
 }  // namespace
 
 Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after) {
@@ -139,7 +152,9 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
                               .up = host.up(),
                               .disks = host.disks(),
                               .reads = reads.add(interval, &Figures::read),
-                              .writes = writes.add(interval, &Figures::write)});
+                              .writes = writes.add(interval, &Figures::write),
+                              .caching = add_caching(activity.caching, interval),
+                              .warm_images = host.cache().warm_size()});
     activity.attached_disks += host.disks();
     activity.destaged_bytes += interval.rate(&Figures::host, &pb::HostReport::destaged_bytes);
     add_disks(disks, interval);

@@ -1,7 +1,9 @@
 // What the cluster is doing: the difference between two sets of its members' figures.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,12 +40,27 @@ struct NodeActivity {
   double drive_ms = 0;
 };
 
+// What guests read of the pool, and where it came from.
+struct Caching {
+  double bytes = 0;
+  double file_bytes = 0;
+  double node_bytes = 0;
+  double fetched_ahead_bytes = 0;
+
+  // The share that did not wait for a node, if anything was read.
+  std::optional<double> hits() const {
+    return bytes > 0 ? std::optional(std::max(0.0, 1 - node_bytes / bytes)) : std::nullopt;
+  }
+};
+
 struct HostActivity {
   std::string name;
   bool up = false;
   uint32_t disks = 0;
   Flow reads;
   Flow writes;
+  Caching caching;
+  int warm_images = 0;
 };
 
 struct DiskActivity {
@@ -61,6 +78,7 @@ struct Activity {
 
   Flow reads;
   Flow writes;
+  Caching caching;
   double destaged_bytes = 0;
   double repaired_bytes = 0;
   Fill log;

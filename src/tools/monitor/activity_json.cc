@@ -25,6 +25,21 @@ Json json_of(const Fill& fill) {
           {"written_bytes_per_second", std::llround(fill.device_bytes)}};
 }
 
+Json json_of(const Caching& caching) {
+  const std::optional<double> hits = caching.hits();
+  return {{"hits", hits ? Json(rounded(*hits)) : Json()},
+          {"read_bytes_per_second", std::llround(caching.bytes)},
+          {"file_bytes_per_second", std::llround(caching.file_bytes)},
+          {"node_bytes_per_second", std::llround(caching.node_bytes)},
+          {"fetched_ahead_bytes_per_second", std::llround(caching.fetched_ahead_bytes)}};
+}
+
+Json json_of(const pb::ImageStatus& image) {
+  return {{"name", image.name()},
+          {"boots", image.boots()},
+          {"warm_on", std::vector(image.warm_on().begin(), image.warm_on().end())}};
+}
+
 Json json_of(const NodeActivity& node) {
   return {{"name", node.name},
           {"state", node.state},
@@ -40,7 +55,9 @@ Json json_of(const HostActivity& host) {
           {"up", host.up},
           {"disks", host.disks},
           {"reads", json_of(host.reads)},
-          {"writes", json_of(host.writes)}};
+          {"writes", json_of(host.writes)},
+          {"cache", json_of(host.caching)},
+          {"warm_images", host.warm_images}};
 }
 
 Json json_of(const DiskActivity& disk) {
@@ -72,6 +89,8 @@ std::string severity_text(const pb::Problem& problem) {
   return absl::AsciiStrToLower(pb::Problem::Severity_Name(problem.severity()));
 }
 
+Json images_json(const pb::ClusterStatus& status) { return list_of(status.images()); }
+
 Json problems_json(const pb::ClusterStatus& status) { return list_of(status.problems()); }
 
 Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
@@ -79,6 +98,8 @@ Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
           {"problems", problems_json(status)},
           {"reads", json_of(activity.reads)},
           {"writes", json_of(activity.writes)},
+          {"cache", json_of(activity.caching)},
+          {"images", images_json(status)},
           {"destaged_bytes_per_second", std::llround(activity.destaged_bytes)},
           {"log", json_of(activity.log)},
           {"pool", json_of(activity.pool)},

@@ -11,6 +11,7 @@
 #include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
 #include "tools/config/config.h"
+#include "tools/config/host_sizes.h"
 #include "tools/config/lasting.h"
 #include "tools/config/limits.h"
 #include "tools/config/quantities.h"
@@ -29,15 +30,10 @@ os::Descriptor datagram_socket(const os::Endpoint& endpoint) {
   return os::Descriptor(socket(endpoint.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
 }
 
-uint64_t free_bytes(fs::path path) {
-  while (!fs::exists(path)) path = path.parent_path();
-  return fs::space(path).available;
-}
-
 // `share` of the free space where `path` will be.
 uint64_t room_at(const fs::path& path, double share) {
   const auto room =
-      static_cast<uint64_t>(share * static_cast<double>(free_bytes(fs::absolute(path))));
+      static_cast<uint64_t>(share * static_cast<double>(config::free_bytes(fs::absolute(path))));
   return round_down(room, room > 4 * kGiB ? kGiB : kMiB);
 }
 
@@ -102,8 +98,11 @@ void add_node(config::Draft& draft, const std::string& name, const Place& place,
 }
 
 std::vector<Setting> host_settings(const Place& place, const Machine& machine) {
-  std::vector<Setting> settings{{"address", place.address(Port::kHost)},
-                                {"socket", fs::absolute(machine.socket).string()}};
+  std::vector<Setting> settings{
+      {"address", place.address(Port::kHost)},
+      {"socket", fs::absolute(machine.socket).string()},
+      {"cache", (fs::absolute(machine.data) / "").string(),
+       "for images' blocks: a file, a directory, a block device or \"off\""}};
   if (machine.socket_group.empty()) return settings;
   if (getgrnam(machine.socket_group.c_str()) == nullptr) {
     throw Error(Code::kNotFound, "this machine has no group named {}", machine.socket_group);

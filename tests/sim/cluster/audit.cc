@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/images/images.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/workload.h"
 
@@ -103,7 +104,8 @@ Task<> require_empty(Stage& stage) {
   for (const pb::Entry& entry : reply.results(0).entries()) {
     for (const std::string& prefix :
          {meta::disks().text, meta::disk_names().text, meta::layers().text,
-          meta::all_snapshots().text, meta::all_owned().text}) {
+          meta::all_snapshots().text, meta::all_owned().text, images::records().text,
+          images::all_parts().text}) {
       if (entry.key().starts_with(prefix)) throw Error(Code::kBusy, "{} is left", entry.key());
     }
   }

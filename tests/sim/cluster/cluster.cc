@@ -175,7 +175,9 @@ Task<> Cluster::run_role(Member& member) {
                           .managers = manager_addresses(),
                           .address = address,
                           .socket = socket_of(member.name()),
-                          .memory_bytes = plan_.host_bytes},
+                          .memory_bytes = plan_.host_bytes,
+                          .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
+                          .cache_bytes = plan_.host_cache_bytes},
                          member.stop);
   } else {
     RemoteStore store(store_, member.process, store_process());

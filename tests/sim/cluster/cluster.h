@@ -18,6 +18,7 @@ enum class Role : uint8_t { kNode, kHost, kManager };
 
 struct Member {
   const std::string& name() const { return process.name(); }
+  Drive& cache() const { return process.drive("cache"); }  // of a host
   Drive& log(size_t drive = 0) const { return process.drive(drives[drive].log_path); }
   Drive& pool(size_t drive = 0) const { return process.drive(drives[drive].pool_path); }
   // Every log and pool.

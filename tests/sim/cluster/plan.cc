@@ -55,6 +55,7 @@ Plan Plan::draw(Random& random) {
     plan.more_drives = random.one_of({1, 1, 2});
     plan.more_thread_pairs = random.one_of({0, 1});
   }
+  plan.host_cache_bytes = random.one_of({0, 3, 16}) * kMiB;
   return plan;
 }
 

@@ -23,6 +23,7 @@ struct Plan {
   uint64_t pool_bytes;
   uint64_t cache_bytes;
   uint64_t host_bytes;
+  uint64_t host_cache_bytes;  // zero for no cache file
   uint64_t destage_limit;
   Duration repair_delay;
   bool pool_may_fill;

@@ -4,6 +4,7 @@
 
 #include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
+#include "sim/cluster/cache_faults.h"
 #include "sim/cluster/drill.h"
 #include "sim/cluster/nemesis.h"
 #include "sim/cluster/transfers.h"
@@ -27,6 +28,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(nemesis.run());
   actors.push_back(people.run());
   actors.push_back(transfers.run());
+  actors.push_back(meddle_with_caches(stage));
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }

@@ -111,6 +111,13 @@ TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake("copies = 3", "etcd_endpoints = ['e:2379']"), HasSubstr("either this list"));
 }
 
+TEST(Config, RefusesACacheWhereANodeStoresData) {
+  Draft draft(kFile, kSample);
+  draft.set("host", "a", {"cache", "/dev/sdb"});
+  EXPECT_THAT([&] { draft.parse(); },
+              testing::ThrowsMessage<Error>(HasSubstr("cache: node a stores data there")));
+}
+
 TEST(Draft, KeepsTheRestOfTheFile) {
   Draft draft(kFile, kSample);
   EXPECT_EQ(draft.text(), kSample);

@@ -148,6 +148,7 @@ const DISK_COLUMNS = {
 };
 
 function drawTables(now) {
+  const hits = (cache) => (cache.hits === null ? "-" : `${whole(100 * cache.hits)}%`);
   const isUp = (node) => node.state === "up";
   table("nodes", "No node has joined.", [...now.nodes].sort((a, b) => isUp(a) - isUp(b)), {
     Node: (node) => node.name,
@@ -166,7 +167,18 @@ function drawTables(now) {
     Disks: (host) => (host.up ? whole(host.disks) : el("span", "down", "down")),
     "Req/s": (host) => whole(load(host)),
     "Write p99": (host) => ms(host.writes.p99_ms),
+    Hits: (host) => hits(host.cache),
   });
+  table("images", "No snapshot is in use as an image.", now.images, {
+    Image: (image) => image.name,
+    "Boots learnt": (image) => whole(image.boots),
+    "Warm on": (image) => {
+      const share = el("span", "", `${whole(image.warm_on.length)} of ${count(hosts.length, "host")}`);
+      share.title = image.warm_on.join(" ");
+      return share;
+    },
+  });
+  $("hits").textContent = now.cache.hits === null ? "" : `${hits(now.cache)} of reads stay on hosts`;
   table("busiest", "No disk is in use.", now.busiest, DISK_COLUMNS);
   table("throttled", "No disk is being held back.", now.throttled,
     { ...DISK_COLUMNS, "Held/s": (disk) => el("span", "warning", whole(disk.held_per_second)) });

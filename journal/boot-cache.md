@@ -1,0 +1,1 @@
+# Boot reads stay on the host

@@ -1,0 +1,1 @@
+millpond_library(host_cache storage_map storage_pool protocol_images protocol_admin)

@@ -1,0 +1,82 @@
+#include "host/cache/host_cache.h"
+
+#include <spdlog/spdlog.h>
+
+namespace millpond::cache {
+namespace {
+
+constexpr Duration kUrgedFor = 5s;
+
+uint64_t blocks_held(const Image& image) {
+  return std::max(image.loading.blocks(), image.storing.blocks());
+}
+
+}  // namespace
+
+void HostCache::start(Options options) {
+  library_.file_expected = !options.path.empty();
+  if (library_.file_expected) tasks_.spawn(open_file(options.path, options.file_bytes));
+  tasks_.spawn(library_.follow_records());
+  tasks_.spawn(library_.ask_managers(std::move(options.managers)));
+  tasks_.spawn(warmer_.run());
+}
+
+Task<> HostCache::open_file(std::string path, uint64_t size) {
+  for (Backoff backoff(2s, 1min);; co_await backoff.wait(library_.env)) {
+    auto file = co_await attempt(CacheFile::open(library_.env, path, size));
+    if (file) {
+      file_failure_.clear();
+      co_return library_.adopt(std::move(*file));
+    }
+    if (std::exchange(file_failure_, file.error().what()) != file_failure_) {
+      spdlog::warn("going on without a cache file: {}", file_failure_);
+    }
+  }
+}
+
+pb::CacheReport HostCache::report() const {
+  pb::CacheReport report;
+  const pool::ReadCounts& counts = library_.pool.counts();
+  report.set_read_bytes(counts.all * kBlockBytes);
+  report.set_file_read_bytes(counts.from_local_copies * kBlockBytes);
+  report.set_node_read_bytes(counts.from_nodes * kBlockBytes);
+  report.set_fetched_ahead_bytes(warmer_.fetched_blocks() * kBlockBytes);
+  report.set_memory_bytes(library_.pool.cache().held_bytes());
+  report.set_memory_capacity_bytes(library_.pool.cache().capacity_bytes());
+  if (library_.file) {
+    report.set_file_bytes(library_.file->held_bytes());
+    report.set_file_capacity_bytes(library_.file->capacity_bytes());
+  }
+  report.set_file_failure(file_failure_.empty() ? warmer_.file_failure() : file_failure_);
+  for (const auto& [layer, image] : library_.images) {
+    const uint64_t wanted = image->wanted().blocks();
+    if (wanted > 0 && blocks_held(*image) >= wanted - wanted / 20) report.add_warm(layer);
+  }
+  return report;
+}
+
+Task<pb::WarmProgress> HostCache::warm(pb::WarmOrder order) {
+  const std::shared_ptr<Image> image = library_.image_of(order.layer());
+  const Time asked = library_.env.now();
+  if (std::exchange(image->urged_until, asked + kUrgedFor) < asked) {
+    image->urged_at = asked;
+    image->file_is_full = false;
+  }
+  image->used_at = asked;
+  const bool informed = library_.looked_from >= image->urged_at && image->is_image() &&
+                        (library_.file || !library_.file_expected || !file_failure_.empty());
+  if (!informed) library_.look_soon();
+  library_.changed.notify_all();
+
+  pb::WarmProgress progress;
+  const bool lasting = library_.file && warmer_.file_failure().empty() && !image->file_is_full;
+  progress.set_wanted_bytes(image->wanted().blocks() * kBlockBytes);
+  progress.set_held_bytes((lasting ? image->storing.blocks() : blocks_held(*image)) * kBlockBytes);
+  progress.set_finished(informed && warmer_.is_finished(*image));
+  progress.set_whole(image->whole);
+  progress.set_lasting(lasting);
+  progress.set_failure(image->failure);
+  co_return progress;
+}
+
+}  // namespace millpond::cache

@@ -1,0 +1,40 @@
+// Keeps what clones read at boot on their host: learns it, fetches it ahead, and holds it in memory
+// and in a file. For the host's thread. docs/boot-cache.md says how it behaves.
+#pragma once
+
+#include "host/cache/warmer.h"
+#include "protocol/cluster/cluster.pb.h"
+
+namespace millpond::cache {
+
+struct Options {
+  std::vector<std::string> managers;
+  std::string path;  // of a file or a block device; empty for none
+  uint64_t file_bytes = 0;
+};
+
+class HostCache {
+ public:
+  HostCache(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
+            pool::Client& pool, map::Chains& chains)
+      : library_(network, directory, meta, pool, chains),
+        warmer_(library_),
+        tasks_(network.env()) {}
+  ~HostCache() { library_.pool.set_local_copies(nullptr); }
+
+  void start(Options options);
+  Library& library() { return library_; }
+
+  pb::CacheReport report() const;
+  Task<pb::WarmProgress> warm(pb::WarmOrder order);
+
+ private:
+  Task<> open_file(std::string path, uint64_t size);
+
+  Library library_;
+  Warmer warmer_;
+  std::string file_failure_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::cache

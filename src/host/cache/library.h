@@ -1,0 +1,85 @@
+// The images of the cluster as one host knows them, kept up to date from the metadata. For the
+// host's thread.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "host/cache/cache_file.h"
+#include "host/cache/image.h"
+#include "protocol/admin/client.h"
+
+namespace millpond::cache {
+
+struct Library {
+  Library(rpc::Network& rpc_network, cluster::Directory& its_directory, meta::Client its_meta,
+          pool::Client& its_pool, map::Chains& its_chains)
+      : network(rpc_network),
+        env(rpc_network.env()),
+        directory(its_directory),
+        meta(its_meta),
+        pool(its_pool),
+        chains(its_chains),
+        started(env.now()),
+        tasks(env) {}
+
+  // Both run until they are cancelled.
+  Task<> follow_records();
+  Task<> ask_managers(std::vector<std::string> managers);
+
+  // Hold it for as long as it is of interest.
+  std::shared_ptr<Image> image_of(LayerId layer);
+  // Has a manager see whether it should be an image, unless it is one.
+  void enquire(const Image& image);
+  void look_soon();
+  // It is checked against the records before it is used.
+  void adopt(std::unique_ptr<CacheFile> opened);
+
+  // Whether it has been in use on this host.
+  bool is_at_home(const Image& image) const;
+  // Whether the host wants it if it has nothing better to do.
+  bool is_wanted(const Image& image) const;
+  Provenance provenance_of(const Image& image) const {
+    return {store_, revision_, image.record.id()};
+  }
+  // Loads it if need be.
+  Task<map::Chain> chain_of(Image& image);
+
+  rpc::Network& network;
+  Env& env;
+  cluster::Directory& directory;
+  const meta::Client meta;
+  pool::Client& pool;
+  map::Chains& chains;
+  const Time started;
+
+  std::map<LayerId, std::shared_ptr<Image>> images;
+  std::unique_ptr<CacheFile> file;  // null until there is one that may be used
+  bool file_expected = false;
+  bool favours_outdated = false;  // memory may favour blocks that are in no boot set
+  uint64_t guest_reads = 0;
+  int recorders = 0;
+  Time looked_from = Time::min();  // when the last look that succeeded began
+  Condition changed;               // there may be something new to fetch
+
+ private:
+  Task<> look();
+  void take_record(Image& image, pb::Image record);
+  void forget_boots(Image& image);
+  Task<> count_boots(meta::Reader& reader, Image& image);
+  Task<> want_whole(Image& image);
+  void check_file();
+
+  uint64_t store_ = 0;
+  Revision revision_ = 0;
+  std::unique_ptr<CacheFile> unchecked_;
+  bool look_wanted_ = false;
+  Condition look_asked_;
+  std::set<LayerId> enquiries_;
+  Condition enquired_;
+
+ public:
+  TaskGroup tasks;  // for boots
+};
+
+}  // namespace millpond::cache

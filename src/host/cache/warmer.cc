@@ -1,0 +1,196 @@
+#include "host/cache/warmer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/cache/filling.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::cache {
+namespace {
+
+constexpr Duration kSampleTime = 100ms;
+constexpr double kBusyReadsPerSecond = 300;
+// A host is quiet once it has not been busy for this long.
+constexpr Duration kCalm = 2s;
+// A host that is never quiet still fills its file, at a chunk in each kTrickle.
+constexpr Duration kLongBusy = 2min;
+constexpr Duration kTrickle = 250ms;
+constexpr Duration kStepTimeout = 20s;
+constexpr Duration kFavourInterval = 1h;
+// While busy it fetches this much of an image, and half as much again as booting clones read.
+constexpr uint64_t kHeadStartBlocks = 4 * kMiB / kBlockBytes;
+// No more than 250 MiB a second comes from the nodes.
+constexpr Duration kLeastTimePerBlock = 16us;
+// A step that took longer than this has waited in some queue.
+constexpr Duration kSlowStep = 20ms;
+
+}  // namespace
+
+Warmer::Warmer(Library& library)
+    : library_(library),
+      env_(library.env),
+      sampled_at_(env_.now()),
+      quiet_at_(env_.now()),
+      favoured_at_(env_.now()) {}
+
+Task<> Warmer::run() {
+  for (;;) {
+    take_stock();
+    const bool file_works = library_.file && !file_failures_.is_avoided(env_.now());
+    if (file_works && library_.file->has_condemned() && (!busy_ || !library_.file->has_room())) {
+      co_await tend_file(library_.file->erase_condemned());
+    } else if (std::optional<Job> job = choose()) {
+      co_await do_job(std::move(*job));
+    } else if (file_works && !busy_ && library_.file->is_unsynced()) {
+      co_await tend_file(library_.file->sync());
+    } else {
+      const bool waiting = std::ranges::any_of(library_.images, [&](const auto& entry) {
+        return library_.is_wanted(*entry.second) &&
+               (!is_finished(*entry.second) || !entry.second->strays.empty());
+      });
+      co_await library_.changed.wait_until(waiting ? env_.now() + kSampleTime : kNever);
+    }
+  }
+}
+
+void Warmer::take_stock() {
+  const Time now = env_.now();
+  if (now - sampled_at_ >= kSampleTime) {
+    const uint64_t reads =
+        library_.guest_reads - std::exchange(sampled_reads_, library_.guest_reads);
+    const double seconds = in_seconds(now - std::exchange(sampled_at_, now));
+    if (static_cast<double>(reads) > kBusyReadsPerSecond * seconds) busy_at_ = now;
+  }
+  busy_ = now < busy_at_ + kCalm;
+  if (busy_) return;
+  quiet_at_ = now;
+
+  const bool lost = library_.file && std::exchange(losses_, library_.file->losses()) != losses_;
+  const bool outdated = library_.favours_outdated || now - favoured_at_ > kFavourInterval;
+  if (outdated) {
+    library_.favours_outdated = false;
+    favoured_at_ = now;
+    library_.pool.cache().favour_none();
+  }
+  for (const auto& [layer, image] : library_.images) {
+    if (outdated) image->loading = {};
+    if (lost) image->storing = {};
+    if (outdated || (library_.file && library_.file->has_room())) image->file_is_full = false;
+    image->booted_blocks = image->fetched_blocks = 0;
+  }
+}
+
+// With less than this, what is fetched could not be sure of a place.
+bool Warmer::memory_has_room() const {
+  const pool::ExtentCache& memory = library_.pool.cache();
+  return memory.bytes_to_favour() > memory.capacity_bytes() / 16;
+}
+
+bool Warmer::can_load(const Image& image) const {
+  return !image.loading.is_through(image.wanted()) && memory_has_room() &&
+         library_.is_at_home(image) && !(image.whole && library_.file);
+}
+
+bool Warmer::can_store(const Image& image) const {
+  return library_.file && !image.storing.is_through(image.wanted()) && !image.file_is_full &&
+         !file_failures_.is_avoided(env_.now());
+}
+
+bool Warmer::is_finished(const Image& image) const { return !can_load(image) && !can_store(image); }
+
+bool Warmer::should(const Image& image, Work work) const {
+  const Time now = env_.now();
+  const bool free = !busy_ || now < image.urged_until;
+  const bool earned = image.booted_blocks > 0 &&
+                      image.fetched_blocks < kHeadStartBlocks + image.booted_blocks * 3 / 2;
+  const bool trickle = now - quiet_at_ > kLongBusy && now > stored_at_ + kTrickle;
+  switch (work) {
+    case Work::kLoad:
+      // What the file holds is not fetched from the nodes because the file is slow to open.
+      return can_load(image) && (free || earned) &&
+             (library_.file || !library_.file_expected || now - library_.started > 5s);
+    case Work::kStore:
+      return can_store(image) && (free || trickle || (earned && !memory_has_room()));
+    case Work::kStoreStrays:
+      return library_.file && !image.strays.empty() && (!busy_ || trickle) &&
+             !file_failures_.is_avoided(now);
+  }
+  std::unreachable();
+}
+
+// Images that are in use come first, and among those the one that is least far ahead of its clones.
+std::optional<Warmer::Job> Warmer::choose() const {
+  std::optional<Job> best;
+  std::tuple<bool, Work, int64_t> best_rank;
+  for (const auto& [layer, image] : library_.images) {
+    if (!library_.is_wanted(*image) || image->failures.is_avoided(env_.now())) continue;
+    for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreStrays}) {
+      if (!should(*image, work)) continue;
+      const bool in_use = image->clones > 0 || env_.now() < image->urged_until;
+      const auto lead = static_cast<int64_t>(image->fetched_blocks - image->booted_blocks);
+      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, lead);
+      if (!best || rank < best_rank) {
+        best = {image, work};
+        best_rank = rank;
+      }
+    }
+  }
+  return best;
+}
+
+Task<> Warmer::do_job(Job job) {
+  Image& image = *job.image;
+  // Smaller steps hold the thread for less long.
+  const auto most = static_cast<uint32_t>(
+      library_.network.extras().ahead(busy_ ? kChunkBlocks / 2 : kChunkBlocks));
+  if (most == 0) {
+    co_await env_.sleep(kSampleTime);
+    co_return;
+  }
+  const Time start = env_.now();
+  const Result<Haul> haul =
+      co_await attempt(with_timeout(env_, kStepTimeout,
+                                    job.work == Work::kLoad    ? load_some(library_, image, most)
+                                    : job.work == Work::kStore ? store_some(library_, image)
+                                                               : store_strays(library_, image)));
+  const Time now = env_.now();
+  image.failure = haul ? "" : haul.error().what();
+  if (!haul) {
+    probe("cache.step_failed");
+    const Code code = haul.error().code();
+    if (code == Code::kStale) image.chain.reset();
+    if (code == Code::kIo || code == Code::kNoSpace) {
+      note_file_failure(haul.error());
+    } else {
+      image.failures.impose(now);
+    }
+    co_return;
+  }
+  image.failures.pardon(now);
+  image.fetched_blocks += haul->from_nodes;
+  fetched_blocks_ += haul->from_nodes;
+  if (haul->stored > 0) {
+    stored_at_ = now;
+    file_failures_.pardon(now);
+    file_failure_.clear();
+  }
+  // It leaves whatever it used idle for as long again, and for longer if that is busy.
+  const Duration took = now - start;
+  const int rests = (took > kSlowStep ? 3 : 1) * (busy_ && haul->stored > 0 ? 4 : 1);
+  const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->from_nodes) - took;
+  co_await env_.sleep(std::min<Duration>(std::max(rests * took, least), 1s));
+}
+
+Task<> Warmer::tend_file(Task<> chore) {
+  const Result<> done = co_await attempt(with_timeout(env_, kStepTimeout, std::move(chore)));
+  if (!done) note_file_failure(done.error());
+}
+
+void Warmer::note_file_failure(const Error& error) {
+  file_failures_.impose(env_.now());
+  if (std::exchange(file_failure_, error.what()).empty()) {
+    spdlog::warn("the cache file cannot be written for now: {}", file_failure_);
+  }
+}
+
+}  // namespace millpond::cache

@@ -1,0 +1,1 @@
+millpond_library(manager_images protocol_images protocol_admin)

@@ -1,0 +1,209 @@
+#include "manager/images/librarian.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/meta/catalog.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kUpkeepInterval = 3s;
+// Counting clones reads every disk's record. It may take a tenth of the time.
+constexpr int kRestPerCount = 9;
+
+using Lineage = std::vector<meta::Versioned<pb::Layer>>;
+
+// From `layer` down, with a read for each level of hints. Empty if it is gone.
+Task<Lineage> read_lineage(meta::Reader& reader, LayerId layer) {
+  Lineage lineage;
+  std::map<LayerId, meta::Versioned<pb::Layer>> known;
+  for (LayerId next = layer; next != 0; next = lineage.back().record.parent()) {
+    if (!known.contains(next)) {
+      std::vector keys{meta::layers() / next};
+      if (!lineage.empty()) {
+        for (const LayerId id : lineage.back().record.ancestors())
+          keys.push_back(meta::layers() / id);
+      }
+      for (auto& found : co_await reader.get_all(std::move(keys))) {
+        if (found) known.emplace(found->record.id(), *found);
+      }
+    }
+    auto entry = known.extract(next);
+    if (!entry) break;
+    lineage.push_back(std::move(entry.mapped()));
+  }
+  co_return lineage;
+}
+
+Revision last_change(const Lineage& lineage) {
+  return std::ranges::max(lineage, {}, &meta::Versioned<pb::Layer>::revision).revision;
+}
+
+// The nearest image in the lineage that has boots, or that was merged into it a moment ago.
+Task<std::optional<pb::Image>> find_forebear(meta::Reader& reader, const Lineage& lineage) {
+  std::map<LayerId, pb::Image> booted;
+  for (auto& [image, revision] : co_await reader.list(images::records())) {
+    if (!image.boots().empty()) booted[image.layer()] = image;
+  }
+  for (const auto& [layer, revision] : lineage) {
+    if (booted.contains(layer.id())) co_return booted[layer.id()];
+    for (const LayerId id : layer.absorbed()) {
+      if (booted.contains(id)) co_return booted[id];
+    }
+  }
+  co_return std::nullopt;
+}
+
+// Each of the forebear's latest boots becomes one part.
+Task<> inherit(meta::Reader& reader, pb::Image forebear, pb::Image& image,
+               meta::Transaction& transaction) {
+  probe("images.boots_inherited");
+  for (int i = std::max(0, forebear.boots_size() - images::kMostBoots); i < forebear.boots_size();
+       ++i) {
+    pb::Boot& boot = *image.add_boots() = forebear.boots(i);
+    std::vector<meta::Key<pb::BootPart>> keys;
+    keys.reserve(boot.parts());
+    for (uint32_t part = 0; part < boot.parts(); ++part) {
+      keys.push_back(images::part_key(forebear.layer(), boot.id(), part));
+    }
+    pb::BootPart whole;
+    for (const auto& part : co_await reader.get_all(std::move(keys))) {
+      if (part) whole.MergeFrom(part->record);
+    }
+    boot.set_parts(1);
+    boot.set_inherited(true);
+    transaction.put(images::part_key(image.layer(), boot.id(), 0), whole);
+  }
+}
+
+}  // namespace
+
+Librarian::Librarian(meta::Client meta, rpc::Router& router, std::function<bool(LayerId)> is_mine)
+    : meta_(meta), is_mine_(std::move(is_mine)) {
+  router.on(images::kFind, std::bind_front(&Librarian::find, this));
+  router.on(images::kName, std::bind_front(&Librarian::name, this));
+}
+
+Task<pb::ImagesDone> Librarian::find(pb::FindImagesRequest request) {
+  const Time asked = meta_.env.now();
+  const Semaphore::Permit turn = co_await counting_.acquire();
+  for (const LayerId layer : request.layers()) {
+    if (images_.contains(layer)) continue;
+    if (counted_from_ < asked) co_await count_clones();
+    const auto clones = clones_.find(layer);
+    if (clones == clones_.end() || clones->second.count < images::kManyClones) continue;
+    const auto made = co_await attempt(make(layer, clones->second.name, clones->second.size));
+    if (!made && made.error().code() != Code::kNotFound) throw Error(made.error());
+  }
+  co_return {};
+}
+
+Task<> Librarian::count_clones() {
+  if (meta_.env.now() < next_count_) co_await meta_.env.sleep_until(next_count_);
+  const Time start = meta_.env.now();
+  std::map<LayerId, Clones> all;
+  meta::Reader reader(meta_);
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (disk.origin_layer() == 0) return;
+    Clones& clones = all[disk.origin_layer()];
+    if (++clones.count == 1) clones.name = disk.origin();
+    clones.size = std::max(clones.size, disk.size());
+  });
+  clones_ = std::move(all);
+  counted_from_ = start;
+  next_count_ = meta_.env.now() + kRestPerCount * (meta_.env.now() - start);
+}
+
+Task<pb::Image> Librarian::name(pb::NameImageRequest request) {
+  const meta::Path path = meta::parse_path(request.snapshot());
+  if (path.snapshot.empty()) {
+    throw Error(Code::kInvalid, "an image is a snapshot: write {}@SNAPSHOT", path.disk);
+  }
+  meta::Reader reader(meta_);
+  const auto disk = co_await meta::find_disk(reader, path.disk);
+  const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
+  co_return co_await make(snapshot.record.layer(), request.snapshot(), snapshot.record.size());
+}
+
+Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size) {
+  const meta::Key<pb::Image> key = images::records() / layer;
+  for (;;) {
+    meta::Reader reader(meta_);
+    if (const auto present = co_await reader.get(key)) co_return images_[layer] = present->record;
+    const Lineage lineage = co_await read_lineage(reader, layer);
+    if (lineage.empty()) throw Error(Code::kNotFound, "{} has been removed", name);
+
+    pb::Image image;
+    image.set_id(meta::new_id(meta_.env));
+    image.set_layer(layer);
+    image.set_name(name);
+    image.set_size(size);
+    image.set_moved(last_change(lineage));
+    meta::Transaction transaction(meta_);
+    if (auto forebear = co_await find_forebear(reader, lineage)) {
+      co_await inherit(reader, std::move(*forebear), image, transaction);
+    }
+    transaction.expect(key, 0);
+    transaction.put(key, image);
+    if (co_await transaction.commit()) spdlog::info("{} is an image from now on", name);
+  }
+}
+
+Task<> Librarian::run() {
+  for (;;) {
+    co_await meta_.env.sleep(kUpkeepInterval);
+    if (!co_await attempt(look_after_all())) probe("images.upkeep_put_off");
+  }
+}
+
+Task<> Librarian::look_after_all() {
+  meta::Reader reader(meta_);
+  const std::vector<meta::Versioned<pb::Image>> all = co_await reader.list(images::records());
+  images_.clear();
+  for (const auto& [image, revision] : all) images_[image.layer()] = image;
+  for (const auto& image : all) {
+    if (is_mine_(image.record.layer())) co_await look_after(reader, image);
+  }
+}
+
+// A commit that fails is made again in the next round.
+Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> image) {
+  auto& [record, revision] = image;
+  const meta::Key<pb::Image> key = images::records() / record.layer();
+  const Lineage lineage = co_await read_lineage(reader, record.layer());
+  if (!lineage.empty() && last_change(lineage) == record.moved()) co_return;
+  for (bool done = false; !done;) {
+    meta::Transaction transaction(meta_);
+    transaction.expect(key, revision);
+    done = !lineage.empty() || record.boots().empty();
+    if (!lineage.empty()) record.set_moved(last_change(lineage));
+    if (!done) images::erase_boot(transaction, record, 0);
+    if (done && lineage.empty()) {
+      probe("images.erased");
+      transaction.erase(key);
+    } else {
+      transaction.put(key, record);
+    }
+    const std::optional<Revision> committed = co_await transaction.commit();
+    if (!committed) break;
+    revision = *committed;
+  }
+}
+
+void Librarian::describe(pb::ClusterStatus& status) const {
+  for (const auto& [layer, image] : images_) {
+    pb::ImageStatus& entry = *status.add_images();
+    entry.set_name(image.name());
+    entry.set_boots(image.boots_size());
+    for (const pb::HostStatus& host : status.hosts()) {
+      if (host.up() && std::ranges::count(host.cache().warm(), layer) > 0) {
+        entry.add_warm_on(host.name());
+      }
+    }
+    entry.set_warm_hosts(entry.warm_on_size());
+  }
+  std::ranges::sort(*status.mutable_images(), {}, &pb::ImageStatus::name);
+}
+
+}  // namespace millpond::manager

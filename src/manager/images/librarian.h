@@ -1,0 +1,48 @@
+// Keeps the records of images: makes them, notes when the cleaner moves their blocks, and erases
+// them after their layers. For the manager's thread.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/admin/admin.pb.h"
+#include "protocol/images/images.h"
+#include "runtime/io/sync.h"
+#include "runtime/rpc/connection.h"
+
+namespace millpond::manager {
+
+class Librarian {
+ public:
+  // `meta` has a patience. `is_mine` shares the upkeep of images among the managers.
+  Librarian(meta::Client meta, rpc::Router& router, std::function<bool(LayerId)> is_mine);
+
+  Task<> run();
+
+  // Adds the images, and the hosts on which each is warm.
+  void describe(pb::ClusterStatus& status) const;
+
+ private:
+  struct Clones {
+    int count = 0;
+    std::string name;
+    uint64_t size = 0;
+  };
+
+  Task<pb::ImagesDone> find(pb::FindImagesRequest request);
+  Task<pb::Image> name(pb::NameImageRequest request);
+  Task<> count_clones();
+  Task<pb::Image> make(LayerId layer, std::string name, uint64_t size);
+  Task<> look_after_all();
+  Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image);
+
+  meta::Client meta_;
+  std::function<bool(LayerId)> is_mine_;
+  std::map<LayerId, pb::Image> images_;  // as last seen
+  Semaphore counting_;
+  std::map<LayerId, Clones> clones_;
+  Time counted_from_ = Time::min();
+  Time next_count_ = Time::min();
+};
+
+}  // namespace millpond::manager

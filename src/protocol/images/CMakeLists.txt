@@ -1,0 +1,1 @@
+millpond_library(protocol_images protocol_meta runtime_rpc)

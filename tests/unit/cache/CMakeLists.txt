@@ -1,0 +1,1 @@
+millpond_test(cache host_cache sim_world)

@@ -1,0 +1,324 @@
+// Boots of clones, on the real roles.
+#include "protocol/images/images.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/cluster/audit.h"
+#include "sim/cluster/nbd_client.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+// Hosts have 16 MiB of memory for blocks, and a file of 24.
+constexpr uint64_t kImageBlocks = 8192;
+constexpr uint32_t kReadBlocks = 8;
+constexpr uint64_t kSetBytes = 8 * kMiB;
+
+class Images : public testing::Test {
+ protected:
+  using Reads = std::vector<uint64_t>;
+
+  Images() {
+    world.run(stage.process, sim::await_health(stage));
+    world.run_for(2s);
+    make_image("golden", 1);
+  }
+
+  static sim::Plan images_plan() {
+    sim::Plan plan{};
+    plan.copies = 2;
+    plan.nodes = plan.hosts = 3;
+    plan.managers = 1;
+    plan.pool_bytes = 512 * kMiB;
+    plan.cache_bytes = kMiB;
+    plan.host_bytes = 64 * kMiB;
+    plan.repair_delay = 1min;
+    plan.log_bytes = 32 * kMiB;
+    plan.host_cache_bytes = 25 * kMiB;
+    return plan;
+  }
+
+  template <class Request, class Reply>
+  Reply command(rpc::Method<Request, Reply> method, Request request) {
+    return world.run(stage.process, stage.admin.call(method, std::move(request)));
+  }
+  sim::Member& host(size_t index) { return *stage.cluster.members(sim::Role::kHost)[index]; }
+  sim::NbdClient open(size_t index, const std::string& disk) {
+    return world.run(
+        stage.process,
+        sim::NbdClient::open(stage.env, sim::Cluster::socket_of(host(index).name()), disk, false));
+  }
+  Bytes request(sim::NbdClient& client, uint16_t kind, uint64_t block, uint32_t blocks,
+                Bytes data = {}) {
+    client.send({.command = kind,
+                 .cookie = 1,
+                 .offset = block * kBlockBytes,
+                 .length = static_cast<uint32_t>(blocks * kBlockBytes)},
+                std::move(data));
+    const sim::NbdClient::Reply reply = world.run(stage.process, client.receive());
+    EXPECT_EQ(reply.error, 0);
+    return reply.data;
+  }
+
+  // Every word of a block says whose it is, and where.
+  static Bytes contents(uint64_t owner, uint64_t block, uint32_t blocks) {
+    Bytes data = Bytes::allocate(blocks * kBlockBytes);
+    for (size_t at = 0; at < data.size(); at += 8) {
+      const uint64_t word = owner << 56 | (block + at / kBlockBytes);
+      std::memcpy(data.mutable_data() + at, &word, 8);
+    }
+    return data;
+  }
+  void write(size_t index, const std::string& disk, uint64_t owner, uint64_t blocks) {
+    sim::NbdClient client = open(index, disk);
+    for (uint64_t block = 0; block < blocks; block += 64) {
+      request(client, nbd::kCmdWrite, block, 64, contents(owner, block, 64));
+    }
+  }
+  void snapshot_and_clone(const std::string& snapshot, const std::string& clones, int count) {
+    pb::SnapshotRequest freeze;
+    freeze.set_snapshot(snapshot);
+    command(admin::kCreateSnapshot, freeze);
+    pb::CloneRequest clone;
+    clone.set_snapshot(snapshot);
+    clone.set_name(clones);
+    clone.set_count(count);
+    command(admin::kClone, clone);
+  }
+  // Host 2 writes the images, so the others stay cold.
+  void make_image(const std::string& name, uint64_t owner) {
+    pb::CreateDiskRequest create;
+    create.set_name(name);
+    create.set_size(kImageBlocks * kBlockBytes);
+    command(admin::kCreateDisk, create);
+    write(2, name, owner, kImageBlocks);
+    snapshot_and_clone(name + "@v1", name, 9);
+  }
+
+  // Every fourth stretch of the disk, in an order of its own, and a few others.
+  Reads boot_reads(uint64_t stride = 4) {
+    Reads reads;
+    for (uint64_t block = 0; block < kImageBlocks; block += stride * kReadBlocks)
+      reads.push_back(block);
+    for (int i = 0; i < 4; ++i)
+      reads.push_back(stage.random.below(kImageBlocks / kReadBlocks) * kReadBlocks);
+    std::shuffle(reads.begin(), reads.end(), stage.random);
+    return reads;
+  }
+  // Gives the longest wait. The blocks below `patched` are those of owner 9.
+  Duration boot(size_t index, const std::string& disk, const Reads& reads, uint64_t owner = 1,
+                uint64_t patched = 0) {
+    sim::NbdClient client = open(index, disk);
+    world.run_for(500ms);
+    Duration longest{};
+    for (const uint64_t block : reads) {
+      const Duration start = world.now();
+      EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
+                  contents(block < patched ? 9 : owner, block, kReadBlocks));
+      longest = std::max(longest, world.now() - start);
+      world.run_for(1ms);
+    }
+    return longest;
+  }
+  void learn(const std::string& image = "golden", uint64_t owner = 1, uint64_t stride = 4) {
+    for (int i = 1; i <= 2; ++i)
+      boot(2, fmt::format("{}-000{}", image, i), boot_reads(stride), owner);
+    world.run_for(10s);
+  }
+  void warm(size_t index, const std::string& snapshot) {
+    pb::NameImageRequest name;
+    name.set_snapshot(snapshot);
+    pb::WarmOrder order;
+    order.set_layer(command(images::kName, name).layer());
+    rpc::Caller& caller = stage.network.peer(host(index).name() + ":1");
+    for (int tries = 0; !world.run(stage.process, caller.call(images::kWarm, order, 1s)).finished();
+         ++tries) {
+      ASSERT_LT(tries, 100);
+      world.run_for(200ms);
+    }
+  }
+  void restart(size_t index, const std::function<void()>& meanwhile = [] {}) {
+    host(index).process.kill();
+    meanwhile();
+    stage.cluster.start(host(index));
+    world.run_for(3s);
+  }
+  pb::CacheReport report(size_t index) {
+    world.run_for(1s);
+    return command(admin::kStatus, {}).hosts(static_cast<int>(index)).cache();
+  }
+  uint64_t fetched(size_t index) {
+    const pb::CacheReport cache = report(index);
+    return cache.node_read_bytes() + cache.fetched_ahead_bytes();
+  }
+  // Blocks of that owner, wherever they lie in the host's file.
+  size_t blocks_on_disk(size_t index, uint64_t owner) {
+    size_t count = 0;
+    for (uint64_t at = 0; at < plan.host_cache_bytes; at += kBlockBytes) {
+      const auto words = load<std::array<uint64_t, 2>>(host(index).cache().peek(at + 8, 16));
+      count += words[0] == words[1] && words[0] >> 56 == owner ? 1 : 0;
+    }
+    return count;
+  }
+  void remove(const std::string& disk, const std::string& snapshot = "") {
+    pb::RemoveRequest disks;
+    if (!snapshot.empty()) {
+      pb::RemoveRequest snapshots;
+      snapshots.add_names(disk + "@" + snapshot);
+      admin::require_success(command(admin::kRemoveSnapshots, snapshots));
+      for (int i = 1; i <= 9; ++i) disks.add_names(fmt::format("{}-000{}", disk, i));
+    }
+    disks.add_names(disk);
+    admin::require_success(command(admin::kRemoveDisks, disks));
+  }
+
+  sim::World world;
+  const sim::Plan plan = images_plan();
+  sim::Stage stage{world, plan};
+};
+
+TEST_F(Images, ABootInAnotherOrderOnAColdHostFindsItsBlocksFetchedOnce) {
+  learn();
+  boot(0, "golden-0003", boot_reads());
+  boot(0, "golden-0004", boot_reads());
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
+  EXPECT_LT(fetched(0), kSetBytes * 11 / 10);
+  const pb::ImageStatus image = command(admin::kStatus, {}).images(0);
+  EXPECT_EQ(image.name(), "golden@v1");
+  EXPECT_EQ(image.warm_on(0), "host0");
+}
+
+TEST_F(Images, AfterARestartBootsComeFromTheFile) {
+  learn();
+  warm(0, "golden@v1");
+  restart(0);
+  boot(0, "golden-0003", boot_reads());
+  EXPECT_LT(fetched(0), kSetBytes / 20);
+}
+
+TEST_F(Images, AnIdleHostFetchesAnImageThatItHasNeverServed) {
+  learn();
+  world.run_for(11min);
+  EXPECT_GE(report(1).file_bytes(), kSetBytes);
+}
+
+TEST_F(Images, APatchedImageInheritsTheSetAndFetchesOnlyWhatChanged) {
+  learn();
+  warm(0, "golden@v1");
+  const uint64_t patched = 13 * 64;
+  write(2, "golden", 9, patched);
+  snapshot_and_clone("golden@v2", "next", 3);
+  const uint64_t before = fetched(0);
+  warm(0, "golden@v2");
+  boot(0, "next-0001", boot_reads(), 1, patched);
+  EXPECT_LT(fetched(0) - before, kSetBytes * 15 / 100);
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
+}
+
+TEST_F(Images, SetsOfTwiceTheFileHitInProportion) {
+  make_image("second", 2);
+  make_image("third", 3);
+  const std::array<std::string, 3> names{"golden", "second", "third"};
+  for (uint64_t i = 0; i < 3; ++i) learn(names[i], i + 1, 2);
+  for (uint64_t i = 0; i < 3; ++i) boot(0, names[i] + "-0003", boot_reads(2), i + 1);
+  world.run_for(30s);
+  restart(0);
+  for (uint64_t i = 0; i < 3; ++i) boot(0, names[i] + "-0004", boot_reads(2), i + 1);
+  world.run_for(30s);
+  EXPECT_LT(fetched(0), report(0).read_bytes() * 6 / 10);
+}
+
+TEST_F(Images, ScansLeaveTheSetInMemory) {
+  learn();
+  warm(0, "golden@v1");
+  Reads everything;
+  for (uint64_t block = 0; block < kImageBlocks; block += kReadBlocks) everything.push_back(block);
+  for (const char* disk : {"golden-0003", "golden-0004", "golden-0005"}) boot(0, disk, everything);
+  const pb::CacheReport before = report(0);
+  boot(0, "golden-0006", boot_reads());
+  const pb::CacheReport after = report(0);
+  EXPECT_LT(after.node_read_bytes() + after.file_read_bytes() - before.node_read_bytes() -
+                before.file_read_bytes(),
+            kSetBytes / 20);
+}
+
+TEST_F(Images, ADesktopsOwnDataNeverReachesTheFile) {
+  learn();
+  write(0, "golden-0003", 9, kImageBlocks / 4);
+  snapshot_and_clone("golden-0003@mine", "restored", 2);
+  for (const char* disk : {"golden-0003", "restored-0001", "restored-0002"}) {
+    boot(0, disk, boot_reads(), 1, kImageBlocks / 4);
+  }
+  world.run_for(2min);
+  EXPECT_GE(blocks_on_disk(0, 1), kSetBytes / kBlockBytes);
+  EXPECT_EQ(blocks_on_disk(0, 9), 0);
+}
+
+TEST_F(Images, ADeletedImageLeavesTheFileAndTheMetadata) {
+  learn();
+  warm(0, "golden@v1");
+  warm(1, "golden@v1");
+  ASSERT_GT(blocks_on_disk(0, 1), 0);
+  host(1).process.kill();
+  remove("golden", "v1");
+  world.run_for(1min);
+  restart(1);
+  EXPECT_EQ(blocks_on_disk(0, 1) + blocks_on_disk(1, 1), 0);
+  EXPECT_TRUE(stage.cluster.store().records(images::records()).empty());
+  EXPECT_TRUE(stage.cluster.store().records(images::all_parts()).empty());
+}
+
+TEST_F(Images, HostsFetchAgainWhatTheCleanerMoves) {
+  // The older snapshot pins blocks that the image hides. Without it, segments are half garbage.
+  {
+    sim::NbdClient client = open(2, "golden");
+    for (uint64_t block = 16; block < kImageBlocks; block += 32) {
+      request(client, nbd::kCmdWrite, block, 16, contents(1, block, 16));
+      request(client, nbd::kCmdWrite, block - 8, 8, contents(1, block - 8, 8));
+    }
+  }
+  snapshot_and_clone("golden@v2", "next", 3);
+  learn("next");
+  warm(0, "golden@v2");
+  const uint64_t before = fetched(0);
+  pb::RemoveRequest old;
+  old.add_names("golden@v1");
+  command(admin::kRemoveSnapshots, old);
+  for (int i = 1; i <= 9; ++i) remove(fmt::format("golden-000{}", i));
+  world.run_for(5min);
+  ASSERT_GT(command(admin::kStatus, {}).cleaned_bytes(), kSetBytes / 2);
+  EXPECT_GT(fetched(0) - before, kSetBytes / 2);
+  boot(0, "next-0003", boot_reads());
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
+}
+
+TEST_F(Images, AFileThatIsDamagedOldFullSlowOrGoneCostsOnlyTime) {
+  learn();
+  sim::Drive& drive = host(0).cache();
+  const sim::Drive::Image empty = drive.save();
+  warm(0, "golden@v1");
+  const ProbeCount damage("cache.chunk_damaged");
+  const std::array<std::function<void()>, 6> faults{
+      [&] {
+        for (int i = 0; i < 50; ++i) drive.rot();
+      },
+      [&] { drive.read_error_rate = 0.5; },
+      [&] { drive.read_latency = drive.write_latency = {3s, 3s}; },
+      [&] { drive.restore(empty), drive.full = true; },
+      [&] { drive.restore(empty); },
+      [&] { drive.wipe(); }};
+  for (const auto& fault : faults) {
+    restart(0, fault);
+    EXPECT_LT(boot(0, "golden-0003", boot_reads()), 100ms);
+    drive.read_error_rate = 0;
+    drive.read_latency = drive.write_latency = {100us, 200us};
+    drive.full = false;
+    world.run_for(2min);
+    EXPECT_GE(report(0).file_bytes(), kSetBytes);
+  }
+  EXPECT_GT(damage(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
