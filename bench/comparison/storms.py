@@ -8,6 +8,7 @@ import re
 import signal
 import sys
 import tempfile
+import time
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -23,6 +24,7 @@ net: bytes a guest byte/sent a written. dev: written a written, in the storm/in 
 fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s."""
 # The hosts restart between them.
 MORNINGS = {"new": [], "restarted": ["--morning=2"], "patched": ["--morning=3", "--patched"]}
+DAY_SECONDS = 10  # of quiet before a restart, in which hosts fill their cache files
 FLOOR_LOADS = {"synthetic": [], "unordered": ["reads=100", "read_kib=16", "miss=0.8", "cold=0.2"]}
 FLOOR_LINE = re.compile(
     r"write ([\d.]+)/([\d.]+)/\S+ read ([\d.]+)/([\d.]+)/.*node (\S+) host (\S+) client (\S+)"
@@ -127,6 +129,7 @@ def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, 
             return
         for name, morning in MORNINGS.items():
             if morning:
+                time.sleep(DAY_SECONDS)
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
             yield f" {name}" if morning else storm.name(), report_of_storm(store, flags)

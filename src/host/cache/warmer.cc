@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kSampleTime = 100ms;
 constexpr double kBusyReadsPerSecond = 300;
 // A host is quiet once it has not been busy for this long.
-constexpr Duration kCalm = 2s;
+constexpr Duration kCalm = 1s;
 // A host that is never quiet still fills its file, at a chunk in each kTrickle.
 constexpr Duration kLongBusy = 2min;
 constexpr Duration kTrickle = 250ms;
@@ -174,9 +174,12 @@ Task<> Warmer::do_job(Job job) {
     file_failures_.pardon(now);
     file_failure_.clear();
   }
-  // It leaves whatever it used idle for as long again, and for longer if that is busy.
+  // It leaves the nodes idle for as long again, and for longer if they are slow. So too the thread
+  // and the file, while guests are busy.
   const Duration took = now - start;
-  const int rests = (took > kSlowStep ? 3 : 1) * (busy_ && haul->stored > 0 ? 4 : 1);
+  int rests = took > kSlowStep ? 3 : 1;
+  if (busy_ && haul->stored > 0) rests *= 4;
+  if (!busy_ && haul->from_nodes == 0) rests = 0;
   const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->from_nodes) - took;
   co_await env_.sleep(std::min<Duration>(std::max(rests * took, least), 1s));
 }
