@@ -9,6 +9,7 @@ import signal
 import sys
 import tempfile
 import time
+import time
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -25,6 +26,7 @@ fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait
 # The hosts restart between them.
 MORNINGS = {"new": [], "restarted": ["--morning=2"], "patched": ["--morning=3", "--patched"]}
 DAY_SECONDS = 10  # of quiet before a restart, in which hosts fill their cache files
+NIGHT_SECONDS = 10  # hosts write their caches out only while they are idle
 FLOOR_LOADS = {"synthetic": [], "unordered": ["reads=100", "read_kib=16", "miss=0.8", "cold=0.2"]}
 FLOOR_LINE = re.compile(
     r"write ([\d.]+)/([\d.]+)/\S+ read ([\d.]+)/([\d.]+)/.*node (\S+) host (\S+) client (\S+)"
@@ -130,6 +132,7 @@ def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, 
         for name, morning in MORNINGS.items():
             if morning:
                 time.sleep(DAY_SECONDS)
+                time.sleep(NIGHT_SECONDS)
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
             yield f" {name}" if morning else storm.name(), report_of_storm(store, flags)
