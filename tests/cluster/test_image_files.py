@@ -197,7 +197,7 @@ PACKERS: dict[str, Callable[[bytes], bytes]] = {
     "gz": gzip.compress,
     "xz": lambda data: lzma.compress(data, preset=0),
     "bz2": bz2.compress,
-    "zst": piped("zstd"),
+    "zst": piped("zstd", "--long=28"),
     "lz4": piped("lz4"),
     "zip": lambda data: zip_of({"README": b"hello", "dïsk.img": data, "__MACOSX/._a.img": b"x"}),
     "tar.gz": lambda data: gzip.compress(tar_of({"./vm/disk.img": data})),
@@ -251,6 +251,23 @@ def test_archives(bench: Bench) -> None:
         file.truncate(4 * MIB)
     run("tar", "--sparse", "--format=oldgnu", "-czf", "cloud.tgz", "disk.raw", cwd=bench.folder)
     bench.gives(bench.folder / "cloud.tgz", disk=(bench.folder / "disk.raw").read_bytes())
+
+    bench.file("disk.raw", DISK)
+    run("tar", "--format=v7", "-cf", "unmarked", "disk.raw", cwd=bench.folder)
+    bench.gives(bench.folder / "unmarked")
+    run("cmake", "-E", "tar", "cf", "a.7z", "--format=7zip", "disk.raw", cwd=bench.folder)
+    bench.gives(bench.folder / "a.7z")
+
+
+def test_unpacking_stops_before_the_file_system_is_full(bench: Bench) -> None:
+    if run("unshare", "-Urm", "true", status=None).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    packed = bench.file("a.img.gz", gzip.compress(NOISE * 4))
+    (bench.folder / "small").mkdir()
+    script = 'mount -t tmpfs -o size=1M small "$0" && TMPDIR=$0 exec "$@"'
+    words = ["unshare", "-Urm", "sh", "-c", script, bench.folder / "small", MILLPOND]
+    said = run(*words, "disk", "import", "a", packed, env=bench.cluster.env, status=1).stderr
+    assert "has no room" in said and "$TMPDIR" in said
 
 
 def test_unpacking_leaves_nothing_behind(bench: Bench, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/base/units.h"
 #include "tools/image/formats.h"
 
 namespace millpond::image {
@@ -74,6 +75,16 @@ constexpr auto kMarks = std::to_array<Mark>({
     {{"a description of a VM", kForeign}, "ovf vmx vbox", ""},
 });
 
+// The oldest kind has no mark but its header's checksum, in octal, which counts itself as spaces.
+bool is_tar_header(std::string header) {
+  if (header.size() < kSectorBytes) return false;
+  const uint64_t recorded = std::strtoul(header.substr(148, 8).c_str(), nullptr, 8);
+  header.replace(148, 8, 8, ' ');
+  uint64_t sum = 0;
+  for (size_t i = 0; i < kSectorBytes; ++i) sum += little<uint8_t>(header, i);
+  return sum == recorded;
+}
+
 // What a server sends in place of a download.
 bool is_markup(std::string_view start) {
   const absl::string_view text = absl::StripLeadingAsciiWhitespace({start.data(), start.size()});
@@ -105,6 +116,7 @@ bool is_named_like_an_image(const std::filesystem::path& path) {
 
 Kind kind_at_start(const File& file) {
   const std::string start = file.peek(0, 4096);
+  if (is_tar_header(start)) return kMarks.front().kind;
   for (const Mark& mark : kMarks) {
     if (mark.magic.empty() || mark.offset > start.size()) continue;
     if (std::string_view(start).substr(mark.offset).starts_with(mark.magic)) return mark.kind;

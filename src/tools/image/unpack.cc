@@ -5,6 +5,7 @@
 #include <archive_entry.h>
 #include <unistd.h>
 #include <zlib.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <clocale>
@@ -60,13 +61,33 @@ void gunzip(const File& file, const Kind& kind, File& out, const OnProgress& on_
   }
 }
 
+// libarchive refuses what `zstd --long` makes.
+void unzstd(const File& file, const Kind& kind, File& out, const OnProgress& on_progress) {
+  const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> stream(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  ZSTD_DCtx_setParameter(stream.get(), ZSTD_d_windowLogMax,
+                         ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+  std::string plain(kMiB, '\0');
+  size_t awaited = 0;  // is zero between frames
+  for (uint64_t fetched = 0; fetched < file.size(); fetched += kMiB) {
+    const std::string packed = file.peek(fetched, kMiB);
+    // It keeps a frame's last byte unread until all of the frame has come out.
+    for (ZSTD_inBuffer in{packed.data(), packed.size(), 0}; in.pos < in.size;) {
+      ZSTD_outBuffer filled{plain.data(), plain.size(), 0};
+      awaited = ZSTD_decompressStream(stream.get(), &filled, &in);
+      if (ZSTD_isError(awaited) != 0) throw unreadable(file, kind, ZSTD_getErrorName(awaited));
+      out.append({plain.data(), filled.pos});
+      on_progress(static_cast<double>(fetched) / static_cast<double>(file.size()));
+    }
+  }
+  if (awaited != 0) throw unreadable(file, kind, "it ends too soon");
+}
+
 class Unpacker {
  public:
   Unpacker(const File& file, const Kind& kind, const OnProgress& on_progress)
       : file_(file), kind_(kind), on_progress_(on_progress) {
     archive* reader = reader_.get();
     if (kind.name == "xz") archive_read_support_filter_xz(reader);
-    if (kind.name == "zstd") archive_read_support_filter_zstd(reader);
     if (kind.name == "bzip2") archive_read_support_filter_bzip2(reader);
     if (kind.name == "lz4") archive_read_support_filter_lz4(reader);
     if (kind.name == "tar") archive_read_support_format_tar(reader);
@@ -128,6 +149,8 @@ FilePtr decompress(const File& file, const Kind& kind, const OnProgress& on_prog
   FilePtr out = File::scratch(unpacked_path(file.path()), "the file in " + file.name());
   if (kind.name == "gzip") {
     gunzip(file, kind, *out, on_progress);
+  } else if (kind.name == "zstd") {
+    unzstd(file, kind, *out, on_progress);
   } else {
     Unpacker unpacker(file, kind, on_progress);
     if (unpacker.next() != nullptr) unpacker.copy_to(*out);
