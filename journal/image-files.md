@@ -11,7 +11,7 @@ each was cut at 30 seeded places:
 
 | Of 270 cut files | Wrong bytes, exit 0 | Refused | The right disk, since only padding was lost |
 |---|---|---|---|
-| ee50c2d | 136 | 107, none saying that the file was cut | 27 |
+| ee50c2d | 136 | 107 | 27 |
 | Now | 0 | 243 | 27 |
 
 With one to three bytes of the header changed instead, 270 more files gave no crash and no hang.

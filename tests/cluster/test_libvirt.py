@@ -103,8 +103,8 @@ class Machine:
     def wait_for_state(self, state: str) -> None:
         wait_until(lambda: self.virsh("domstate", "--reason", "vm") == state, state)
 
-    def migrate(self, to: "Machine", *options: str, status: int = 0) -> str:
-        words = ["migrate", "--live", *options, "vm", to.uri, "tcp://127.0.0.1"]
+    def migrate(self, to: "Machine", address: str = "127.0.0.1", status: int = 0) -> str:
+        words = ["migrate", "--live", "vm", to.uri, f"tcp://{address}"]
         return self.virsh(*words, "--listen-address", "127.0.0.1", status=status)
 
     def kill_qemu(self) -> None:
@@ -184,6 +184,56 @@ def test_migration_there_and_back(
         source.migrate(destination)
         destination.wait_for_work()
         assert shared_cluster.owner(vm) == destination.host
+    assert "host1" in a.virsh("start", "vm", status=1)
+
+    # The first machine is serviced.
+    shared_cluster.kill("host0", number=signal.SIGTERM)
+    b.wait_for_work()
+    shared_cluster.start("host0")
+
+    # The second fails, and the VM is started where it came from.
+    shared_cluster.kill("host1")
+    b.kill_qemu()
+    a.virsh("start", "vm")
+    a.wait_for_work()
+    shared_cluster.start("host1")
+
+
+def test_a_start_after_a_crash_and_a_second_start(
+    machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    assert "host0" in b.virsh("start", "vm", status=1)
+    a.wait_for_work()
+    for crashing, next_one in ((a, a), (a, b), (b, a)):
+        crashing.kill_qemu()
+        next_one.virsh("start", "vm")
+        next_one.wait_for_work()
+
+
+def test_a_migration_that_fails_leaves_the_vm_working(
+    machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    assert "refused" in a.migrate(b, address="127.0.0.2", status=1)
+    a.wait_for_work()
+    a.migrate(b)
+    b.wait_for_work()
+
+
+def test_a_vm_that_was_replaced_while_paused_writes_no_more(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    shared_cluster.kill("host0")
+    a.wait_for_state("paused (I/O error)")
+    b.virsh("start", "vm")
+    b.wait_for_work()
+    before, logged = a.console(), len(shared_cluster.log("host0"))
+    shared_cluster.start("host0")
+    wait_until(lambda: vm in shared_cluster.log("host0")[logged:], "the old VM's return")
+    b.wait_for_work()
+    assert a.console() == before and shared_cluster.owner(vm) == "host1"
 
 
 def test_the_hook_leaves_other_vms_alone(tmp_path: Path) -> None:

@@ -18,7 +18,8 @@ void admit_migration(Context& context, const std::string& domain) {
     pb::MigrateRequest request;
     request.set_host(host.name);
     for (const libvirt::NbdDisk& disk : disks) {
-      if (disk.is_served_at(host.socket) && !disk.name.contains('@')) request.add_names(disk.name);
+      if (!disk.is_served_at(host.socket) || disk.name.contains('@')) continue;
+      request.add_names(disk.name.substr(0, disk.name.find('~')));  // without its token
     }
     if (request.names_size() != 0) context.report_failures(context.call(admin::kMigrate, request));
   }

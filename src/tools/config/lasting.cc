@@ -39,7 +39,7 @@ Path resolved(const Path& path) {
 std::optional<std::string> folder_around(const Path& path, Folders folders) {
   for (const Path& form : {absolute(path).lexically_normal(), resolved(path)}) {
     for (const Path folder : folders) {
-      if (std::ranges::mismatch(folder, form).in1 == folder.end()) return folder;
+      if (std::ranges::mismatch(folder, form).in1 == folder.end()) return folder.string();
     }
   }
   return {};
