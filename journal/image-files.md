@@ -62,7 +62,6 @@ compressor's last checksum.
 
 - QEMU sizes a VHD by cylinders and heads unless it knows the maker, and drops the end of a VirtualBox disk.
 - It believes a header at the start of a fixed VHD, which the guest wrote. A fixed VHD is now read as raw.
-- One extent of a split VMDK imported as a whole disk.
 - A first version knew a tar by its `ustar` mark, and imported a V7 tar as a raw disk. It now checks the header's sum.
 
 ## Exports to a device

@@ -81,8 +81,11 @@ class Machine:
                 lambda: daemon.poll() is not None or self.virsh("list", status=None), "libvirtd"
             )
             command = ["nsenter", "--mount", f"--target={daemon.pid}", "millpond", "libvirt"]
-            resumer = stack.enter_context(subprocess.Popen([*command, "resume"], env=self.env))
-            stack.callback(resumer.terminate)
+            log = stack.enter_context((self.root / "resumer.log").open("w"))
+            resumer = subprocess.Popen(
+                [*command, "resume"], env=dict(self.env, SPDLOG_LEVEL="debug"), stderr=log
+            )
+            stack.callback(stack.enter_context(resumer).terminate)
             stack.callback(self.virsh, "destroy", "vm", status=None)
             yield self
 
@@ -95,6 +98,9 @@ class Machine:
         said = serial.read_text() if serial.exists() else ""
         assert set(said) <= {"."}, f"the guest saw an error or a wrong read: {said}"
         return said
+
+    def resumes(self) -> int:
+        return (self.root / "resumer.log").read_text().count("resumed")
 
     def wait_for_work(self) -> None:
         before = len(self.console())
@@ -229,9 +235,9 @@ def test_a_vm_that_was_replaced_while_paused_writes_no_more(
     a.wait_for_state("paused (I/O error)")
     b.virsh("start", "vm")
     b.wait_for_work()
-    before, logged = a.console(), len(shared_cluster.log("host0"))
+    before, resumes = a.console(), a.resumes()
     shared_cluster.start("host0")
-    wait_until(lambda: vm in shared_cluster.log("host0")[logged:], "the old VM's return")
+    wait_until(lambda: a.resumes() >= resumes + 5, "the old VM's attempts")
     b.wait_for_work()
     assert a.console() == before and shared_cluster.owner(vm) == "host1"
 

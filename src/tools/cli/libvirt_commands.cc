@@ -3,6 +3,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/meta/catalog.h"
 #include "runtime/os/files.h"
 #include "tools/libvirt/domain.h"
 #include "tools/libvirt/resumer.h"
@@ -18,8 +19,9 @@ void admit_migration(Context& context, const std::string& domain) {
     pb::MigrateRequest request;
     request.set_host(host.name);
     for (const libvirt::NbdDisk& disk : disks) {
-      if (!disk.is_served_at(host.socket) || disk.name.contains('@')) continue;
-      request.add_names(disk.name.substr(0, disk.name.find('~')));  // without its token
+      if (!disk.is_served_at(host.socket)) continue;
+      const meta::Path path = meta::parse_export_name(disk.name).path;
+      if (path.snapshot.empty()) request.add_names(path.disk);
     }
     if (request.names_size() != 0) context.report_failures(context.call(admin::kMigrate, request));
   }

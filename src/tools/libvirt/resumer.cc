@@ -94,6 +94,7 @@ class Attendant {
         delay_ = kFirstRetry;
       }
       ask({"resume", vm});
+      spdlog::debug("resumed the VM {}", vm);
       last_ = Clock::now();
       std::this_thread::sleep_for(std::exchange(delay_, std::min(2 * delay_, kSlowestRetry)));
     }
