@@ -88,6 +88,13 @@ Task<> Executor::drop(std::vector<const Census::Layer*> layers) {
 
 Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
   if (segments.empty()) co_return;
+  // Maps are rewritten all the time, and their old pages would otherwise fill the cache.
+  for (const pool::StoredSegment& segment : segments) {
+    for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
+      tools_.pages.forget(map::PageCache::page_key({segment.id, segment.group, slot}));
+    }
+    if (tools_.pages.tired(segment.blocks / 4)) co_await tools_.pages.rest();
+  }
   meta::Reader reader(tools_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (cluster && !cluster->record.deletion_stopped())
