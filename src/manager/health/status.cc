@@ -234,7 +234,9 @@ Task<> Status::await_heartbeats(Time asked) {
     return decided(liveness.log(node.boot())) && decided(liveness.pool(node.boot()));
   };
   const auto host_decided = [&](const auto& each) {
-    return decided(liveness.host(each.second.session()));
+    const SessionId session = each.second.session();
+    return liveness.host_seen_since(session, asked) ||
+           (liveness.settled() && !liveness.host_up(session));
   };
   while (!std::ranges::all_of(context_.roster.records().nodes, node_decided) ||
          !std::ranges::all_of(context_.roster.records().hosts, host_decided)) {

@@ -10,6 +10,7 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kWatchInterval = 50ms;
+constexpr Duration kSiftInterval = 750ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kRecheckInterval = 10s;
 // After a power cut hosts come back one by one, and each wants its own disks.
@@ -57,13 +58,26 @@ Task<> Failover::watch() {
   }
 }
 
+void Failover::sift_hosts() {
+  sift_at_ = meta_.env.now() + kSiftInterval;
+  quiet_.clear();
+  for (const auto& [name, host] : roster_.records().hosts) {
+    if (!liveness_.is_loud(host.session(), roster_.records().cluster.copies(), kSiftInterval)) {
+      quiet_.push_back(name);
+    }
+  }
+}
+
 void Failover::review_hosts() {
   const Time now = meta_.env.now();
+  if (now >= sift_at_) sift_hosts();
   const uint32_t copies = roster_.records().cluster.copies();
   const Duration witnessed = liveness_.witnessed_for(copies);
   std::set<std::string_view> lost;
-  bool any_heard = false;
-  for (const auto& [name, host] : roster_.records().hosts) {
+  bool any_heard = quiet_.size() < roster_.records().hosts.size();
+  for (const std::string& name : quiet_) {
+    if (roster_.host(name) == nullptr) continue;
+    const pb::Host& host = *roster_.host(name);
     const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
     if (voice == Liveness::Voice::kHeard) {
       any_heard = true;

@@ -38,6 +38,7 @@ class Failover {
   };
 
   Task<> watch();
+  void sift_hosts();
   void review_hosts();
   Task<> look_at(std::string host);
   Task<bool> evacuate(std::string host);
@@ -49,6 +50,8 @@ class Failover {
   const Liveness& liveness_;
   Hosts& hosts_;
   const Peers& peers_;
+  std::vector<std::string> quiet_;  // the hosts that could be lost before the next sifting
+  Time sift_at_ = Time::min();
   std::map<std::string, Loss> losses_;
   std::map<DiskId, Move> moves_;
   Semaphore slots_;

@@ -27,6 +27,7 @@ pb::AttachOrder takeover_of(const pb::Disk& disk) {
 
 Liveness::Voice Hosts::voice_of(SessionId session) const {
   const uint32_t copies = roster_.records().cluster.copies();
+  if (liveness_.is_loud(session, copies)) return Liveness::Voice::kHeard;
   return liveness_.voice_of(session, copies, liveness_.witnessed_for(copies));
 }
 

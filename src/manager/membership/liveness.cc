@@ -1,5 +1,7 @@
 #include "manager/membership/liveness.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -13,17 +15,17 @@ constexpr Duration kGap = 3 * cluster::kPulseInterval;
 constexpr Duration kFaintness = 5s;
 constexpr Duration kMemory = 10min;
 
-template <class Key, class Report>
-void note(std::map<Key, Heard<Report>>& all, const Key& key, Report report, Time now) {
+template <class Table, class Key, class Report>
+void note(Table& all, const Key& key, Report report, Time now, Duration gap = kGap) {
   const auto [place, is_new] = all.try_emplace(key);
   Heard<Report>& heard = place->second;
-  if (is_new || now - heard.last > kGap) heard.since = now;
+  if (is_new || now - heard.last > gap) heard.since = now;
   heard.last = now;
   heard.report = std::move(report);
 }
 
-template <class Key, class Value>
-const Value* find_in(const std::map<Key, Value>& all, const Key& key) {
+template <class Table, class Key>
+const Table::mapped_type* find_in(const Table& all, const Key& key) {
   const auto found = all.find(key);
   return found == all.end() ? nullptr : &found->second;
 }
@@ -41,13 +43,17 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
   const Time now = clock_.now();
   if (heartbeat.has_log()) *heartbeat.add_more_logs() = std::move(*heartbeat.mutable_log());
   for (pb::LogReport& log : *heartbeat.mutable_more_logs()) {
-    const BootId boot = log.boot();
+    const LogKey key = absl::HashOf(log.boot());
     for (const pb::Renewal& renewal : log.renewals()) {
       Renewals& known =
           renewals_.try_emplace(renewal.session(), Renewals{.first = now}).first->second;
-      known.last[boot] = now - renewal.age_ms() * Duration(1ms);
+      const Time renewed = now - renewal.age_ms() * Duration(1ms);
+      const auto place = std::ranges::find(known.last, key, &std::pair<LogKey, Time>::first);
+      (place == known.last.end() ? known.last.emplace_back() : *place) = {key, renewed};
+      known.latest = std::max(known.latest, renewed);
     }
-    note(logs_, boot, std::move(log), now);
+    log.mutable_renewals()->DeleteSubrange(0, log.renewals_size());
+    note(logs_, key, std::move(log), now);
   }
   if (heartbeat.has_pool()) *heartbeat.add_more_pools() = std::move(*heartbeat.mutable_pool());
   for (pb::PoolReport& pool : *heartbeat.mutable_more_pools()) {
@@ -57,29 +63,36 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
   }
   for (const pb::StoppedDrive& drive : heartbeat.stopped_drives())
     note(stopped_, drive.name(), drive, now);
-  if (heartbeat.has_host()) note(hosts_, heartbeat.host().session(), heartbeat.host(), now);
+  if (heartbeat.has_host()) {
+    const SessionId session = heartbeat.host().session();
+    note(hosts_, session, std::move(*heartbeat.mutable_host()), now, kGap + rest_);
+  }
 }
 
 void Liveness::forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions) {
   const Time horizon = clock_.now() - kMemory;
   const auto old_boot = [&](const auto& each) {
-    return each.second.last < horizon && !boots.contains(each.first);
+    return each.second.last < horizon && !boots.contains(each.second.report.boot());
   };
   std::erase_if(stopped_, [&](const auto& each) { return each.second.last < horizon; });
-  std::erase_if(logs_, old_boot);
-  std::erase_if(pools_, old_boot);
+  absl::erase_if(logs_, old_boot);
+  absl::erase_if(pools_, old_boot);
   std::erase_if(last_pool_reports_,
                 [&](const auto& each) { return !pools_.contains(each.second.boot()); });
-  std::erase_if(hosts_, [&](const auto& each) {
+  absl::erase_if(hosts_, [&](const auto& each) {
     return each.second.last < horizon && !sessions.contains(each.first);
   });
   for (auto& [session, renewals] : renewals_) {
-    std::erase_if(renewals.last, [&](const auto& each) { return each.second < horizon; });
+    const auto old =
+        std::ranges::remove_if(renewals.last, [&](auto& each) { return each.second < horizon; });
+    renewals.last.erase(old.begin(), old.end());
   }
-  std::erase_if(renewals_, [](const auto& each) { return each.second.last.empty(); });
+  absl::erase_if(renewals_, [](const auto& each) { return each.second.last.empty(); });
 }
 
-const Heard<pb::LogReport>* Liveness::log(const BootId& boot) const { return find_in(logs_, boot); }
+const Heard<pb::LogReport>* Liveness::log(const BootId& boot) const {
+  return find_in(logs_, absl::HashOf(boot));
+}
 
 const Heard<pb::PoolReport>* Liveness::pool(const BootId& boot) const {
   return find_in(pools_, boot);
@@ -102,7 +115,18 @@ bool Liveness::node_up(const BootId& boot) const {
          pool(boot)->report.failure().empty();
 }
 
-bool Liveness::host_up(SessionId session) const { return fresh(host(session)); }
+bool Liveness::host_up(SessionId session) const {
+  const Heard<pb::HostReport>* heard = host(session);
+  const Time horizon = clock_.now() - kSilence;
+  return heard != nullptr && heard->last > horizon - rest_ && host_seen_since(session, horizon);
+}
+
+bool Liveness::host_seen_since(SessionId session, Time time) const {
+  const Heard<pb::HostReport>* heard = host(session);
+  if (heard == nullptr || heard->last > time) return heard != nullptr;
+  const Renewals* renewals = find_in(renewals_, session);
+  return rest_ != 0s && renewals != nullptr && renewals->latest > time;
+}
 
 bool Liveness::is_restarting(const pb::Host& host) const {
   return std::ranges::any_of(hosts_, [&](const auto& each) {
@@ -118,27 +142,35 @@ bool Liveness::is_witness(const Heard<pb::LogReport>& log) const {
 
 Duration Liveness::witnessed_for(size_t count) const {
   std::vector<Duration> runs;
-  for (const auto& [boot, log] : logs_) {
+  for (const auto& [key, log] : logs_) {
     if (is_witness(log)) runs.push_back(log.last - log.since);
   }
   if (count == 0 || runs.size() < count) return 0s;
-  std::ranges::sort(runs, std::greater());
+  std::ranges::nth_element(runs, runs.begin() + static_cast<ptrdiff_t>(count - 1), std::greater());
   return runs[count - 1];
 }
 
+bool Liveness::is_loud(SessionId session, size_t copies, Duration ahead) const {
+  const Renewals* renewals = find_in(renewals_, session);
+  if (renewals == nullptr) return false;
+  const Time horizon = clock_.now() + ahead - kSilence;
+  return std::cmp_greater_equal(
+      std::ranges::count_if(renewals->last, [&](auto& each) { return each.second > horizon; }),
+      std::max<size_t>(copies, 1));
+}
+
 Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration witnessed) const {
-  if (witnessed < kSilence) return Voice::kHeard;
+  if (witnessed < kSilence || is_loud(session, copies)) return Voice::kHeard;
   const auto* renewals = find_in(renewals_, session);
   if (renewals == nullptr) return Voice::kUnheard;
 
-  Time last_renewal = Time::min();
+  const Time last_renewal = renewals->latest;
   Time attested = Time::min();  // the latest report of a steady node that has known the host
   size_t hearers = 0;
   bool reports_due = false;  // from a node that may have heard it since
-  for (const auto& [boot, renewed] : renewals->last) {
-    last_renewal = std::max(last_renewal, renewed);
+  for (const auto& [key, renewed] : renewals->last) {
     if (clock_.now() - renewed < kFaintness) ++hearers;
-    const Heard<pb::LogReport>* node = log(boot);
+    const Heard<pb::LogReport>* node = find_in(logs_, key);
     if (node == nullptr || !is_witness(*node)) continue;
     if (node->last - node->since >= kSilence) attested = std::max(attested, node->last);
     reports_due = reports_due || node->last - renewed < kGap;

@@ -5,6 +5,10 @@
 // whole time in question. All verdicts are hints: a wrong one costs time, never data.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -35,6 +39,8 @@ class Liveness {
   // To be called several times a second. A gap shows that this manager was paused.
   void tick();
   void hear(pb::Heartbeat heartbeat);
+  // The longest that hosts are told to leave between heartbeats, beyond the usual.
+  void allow_rest(Duration rest) { rest_ = rest; }
   // Drops what is old, unless it is about one of these.
   void forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions);
 
@@ -48,7 +54,10 @@ class Liveness {
 
   // Its log and its pool both report, and neither has failed.
   bool node_up(const BootId& boot) const;
+  // It reports; or it is resting, and its logs hear it.
   bool host_up(SessionId session) const;
+  // Whether it has shown itself alive after `time`: while hosts rest, to a log will do.
+  bool host_seen_since(SessionId session, Time time) const;
   // Whether another run of this host has just begun, and is about to take back its disks.
   bool is_restarting(const pb::Host& host) const;
   // Whether this manager has run long enough, with no pause, to have heard everyone that it can.
@@ -63,13 +72,19 @@ class Liveness {
     kFaint,    // for several seconds, by too few nodes to hold a lease
     kUnheard,  // by no node since that node started, as when the whole cluster restarts
   };
+  // Whether so many logs have heard it so lately that its voice is kHeard whoever witnesses, and
+  // will be for `ahead` more.
+  bool is_loud(SessionId session, size_t copies, Duration ahead = 0s) const;
   // `witnessed` is witnessed_for(copies).
   Voice voice_of(SessionId session, size_t copies, Duration witnessed) const;
 
  private:
+  // A hash of the boot id. Every heartbeat of a log updates dozens of hosts' renewals.
+  using LogKey = size_t;
   struct Renewals {
     Time first;  // when any log first told us of this host
-    std::map<BootId, Time> last;
+    Time latest = Time::min();
+    absl::InlinedVector<std::pair<LogKey, Time>, 4> last;
   };
 
   template <class Report>
@@ -82,12 +97,13 @@ class Liveness {
   const Scheduler& clock_;
   Time started_;  // or went on after a pause
   Time ticked_;
-  std::map<BootId, Heard<pb::LogReport>> logs_;
-  std::map<BootId, Heard<pb::PoolReport>> pools_;
-  std::map<SessionId, Heard<pb::HostReport>> hosts_;
+  Duration rest_{};
+  absl::node_hash_map<LogKey, Heard<pb::LogReport>> logs_;
+  absl::node_hash_map<BootId, Heard<pb::PoolReport>> pools_;
+  absl::node_hash_map<SessionId, Heard<pb::HostReport>> hosts_;
   std::map<std::string, Heard<pb::StoppedDrive>> stopped_;
   std::map<NodeId, pb::PoolReport> last_pool_reports_;
-  std::map<SessionId, Renewals> renewals_;
+  absl::flat_hash_map<SessionId, Renewals> renewals_;
 };
 
 }  // namespace millpond::manager

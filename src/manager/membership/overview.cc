@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 
@@ -18,9 +19,21 @@ constexpr Duration kForgetInterval = 1min;
 // at this interval.
 constexpr uint64_t kNotableShare = 256;
 constexpr Duration kUsageInterval = 2s;
-// A diagnosis goes through every host's report, so a large site has one less often.
-constexpr Duration kDiagnosisPerHost = 250us;
+// A large site's hosts and nodes are gone through less often than each tick.
+constexpr Duration kDiagnosisPerHost = 500us;
+constexpr Duration kUpdatePerNode = 1ms;
 constexpr size_t kEditionsKept = 64;
+// A deal weighs every node for every host, so at a large site changes share one.
+constexpr Duration kDealPausePerPair = 1us;
+
+// Hosts rest so that each manager has about as many heartbeats at any size. One that has just
+// started must have heard from them all by kReconnection.
+Duration rest_among(ptrdiff_t hosts, bool relied_on) {
+  const Duration rest =
+      relied_on ? std::min<Duration>(hosts * 1ms, 1s)
+                : std::min<Duration>(hosts * 4ms, kReconnection - 3 * cluster::kPulseInterval);
+  return rest > cluster::kPulseInterval ? rest : 0s;
+}
 
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
   const std::string bytes = part.SerializeAsString();
@@ -34,8 +47,7 @@ bool differs_notably(const pb::NodeView& a, const pb::NodeView& b) {
                          distance(a.log_debt_bytes(), b.log_debt_bytes());
   return a.up() != b.up() || a.ailment() != b.ailment() ||
          a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
-         moved > a.pool_capacity_bytes() / kNotableShare ||
-         a.node().SerializeAsString() != b.node().SerializeAsString();
+         moved > a.pool_capacity_bytes() / kNotableShare;
 }
 
 void log_changes(const cluster::Directory& before, const pb::ClusterView& after, bool informed) {
@@ -59,6 +71,7 @@ Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedSt
 
 pb::ClusterView Overview::plain_view(const Diagnoses& diagnoses) const {
   pb::ClusterView view = nodes_part(diagnoses);
+  view.set_hosts(count_hosts_up());
   add_groups(view);
   view.set_revision(roster_.records().revision);
   return view;
@@ -81,6 +94,9 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   reply.set_nodes_heard(nodes_heard_);
   reply.set_unlisted(!pulse.host().empty() && pulse.revision() <= revision_ &&
                      roster_.host(pulse.host()) == nullptr);
+  if (pulse.may_rest()) {
+    reply.set_rest_ms(rest_among(std::ssize(roster_.records().hosts), pulse.want_view()) / 1ms);
+  }
   if (!pulse.want_view() || revision_ == 0) return reply;
   if (pulse.nodes_tag() == nodes_tag_ && pulse.groups_tag() == groups_tag_) return reply;
   if (pulse.revision() > revision_) {
@@ -89,8 +105,11 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   }
   reply.set_nodes_tag(nodes_tag_);
   reply.set_groups_tag(groups_tag_);
-  pb::ClusterView& view = *reply.mutable_view() = nodes_;
+  pb::ClusterView& view = *reply.mutable_view() = head_;
   view.set_revision(revision_);
+  if (!pulse.takes_changed_nodes() || !nodes_.add_changes(pulse.nodes_tag(), reply)) {
+    *view.mutable_nodes() = nodes_.nodes();
+  }
   for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
   if (pulse.groups_tag() == groups_tag_) return reply;
   reply.set_changed_groups_only(pulse.takes_changed_groups() &&
@@ -127,6 +146,7 @@ Task<> Overview::keep_current() {
   for (Time forget_at = env_.now();; co_await roster_.changed().wait_until(env_.now() + kTick)) {
     liveness_.tick();
     if (roster_.records().revision == 0) continue;
+    liveness_.allow_rest(rest_among(std::ssize(roster_.records().hosts), false));
     update();
     if (env_.now() < forget_at) continue;
     forget_at = env_.now() + kForgetInterval;
@@ -139,11 +159,17 @@ Task<> Overview::keep_current() {
 }
 
 void Overview::update() {
-  if (env_.now() >= diagnosed_ + kDiagnosisPerHost * std::ssize(roster_.records().hosts)) {
+  const Roster::Records& records = roster_.records();
+  const bool news = records.revision != revision_;
+  if (!news && env_.now() < updated_ + kUpdatePerNode * std::ssize(records.nodes)) return;
+  updated_ = env_.now();
+  if (env_.now() >= diagnosed_ + kDiagnosisPerHost * std::ssize(records.hosts)) {
     diagnoses_ = diagnose(roster_.records(), liveness_);
+    hosts_up_ = count_hosts_up();
     diagnosed_ = env_.now();
   }
   pb::ClusterView next = nodes_part(diagnoses_);
+  next.set_hosts(hosts_up_);
   const size_t registered = next.nodes().size();
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed = nodes_heard_ == registered || liveness_.witnessed_for(std::min<size_t>(
@@ -151,25 +177,44 @@ void Overview::update() {
   // A process that has no view yet would take a first one at its word.
   if (revision_ == 0 && !informed && !liveness_.settled()) return;
 
-  bool changed = std::exchange(informed_, informed) != informed || worth_sending(next);
-  if (std::exchange(revision_, roster_.records().revision) != roster_.records().revision) {
+  const bool changed = std::exchange(informed_, informed) != informed || worth_sending(next);
+  if (follow_records() || changed) publish(std::move(next));
+}
+
+// Whether the groups or the deal have changed.
+bool Overview::follow_records() {
+  const Roster::Records& records = roster_.records();
+  revision_ = records.revision;
+  bool changed = false;
+  if (std::exchange(records_edition_, records.edition) != records.edition) {
     groups_.Clear();
     add_groups(groups_);
     const uint64_t tag = tag_of(groups_, true);
-    if (std::exchange(groups_tag_, tag) != tag) {
-      changed = true;
-      note_edition();
-    }
-    changed |= deal_.update(roster_.records());
+    changed = std::exchange(groups_tag_, tag) != tag;
+    if (changed) note_edition();
+    const ptrdiff_t pairs = std::ssize(records.hosts) * std::ssize(records.nodes);
+    const Duration pause = kDealPausePerPair * pairs;
+    deal_due_ = dealt_ + (pause < kTick ? 0s : pause);
   }
-  if (!changed) return;
+  if (env_.now() < deal_due_) return changed;
+  deal_due_ = kNever;
+  dealt_ = env_.now();
+  return deal_.update(records) || changed;
+}
+
+void Overview::publish(pb::ClusterView next) {
   published_ = env_.now();
-  nodes_ = next;
-  nodes_tag_ = tag_of_nodes(nodes_);
-  log_changes(directory_, next, informed);
-  *next.mutable_groups() = groups_.groups();
+  nodes_tag_ = tag_of_nodes(next);
+  head_ = next;
+  nodes_.publish(nodes_tag_, std::exchange(*head_.mutable_nodes(), {}));
+  log_changes(directory_, next, informed_);
   next.set_revision(revision_);
-  directory_.update(std::move(next), informed);
+  // The directory ignores a view from before a restore's, and so may have missed those groups.
+  const bool same_groups = own_groups_tag_ == groups_tag_;
+  if (revision_ >= directory_.view().revision()) own_groups_tag_ = groups_tag_;
+  if (!same_groups) *next.mutable_groups() = groups_.groups();
+  using Groups = cluster::Directory::Groups;
+  directory_.update(std::move(next), informed_, same_groups ? Groups::kChanged : Groups::kAll);
 }
 
 uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
@@ -178,7 +223,9 @@ uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
 
 bool Overview::worth_sending(const pb::ClusterView& next) const {
   if (env_.now() - published_ >= kUsageInterval) return tag_of_nodes(next) != nodes_tag_;
-  return next.cluster() != nodes_.cluster() || next.hosts() > nodes_.hosts() ||
+  if (roster_.records().edition != records_edition_ && tag_of_nodes(next) != nodes_tag_)
+    return true;
+  return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -186,9 +233,6 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
   view.set_copies(roster_.records().cluster.copies());
-  for (const auto& [name, host] : roster_.records().hosts) {
-    if (liveness_.host_up(host.session())) view.set_hosts(view.hosts() + 1);
-  }
   for (const pb::Node& record : roster_.records().nodes) {
     pb::NodeView& node = *view.add_nodes();
     *node.mutable_node() = record;
@@ -207,6 +251,12 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     }
   }
   return view;
+}
+
+uint32_t Overview::count_hosts_up() const {
+  return std::ranges::count_if(roster_.records().hosts, [this](const auto& each) {
+    return liveness_.host_up(each.second.session());
+  });
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

@@ -8,13 +8,14 @@
 #include "manager/membership/log_deal.h"
 #include "manager/membership/roster.h"
 #include "protocol/cluster/directory.h"
+#include "protocol/cluster/node_changes.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
 
 // The view has two parts, each with a tag, so that a heartbeat costs a few bytes while nothing
-// changes, and the many groups are not sent again whenever a pool fills a little. When some groups
-// change, a process that had a recent list is sent only those.
+// changes, and the many groups are not sent again whenever a pool fills a little. A process
+// that had a recent list of either is sent only what has changed.
 class Overview {
  public:
   Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store);
@@ -42,7 +43,10 @@ class Overview {
   void note_edition();
   bool add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const;
   void update();
+  bool follow_records();
+  void publish(pb::ClusterView next);
   pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
+  uint32_t count_hosts_up() const;
   void add_groups(pb::ClusterView& view) const;
   uint64_t tag_of_nodes(const pb::ClusterView& part) const;
   bool worth_sending(const pb::ClusterView& next) const;
@@ -53,16 +57,23 @@ class Overview {
   const WatchedStore& store_;
 
   Diagnoses diagnoses_;
+  uint32_t hosts_up_ = 0;
+  Time updated_ = Time::min();
   Time diagnosed_ = Time::min();
   bool informed_ = false;
   uint32_t nodes_heard_ = 0;
   Revision revision_ = 0;
-  pb::ClusterView nodes_;
+  uint64_t records_edition_ = 0;
+  pb::ClusterView head_;  // the nodes' part, but for the nodes
+  cluster::NodeEditions nodes_;
   pb::ClusterView groups_;
   std::deque<Edition> editions_;  // the newest first
   LogDeal deal_;
+  Time deal_due_ = kNever;
+  Time dealt_ = Time::min();
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;
+  uint64_t own_groups_tag_ = 0;  // of those in the directory
   Time published_;
   cluster::Directory directory_;
   TaskGroup tasks_;

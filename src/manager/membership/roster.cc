@@ -10,6 +10,30 @@ constexpr Duration kRereadInterval = 5s;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLeastPause = 10ms;
 
+const std::string& key_in(const pb::Node& node) { return node.name(); }
+GroupId key_in(const meta::Versioned<pb::Group>& group) { return group.record.id(); }
+
+template <class Item>
+void put_in_order(std::vector<Item>& items, Item item) {
+  const auto place = std::ranges::lower_bound(items, key_in(item), {},
+                                              [](const Item& each) { return key_in(each); });
+  if (place != items.end() && key_in(*place) == key_in(item)) {
+    *place = std::move(item);
+  } else {
+    items.insert(place, std::move(item));
+  }
+}
+
+template <class Record>
+std::vector<meta::Versioned<Record>> decode_all(const pb::RangeResult& result) {
+  std::vector<meta::Versioned<Record>> records;
+  for (const pb::Entry& entry : result.entries()) {
+    records.emplace_back().revision = entry.revision();
+    meta::decode_value(entry, records.back().record);
+  }
+  return records;
+}
+
 }  // namespace
 
 Roster::Roster(Env& env, WatchedStore& store) : env_(env), store_(store), tasks_(env) {
@@ -66,19 +90,65 @@ Task<> Roster::follow() {
 Task<> Roster::load() {
   const uint64_t number = ++loads_begun_;
   meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
-  Records next;
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) throw Error(Code::kUnavailable, "the cluster's record is missing");
-  next.cluster = cluster->record;
+  // The revisions of a store that has gone back mean something else. Its record then changes, or
+  // else says so already.
+  const bool continuous = cluster->revision == cluster_revision_ &&
+                          !cluster->record.deletion_stopped() &&
+                          reader.revision() >= records_.revision;
+  if (!continuous || !co_await read_changes(reader)) {
+    cluster_revision_ = 0;
+    co_await read_all(reader, cluster->record);
+    cluster_revision_ = cluster->revision;
+  }
+  records_.revision = reader.revision();
+  last_loaded_ = number;
+  changed_.notify_all();
+}
+
+Task<> Roster::read_all(meta::Reader& reader, pb::Cluster cluster) {
+  Records next{.revision = reader.revision(),
+               .edition = records_.edition + 1,
+               .cluster = std::move(cluster)};
   for (auto& node : co_await reader.list(meta::nodes()))
     next.nodes.push_back(std::move(node.record));
   for (auto& host : co_await reader.list(meta::hosts()))
     next.hosts[host.record.name()] = host.record;
   next.groups = co_await reader.list(meta::groups());
-  next.revision = reader.revision();
   records_ = std::move(next);
-  last_loaded_ = number;
-  changed_.notify_all();
+}
+
+// False if a record has been erased, which only the counts of the keys show.
+Task<bool> Roster::read_changes(meta::Reader& reader) {
+  if (reader.revision() == records_.revision) co_return true;
+  pb::ReadRequest request;
+  for (const std::string& prefix : {meta::nodes().text, meta::hosts().text, meta::groups().text}) {
+    (*request.add_ranges() = meta::prefix_range(prefix)).set_changed_after(records_.revision);
+  }
+  const pb::ReadReply reply = co_await reader.read(std::move(request));
+  auto nodes = decode_all<pb::Node>(reply.results(0));
+  auto hosts = decode_all<pb::Host>(reply.results(1));
+  auto groups = decode_all<pb::Group>(reply.results(2));
+  const auto fits = [&](int result, size_t known, ptrdiff_t added) {
+    return known + added == reply.results(result).count();
+  };
+  const auto is_new_node = [&](const auto& node) {
+    return !std::ranges::binary_search(records_.nodes, node.record.name(), {}, &pb::Node::name);
+  };
+  const auto is_new_host = [&](const auto& each) { return host(each.record.name()) == nullptr; };
+  // A new group changes the cluster's record, and none is ever erased.
+  if (!fits(0, records_.nodes.size(), std::ranges::count_if(nodes, is_new_node)) ||
+      !fits(1, records_.hosts.size(), std::ranges::count_if(hosts, is_new_host)) ||
+      !fits(2, records_.groups.size(), 0)) {
+    co_return false;
+  }
+  if (nodes.size() + hosts.size() + groups.size() != 0) ++records_.edition;
+  for (auto& node : nodes) put_in_order(records_.nodes, std::move(node.record));
+  for (auto& each : hosts) records_.hosts[each.record.name()] = each.record;
+  for (auto& group : groups) put_in_order(records_.groups, std::move(group));
+  records_.revision = reader.revision();
+  co_return true;
 }
 
 }  // namespace millpond::manager

@@ -11,12 +11,13 @@
 
 namespace millpond::manager {
 
-// Read again when some manager commits a change to them, and every few seconds in case word of one
+// Their changes are read when some manager commits one, and every few seconds in case word of one
 // was lost. While etcd is down the last copy stays.
 class Roster {
  public:
   struct Records {
     Revision revision = 0;  // at which they were read; zero before the first time
+    uint64_t edition = 0;   // rises when any of them may have changed
     pb::Cluster cluster;
     std::vector<pb::Node> nodes;  // by name
     std::map<std::string, pb::Host> hosts;
@@ -39,10 +40,13 @@ class Roster {
   Task<> inspect_store();
   Task<> follow();
   Task<> load();
+  Task<> read_all(meta::Reader& reader, pb::Cluster cluster);
+  Task<bool> read_changes(meta::Reader& reader);
 
   Env& env_;
   WatchedStore& store_;
   Records records_;
+  Revision cluster_revision_ = 0;
   uint64_t loads_begun_ = 0;
   uint64_t last_loaded_ = 0;
   bool wanted_ = true;

@@ -200,7 +200,8 @@ Task<pb::IncumbentReply> Manager::incumbent(pb::IncumbentQuery query) {
   };
   // A heartbeat from before the question may be the last of a process that has just been killed.
   const auto undecided = [&] {
-    return last_heard() <= asked && (!liveness_.settled() || last_heard() > env_.now() - kSilence);
+    const bool lately = last_heard() > env_.now() - kSilence || liveness_.host_up(query.session());
+    return last_heard() <= asked && (!liveness_.settled() || lately);
   };
   while (query.listen() && undecided()) co_await env_.sleep(kListenInterval);
 

@@ -29,18 +29,22 @@ void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
       next.set_log_used_bytes(known->log_used_bytes());
     }
   }
+  // Each group stays where it is in memory, so only new ones need a place in the table.
   if (groups == Groups::kChanged) {
     for (pb::GroupView& changed : *view.mutable_groups()) {
-      const auto known = groups_.find(changed.group().id());
-      *(known == groups_.end() ? view_.add_groups() : known->second) = std::move(changed);
+      pb::GroupView*& place = groups_[changed.group().id()];
+      if (place == nullptr) place = view_.add_groups();
+      *place = std::move(changed);
     }
     view.mutable_groups()->Swap(view_.mutable_groups());
+  } else {
+    groups_.clear();
+    for (pb::GroupView& group : *view.mutable_groups()) groups_[group.group().id()] = &group;
   }
-  view_ = std::move(view);
+  view_.Swap(&view);
   nodes_.clear();
-  groups_.clear();
   for (const pb::NodeView& node : view_.nodes()) nodes_[node.node().id()] = &node;
-  for (pb::GroupView& group : *view_.mutable_groups()) groups_[group.group().id()] = &group;
+  ++edition_;
   changed_.notify_all();
 }
 

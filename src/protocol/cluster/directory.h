@@ -27,6 +27,8 @@ class Directory {
   // `informed` may itself be cut off, so its view takes no node down.
   void update(pb::ClusterView view, bool informed = true, Groups groups = Groups::kAll);
   Condition& changed() { return changed_; }
+  // Counts the updates, so that what is worked out from a view can be kept until the next.
+  uint64_t edition() const { return edition_; }
 
   // When a manager was last asked, and had no newer view than this one.
   Time confirmed_at() const { return confirmed_at_; }
@@ -42,6 +44,7 @@ class Directory {
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
   absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
   std::map<NodeId, pb::Sighting> sightings_;
+  uint64_t edition_ = 0;
   Time confirmed_at_ = Time::min();
   Condition changed_;
 };

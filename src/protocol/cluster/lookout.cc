@@ -72,7 +72,7 @@ Lookout::Lookout(rpc::Network& network, Directory& directory, const std::string&
 
 Task<> Lookout::run() {
   for (;; co_await env_.sleep_until(next_multiple(env_.now(), kLookInterval))) {
-    choose();
+    if (std::exchange(edition_, directory_.edition()) != directory_.edition()) choose();
     judge();
   }
 }

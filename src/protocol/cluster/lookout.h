@@ -48,6 +48,7 @@ class Lookout {
   Env& env_;
   Directory& directory_;
   uint64_t rank_seed_;
+  uint64_t edition_ = 0;  // of the directory, when the nodes were chosen
   std::map<NodeId, Watch> watches_;
   TaskGroup tasks_;
 };

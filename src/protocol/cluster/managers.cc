@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/cluster/methods.h"
+#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::cluster {
@@ -20,6 +21,18 @@ constexpr Duration kShunTime = 30s;
 // Heartbeats and urgent calls never queue behind a long listing.
 constexpr int kUrgentLane = 0;
 constexpr int kNormalLane = 1;
+
+// Changes with whatever a manager should hear of at once. Zero for a process that may not rest: a
+// host that lacks logs has nobody to vouch for it.
+uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
+  const pb::HostReport& host = heartbeat.host();
+  if (copies == 0 || host.logs() < copies) return 0;
+  uint64_t gist = mix(host.disks(), host.logs());
+  for (const pb::Sighting& sighting : host.sightings()) {
+    if (sighting.ailment() != pb::SOUND) gist = mix(gist, sighting.node() + sighting.ailment());
+  }
+  return gist | 1;
+}
 
 }  // namespace
 
@@ -58,13 +71,26 @@ Task<pb::CommitReply> Managers::commit(pb::CommitRequest request) {
 Task<> Managers::beat() {
   for (;;) {
     const pb::Heartbeat heartbeat = co_await report_();
-    choose();
+    const uint64_t gist = gist_of(heartbeat, directory_.view().copies());
+    if (!comparing_) choose();
     for (Manager& manager : managers_) {
-      if (!std::exchange(manager.pulsing, true)) tasks_.spawn(pulse(manager, heartbeat));
+      if (manager.pulsing || !is_due(manager, gist)) continue;
+      manager.pulsing = true;
+      manager.gist = gist;
+      tasks_.spawn(pulse(manager, heartbeat));
     }
+    comparing_ = false;
     const bool behind = directory_.view().revision() < wanted_revision_;
     co_await hurry_.wait_until(network_.env().now() + (behind ? kCatchUpInterval : kPulseInterval));
   }
+}
+
+bool Managers::is_due(const Manager& manager, uint64_t gist) const {
+  if (comparing_ || gist == 0 || gist != manager.gist) return true;
+  if (network_.env().now() >= manager.rests_until) return true;
+  // A call that waits must soon learn whether its manager has frozen.
+  return &manager == chosen_ && (!manager.asked_for_view || !calls_.empty() ||
+                                 directory_.view().revision() < wanted_revision_);
 }
 
 Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
@@ -76,6 +102,8 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
   pulse.set_groups_tag(groups_tag_);
   pulse.set_takes_changed_groups(true);
+  pulse.set_takes_changed_nodes(true);
+  pulse.set_may_rest(manager.gist != 0);
   rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
   const Time asked = network_.env().now();
   Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, kPulseTimeout));
@@ -83,7 +111,12 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   const auto was = manager.usefulness();
   manager.pulsing = false;
   manager.failed = !reply;
+  manager.asked_for_view = pulse.want_view();
+  manager.rests_until = asked + (reply ? reply->rest_ms() : 0) * 1ms;
   if (reply) {
+    // When a node dies, a manager that was asked earlier would seem to hear more.
+    comparing_ |= &manager == chosen_ && reply->rest_ms() != 0 &&
+                  reply->nodes_heard() < manager.standing.nodes_heard();
     if (reply->has_view()) take_view(pulse, *reply);
     if (pulse.want_view() && reply->nodes_heard() > 0) directory_.confirm(asked);
     if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
@@ -103,10 +136,21 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
 }
 
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
-  const std::unique_ptr<pb::ClusterView> view(reply.release_view());
-  if (!view || view->revision() < directory_.view().revision()) return;
+  if (reply.view().revision() < directory_.view().revision()) return;
   const bool partial = reply.changed_groups_only() || reply.groups_tag() == sent.groups_tag();
   if (partial && groups_tag_ != sent.groups_tag()) return;
+  if (reply.changed_nodes_only() &&
+      (nodes_tag_ != sent.nodes_tag() || !apply_changes(reply, nodes_))) {
+    nodes_tag_ = 0;
+    return;
+  }
+  const std::unique_ptr<pb::ClusterView> view(reply.release_view());
+  if (reply.changed_nodes_only()) {
+    *view->mutable_nodes() = nodes_;
+  } else {
+    nodes_ = view->nodes();
+  }
+  reply.clear_usage();
   nodes_tag_ = reply.nodes_tag();
   groups_tag_ = reply.groups_tag();
   directory_.update(std::move(*view), reply.informed(),

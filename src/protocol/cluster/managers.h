@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/cluster/directory.h"
+#include "protocol/cluster/node_changes.h"
 #include "protocol/meta/store.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
@@ -16,6 +17,10 @@ namespace millpond::cluster {
 
 // Sends heartbeats to every manager, and relies on one at a time for the view and for calls. It
 // starts with a random one, which spreads the load, and moves on when another stands better.
+//
+// At a large site a host with nothing new to say rests between heartbeats, for as long as each
+// manager tells it: the others for longer than the one that it relies on. They hear of it from its
+// logs meanwhile. Nodes never rest, since their reports are what a failover rests on.
 class Managers : public meta::Store {
  public:
   Managers(rpc::Network& network, const std::vector<std::string>& addresses,
@@ -42,6 +47,9 @@ class Managers : public meta::Store {
     bool pulsing = false;  // a heartbeat awaits its answer
     bool failed = false;   // the last one got none
     pb::PulseReply standing;
+    Time rests_until = Time::min();
+    bool asked_for_view = false;       // in the last heartbeat
+    uint64_t gist = 0;                 // of that heartbeat
     Time shunned_until = Time::min();  // since a call that was not urgent got no answer
 
     std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
@@ -51,6 +59,7 @@ class Managers : public meta::Store {
   };
 
   Task<> beat();
+  bool is_due(const Manager& manager, uint64_t gist) const;
   Task<> pulse(Manager& manager, pb::Heartbeat heartbeat);
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
   void choose();
@@ -63,9 +72,12 @@ class Managers : public meta::Store {
   std::vector<Manager> managers_;
   Manager* chosen_;
   bool cut_off_ = false;
+  bool comparing_ =
+      false;  // the others are being asked whether they stand as the chosen one now does
   std::list<Condition> calls_;  // in flight; each wakes when a manager's usefulness changes
 
   Directory directory_;
+  NodeList nodes_;  // as they were sent, under that tag
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;
   Revision wanted_revision_ = 0;

@@ -14,7 +14,7 @@ namespace millpond::cluster {
 
 class Managers;
 
-// Sends a heartbeat to every manager a few times a second, keeps a Directory from the answers, and
+// Sends a heartbeat to the managers a few times a second, keeps a Directory from the answers, and
 // reaches the metadata store through whichever manager responds.
 class Uplink {
  public:

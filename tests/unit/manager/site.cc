@@ -49,6 +49,7 @@ void Site::start_node(const std::string& machine, const std::string& name, NodeI
 void Site::start_host(const std::string& machine, const std::string& name) {
   Host& host = hosts[machine] = {.process = &process(machine)};
   host.report.set_name(name);
+  host.report.set_logs(3);
   host.report.set_session(host.process->env().random());
   host.process->spawn(run_host(host));
 }
@@ -83,6 +84,7 @@ Task<> Site::run_node(Node& node, std::string name) {
     heartbeat.mutable_pool()->set_node(node.id);
     heartbeat.mutable_pool()->set_boot(record.boot());
     heartbeat.mutable_pool()->set_capacity_bytes(kTiB);
+    heartbeat.mutable_pool()->set_used_bytes(node.used_bytes);
     return heartbeat;
   };
   cluster::Uplink uplink(network, manager_addresses_, report);

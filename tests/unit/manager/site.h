@@ -21,6 +21,7 @@ class Site : public testing::Test {
     sim::Process* process = nullptr;
     NodeId id = 0;
     std::string failure;
+    uint64_t used_bytes = 0;
     std::map<SessionId, Time> renewals;
     std::optional<Error> refusal;
   };

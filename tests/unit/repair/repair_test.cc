@@ -210,7 +210,12 @@ TEST_F(RepairTest, AFailedPoolIsRebuiltAtOnce) {
 
 TEST_F(RepairTest, StaysDegradedAndServingWithoutRoom) {
   start_cluster(3);
-  write_mebibytes(74);
+  write_mebibytes(40);
+  world.run_for(1s);
+  EXPECT_THAT(assess().shortfalls, testing::IsEmpty());
+  write_mebibytes(34);
+  world.run_for(1s);
+  EXPECT_TRUE(assess().shortfalls.contains(nodes[0].id));
   nodes[0].process.kill();
   world.run_for(3 * repair_delay);
   EXPECT_THAT(assess().problems, Contains(HasSubstr("no other node has room")));
