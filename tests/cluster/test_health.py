@@ -90,6 +90,16 @@ def test_a_frozen_or_full_file_system_is_not_ok(
         run("fsfreeze", "--unfreeze", volume)
     cluster.wait_for_health()
 
+    cluster.kill("node1")
+    run("dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M", "conv=fsync", status=1)
+    cluster.start("node1")
+    status = wait_for_ailment(cluster, "node1", "full")
+    assert status["health"] == "degraded"
+    assert node(status, "node1")["pool"]["capacity_bytes"] < 128 * MIB
+    (volume / "filler").unlink()
+    cluster.wait_for_health()
+    assert cluster.read("d", 0, MIB) == b"x" * MIB
+
 
 def test_a_node_that_loses_packets_to_hosts_is_named(
     own_network: None, make_cluster: Callable[..., Cluster]

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kTrialInterval = 1s;
 constexpr Duration kStalledAfter = 3s;
 constexpr uint32_t kFailedReadsAllowed = 3;
+// Less than a segment is as good as nothing. The gap between the two keeps the verdict steady.
+constexpr uint64_t kFullBelow = 4 * kMiB;
+constexpr uint64_t kRoomyAbove = 12 * kMiB;
 
 }  // namespace
 
@@ -67,9 +70,18 @@ Task<> WatchedFile::keep_trying_writes() {
 Task<> WatchedFile::keep_trying_reads() {
   for (;; co_await env_.sleep(kTrialInterval)) {
     const Waits::Timing timing(reads_);
+    co_await attempt(measure_room());
     const Result<Bytes> block = co_await attempt(file_->read(0, kBlockBytes));
     failed_reads_ = block ? 0 : failed_reads_ + 1;
   }
+}
+
+Task<> WatchedFile::measure_room() {
+  const std::optional<Footprint> now = co_await file_->footprint();
+  const uint64_t wanted = now ? size() - std::min(size(), now->taken_bytes) : 0;
+  const bool full =
+      wanted > kFullBelow && now->spare_bytes < (confined_to_ ? kRoomyAbove : kFullBelow);
+  confined_to_ = full ? std::optional(now->taken_bytes) : std::nullopt;
 }
 
 Task<> WatchedFile::keep_time() {

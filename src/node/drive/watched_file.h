@@ -46,12 +46,14 @@ class WatchedFile final : public File {
   Bytes write_buffer(size_t size) override { return file_->write_buffer(size); }
   Task<> sync() override { return timed(file_->sync()); }
   Task<> discard(uint64_t offset, uint64_t size) override { return file_->discard(offset, size); }
+  Task<std::optional<Footprint>> footprint() override { return file_->footprint(); }
 
  private:
   Task<> timed(Task<> operation);
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();
+  Task<> measure_room();
 
   Env& env_;
   std::unique_ptr<File> file_;

@@ -94,6 +94,13 @@ class File {
   virtual Task<> sync() = 0;
   // Gives the range's space back to the file system or device. Its contents become unspecified.
   virtual Task<> discard(uint64_t offset, uint64_t size) = 0;
+
+  struct Footprint {
+    uint64_t taken_bytes = 0;  // by this file
+    uint64_t spare_bytes = 0;  // on its file system
+  };
+  // Nothing for a block device.
+  virtual Task<std::optional<Footprint>> footprint() { co_return std::nullopt; }
 };
 
 class Env : public Scheduler {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "runtime/io/part.h"
@@ -93,6 +94,19 @@ Opened open_part_alone(const std::string& name) {
   return part;
 }
 
+std::optional<File::Footprint> footprint_of(const Descriptor& fd) {
+  struct stat file{};
+  struct statvfs system{};
+  if (fstat(fd.get(), &file) != 0 || !S_ISREG(file.st_mode) || fstatvfs(fd.get(), &system) != 0 ||
+      system.f_blocks == 0) {
+    return std::nullopt;
+  }
+  // The blocks that are kept for root are left out even for root, which needs them for other
+  // things.
+  return File::Footprint{.taken_bytes = file.st_blocks * kSectorBytes,
+                         .spare_bytes = system.f_bavail * system.f_frsize};
+}
+
 class DirectFile final : public File {
  public:
   DirectFile(Loop& loop, std::string path, Opened opened)
@@ -146,6 +160,12 @@ class DirectFile final : public File {
       }
     });
     if (*error != 0 && *error != EOPNOTSUPP) throw failed(*error, "discard in");
+  }
+
+  Task<std::optional<Footprint>> footprint() override {
+    const auto found = std::make_shared<std::optional<Footprint>>();
+    co_await loop_.blocking().run([fd = fd_, found] { *found = footprint_of(*fd); });
+    co_return *found;
   }
 
  private:

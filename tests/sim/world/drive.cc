@@ -77,6 +77,10 @@ class Drive::Handle final : public File {
     drive_.make_durable(through, 0, size());
   }
 
+  Task<std::optional<Footprint>> footprint() override {
+    co_return Footprint{drive_.allocated_bytes(), drive_.full ? 0 : UINT64_MAX};
+  }
+
   Task<> discard(uint64_t offset, uint64_t size) override {
     co_await world_.sleep(world_.random().draw(drive_.write_latency));
     check(offset, size);

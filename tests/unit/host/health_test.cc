@@ -89,6 +89,22 @@ TEST_P(Health, IsNotOkWhileOneHostMissesOneNode) {
   expect_recovery(10s);
 }
 
+TEST_P(Health, IsSteadyWhenNodesHaveRestartedOnFullFileSystems) {
+  for (sim::Member* node : nodes()) {
+    restart(*node, [node] { node->log().full = node->pool().full = true; });
+  }
+  world.run_for(5s);
+  const uint64_t capacity = command(admin::kStatus, {}).pool().capacity_bytes();
+  for (int second = 0; second < 20; ++second, world.run_for(1s)) {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    EXPECT_NE(status.health(), "ok");
+    EXPECT_EQ(status.pool().capacity_bytes(), capacity);
+  }
+  EXPECT_THAT(problems(), HasSubstr(is(first, "full")));
+  for (sim::Member* node : nodes()) node->log().full = node->pool().full = false;
+  expect_recovery(10s);
+}
+
 TEST_P(Health, ReturnsOnceTheCopiesOfAFailedOrHangingPoolAreRebuilt) {
   add_node();
   client->write(0, 1);
