@@ -70,8 +70,10 @@ Task<> Links::keep_choosing() {
 
 // The logs that the managers dealt to this host, and then the rest by rendezvous hashing, which
 // scatters the hosts of a failed node. A slow node comes after all the sound ones.
-std::vector<const pb::NodeView*> Links::ranked_nodes() const {
-  std::vector<const pb::NodeView*> nodes;
+const std::vector<const pb::NodeView*>& Links::ranked_nodes() {
+  std::vector<const pb::NodeView*>& nodes = ranked_;
+  if (std::exchange(ranked_edition_, directory().edition()) == directory().edition()) return nodes;
+  nodes.clear();
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
   std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
     const pb::Node& node = view->node();

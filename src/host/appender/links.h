@@ -58,11 +58,13 @@ class Links {
 
  private:
   Task<> keep_choosing();
-  std::vector<const pb::NodeView*> ranked_nodes() const;
+  const std::vector<const pb::NodeView*>& ranked_nodes();
   void choose();
 
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
+  std::vector<const pb::NodeView*> ranked_;
+  uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;
   std::vector<std::shared_ptr<NodeLink>> candidates_;
   LogSet log_set_;
