@@ -155,6 +155,20 @@ def test_top_shows_the_busy_and_the_throttled(shared_cluster: Cluster) -> None:
     assert text.count("3 of 3 nodes") == 2 and "\x1b" not in text
 
 
+def test_top_shows_chosen_disks_even_when_idle(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("idle")
+    cluster.create("shelved")
+    cluster.cli("disk", "attach", "idle", "--host", "host1")
+    shown = cluster.json("top", "--disk", "idle", "shelved")["disks"]
+    assert [(d["name"], d["host"], d["writes_per_second"]) for d in shown] == [
+        ("idle", "host1", 0),
+        ("shelved", "", 0),
+    ]
+    assert "\nidle " in cluster.cli("top", "--disk", "idle").stdout
+    assert "nothing" in cluster.refused("top", "--disk", "nothing")
+
+
 def test_top_says_when_no_manager_answers(cluster: Cluster) -> None:
     cluster.kill("manager0")
     assert "no manager answers" in cluster.cli("top", status=1).stdout

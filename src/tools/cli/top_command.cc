@@ -13,6 +13,7 @@ namespace {
 struct Arguments {
   double seconds = 1;
   std::optional<uint32_t> count;
+  std::vector<std::string> disks;
 };
 
 // Overwrites the last frame in place, cut to the terminal's size.
@@ -36,7 +37,7 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
   monitor::Observer observer(network, context.config().manager_addresses);
   for (uint32_t shown = 0; live || count == 0 || shown < count; ++shown) {
     if (shown != 0) co_await env.sleep(interval);
-    const monitor::Observer::View view = co_await observer.look(interval + 5s);
+    const monitor::Observer::View view = co_await observer.look(interval + 5s, arguments.disks);
     if (view.status.nodes().empty() && view.status.health() == "unavailable" && !live) {
       context.exit_status = 1;
     }
@@ -56,16 +57,24 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
 
 void add_top_command(CLI::App& app, Context& context) {
   auto& arguments = context.make<Arguments>();
-  CLI::App& top = add_command(app, "top", "Watch latency, throughput, space and the busiest disks",
-                              {"top", "top --json --count 0 --interval 10"});
+  CLI::App& top =
+      add_command(app, "top", "Watch latency, throughput, space and the busiest disks",
+                  {"top", "top --disk desk-0042", "top --json --count 0 --interval 10"});
   top.add_option("--interval", arguments.seconds, "Seconds between reports")
       ->check(CLI::Range(0.1, 3600.0))
       ->capture_default_str();
   top.add_option("--count", arguments.count,
                  "Print this many reports, or 0 for no end. Without it, a terminal is redrawn "
                  "until Ctrl-C, and anything else gets one report");
+  top.add_option("--disk", arguments.disks, "Also show these disks, busy or not");
   add_json(top, context);
   top.callback([&] {
+    for (const std::string& name : arguments.disks) {
+      pb::DiskInfoRequest request;
+      request.set_name(name);
+      request.set_brief(true);
+      context.call(admin::kDiskInfo, request);
+    }
     context.run([&](rpc::Network& network) { return watch(network, context, arguments); });
   });
 }

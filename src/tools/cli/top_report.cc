@@ -109,8 +109,8 @@ List images_of(const pb::ClusterStatus& status) {
 List disks_of(const std::string& title, const std::vector<monitor::DiskActivity>& disks) {
   List list{{title, "HOST", ">WR/S", ">RD/S", ">DATA", ">MEAN MS", ">HELD/S"}};
   for (const auto& disk : disks) {
-    list.rows.push_back({disk.name, disk.host, whole(disk.writes), whole(disk.reads),
-                         speed(disk.bytes), ms(disk.mean_ms), whole(disk.held)});
+    list.rows.push_back({disk.name, disk.host.empty() ? "-" : disk.host, whole(disk.writes),
+                         whole(disk.reads), speed(disk.bytes), ms(disk.mean_ms), whole(disk.held)});
   }
   return list;
 }
@@ -133,8 +133,11 @@ void share_out(std::span<List> lists, size_t lines) {
 std::string top_text(const monitor::Observer::View& view, size_t height) {
   const Activity& activity = view.activity;
   std::string text = summary(view.status, activity);
-  std::array lists{nodes_of(activity.nodes), hosts_of(activity.hosts),
-                   disks_of("THROTTLED", activity.throttled), disks_of("BUSIEST", activity.busiest),
+  std::array lists{disks_of("DISK", activity.chosen),
+                   nodes_of(activity.nodes),
+                   hosts_of(activity.hosts),
+                   disks_of("THROTTLED", activity.throttled),
+                   disks_of("BUSIEST", activity.busiest),
                    images_of(view.status)};
   share_out(lists, height - std::min<size_t>(height, std::ranges::count(text, '\n')));
   for (List& list : lists) {

@@ -82,7 +82,6 @@ void add_disks(std::vector<DiskActivity>& disks, const Interval& interval) {
     const auto found = earlier.find({now.id(), now.term()});
     const auto& was = found == earlier.end() ? pb::DiskFigures::default_instance() : *found->second;
     const uint64_t requests = now.reads() - was.reads() + now.writes() - was.writes();
-    if (requests == 0 && now.held() == was.held()) continue;
     const Duration mean((now.total_ns() - was.total_ns()) / std::max<uint64_t>(requests, 1));
     disks.push_back({.name = now.name(),
                      .host = interval.after->host().name(),
@@ -122,7 +121,8 @@ Caching add_caching(Caching& total, const Interval& interval) {
 
 }  // namespace
 
-Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after) {
+Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after,
+                 const std::vector<std::string>& chosen_disks) {
   using pb::Figures;
   Activity activity;
   for (const pb::NodeStatus& node : status.nodes()) {
@@ -161,6 +161,11 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
   }
   activity.reads = reads.total();
   activity.writes = writes.total();
+  for (const std::string& name : chosen_disks) {
+    const auto found = std::ranges::find(disks, name, &DiskActivity::name);
+    activity.chosen.push_back(found == disks.end() ? DiskActivity{.name = name} : *found);
+  }
+  std::erase_if(disks, [](const DiskActivity& d) { return d.reads + d.writes + d.held == 0; });
   activity.busiest = foremost(disks, [](const DiskActivity& d) { return d.reads + d.writes; });
   std::erase_if(disks, [](const DiskActivity& disk) { return disk.held == 0; });
   activity.throttled_disks = disks.size();

@@ -87,11 +87,13 @@ struct Activity {
   uint64_t throttled_disks = 0;
   std::vector<NodeActivity> nodes;
   std::vector<HostActivity> hosts;
+  std::vector<DiskActivity> chosen;  // idle or not; with no host if none has it
   std::vector<DiskActivity> busiest;
   std::vector<DiskActivity> throttled;  // those with the most requests held
 };
 
 // A member that is missing from either sample, or restarted between them, counts as idle.
-Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after);
+Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after,
+                 const std::vector<std::string>& chosen_disks = {});
 
 }  // namespace millpond::monitor

@@ -109,6 +109,7 @@ Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
           {"throttled_disks", activity.throttled_disks},
           {"nodes", list_of(activity.nodes)},
           {"hosts", list_of(activity.hosts)},
+          {"disks", list_of(activity.chosen)},
           {"busiest", list_of(activity.busiest)},
           {"throttled", list_of(activity.throttled)}};
 }

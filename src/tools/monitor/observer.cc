@@ -20,7 +20,7 @@ void report_outage(pb::ClusterStatus& status, const Error& error) {
   problem.set_action("start a manager; attached disks carry on until the log is full");
 }
 
-Task<Observer::View> Observer::look(Duration memory) {
+Task<Observer::View> Observer::look(Duration memory, std::vector<std::string> chosen_disks) {
   Env& env = network_.env();
   // A status takes seconds just after a failure, which is when rates matter most. So it is waited
   // for only at first, and otherwise trails them by one look.
@@ -31,7 +31,7 @@ Task<Observer::View> Observer::look(Duration memory) {
     co_await env.sleep(kFirstInterval);
   }
   Sample next = co_await sample();
-  View view{status_, compare(status_, last_, next)};
+  View view{status_, compare(status_, last_, next, chosen_disks)};
   last_ = std::move(next);
   last_looked_ = env.now();
   co_return view;

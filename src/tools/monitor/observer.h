@@ -23,7 +23,7 @@ class Observer {
 
   // The activity since the last look, or, if that was more than `memory` ago, in the next half
   // second. While no manager answers, it goes on with the members that it knew. One at a time.
-  Task<View> look(Duration memory);
+  Task<View> look(Duration memory, std::vector<std::string> chosen_disks = {});
 
  private:
   Task<> refresh_status();
