@@ -32,3 +32,21 @@ can be a coroutine that makes RPCs, and an idle server has no timer.
   logs each such trouble once, and its end.
 - The first test of quiet logs failed about one run in five. Health is `ok` before the last node to start
   has its placement groups, and creating them is logged. The test now waits for them.
+
+## What watching cost at ee50c2d
+
+From `bench/monitoring.py`, with 12,000 disks, 1,200 of them attached and idle on 40 hosts. It is one
+run, on a 32-core machine that was overloaded by other work:
+
+| CPU, as a share of one core | host | node | manager | etcd |
+|---|---|---|---|---|
+| Nobody looks | 0.25% | 0.9% | 3.7% | 2.2% |
+| The page is open | 0.25% | 1.1% | 6.0% | 3.0% |
+| It has been closed | 0.30% | 1.2% | 3.1% | 1.5% |
+
+| Step | Time |
+|---|---|
+| Load the page, which measures for half a second | 1.1 s |
+| Open an image's 400 clones, or search all disks | 7 ms |
+| Scrape a host or a node | 7 ms |
+| Scrape a manager, which waits for fresh heartbeats | 0.26 s |

@@ -126,3 +126,25 @@ A node that was added to a full pool had no partner with room, so writes were re
 of 10 s is for imbalances that writers even out, and they cannot even out this one. In simulated time, with three full
 nodes of 64 MiB and four seeds, 8 MiB could be written 11.0 to 11.2 s after a fourth was added. Without the wait it took
 1.1 s. The wait is skipped only if a quarter of the room is of no use, since with two failure domains a little always is.
+
+## Why it is safe
+
+A group's record has a version, its members, the boot of each in which it was *verified* (known to
+hold every committed segment), and any move under way.
+
+1. A segment's commit compares the revision of the group's record that it was written under. So
+   after any change to the record, no segment from before can be committed.
+2. A move first closes the group and names the nodes that join and leave. Comparing a restarted node
+   first raises the version, unless that has happened since the restart. From then on, the partners'
+   lists hold every committed segment that the node might lack.
+3. A copy counts as whole only if it was made from a verified member, or from every member that
+   still exists. Every list comes with its node's boot id; a restart voids the attempt.
+4. A segment with a block that is bad on all sources holds up its group while any member is down,
+   since that member may have the good block. Otherwise what is left of it is copied.
+5. One compare-and-swap then records the new members and reopens the group.
+6. A node deletes a group only after reading for itself that it is not in it, at a version no older
+   than any under which it was asked to hold it. It deletes nothing while deletion is stopped.
+
+Segments never change and names are never reused, so copying one twice, or late, makes garbage at
+worst, which the cleaner's sweep removes. A manager keeps nothing but a position in a list. Another
+can take over at any step, or work at the same time, and skips what has been copied.

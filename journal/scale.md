@@ -42,7 +42,7 @@ The busiest log over the mean, in bytes, on one busy machine. Node ids are rando
 
 ## From 3 to 24 nodes
 
-[scale.md](../docs/scale.md) has every run. I gave each node one host machine, expecting nodes to be the
+[scale-runs.md](scale-runs.md) has every run. I gave each node one host machine, expecting nodes to be the
 limit, and it was the host machines. So the runs show that the whole grows evenly, and not what a node can
 do. The second set was slower than the first at both 3 and 24 nodes. It had other code, other machines, a
 longer round trip, more overload and all four sizes running at once, and I did not tell those apart. Since
