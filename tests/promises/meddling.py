@@ -34,7 +34,7 @@ class Meddling:
         return Fault(f"command {KINDS[self.how]}", [], start, time.monotonic())
 
     def statuses(self) -> list[int]:
-        """With which the command may end, besides 0 and 1."""
+        """With which the command may end, besides its usual ones."""
         return [-self.how, 128 + self.how]
 
 

@@ -64,12 +64,12 @@ class Pond:
                 os.killpg(child.pid, signal.SIGKILL)
                 output, errors, status = "", "it hung", None
         output += errors if status != 0 else ""
-        refused = status == 1 and OPEN not in output
-        outcome = DONE if status == 0 else REFUSED if refused else UNANSWERED
+        outcome = DONE if status == 0 else REFUSED if status == 1 else UNANSWERED
         command = Command(list(words), start, self.clock(), outcome, output)
         self.recorder.add(command)
-        if status not in (0, 1) and not (meddling and status in meddling.statuses()):
-            self.recorder.add(Demand(f"{words} exits 0 or 1", start, command.end, False, output))
+        fitting = [0, 3 if OPEN in output else 1, *(meddling.statuses() if meddling else [])]
+        if status not in fitting:
+            self.recorder.add(Demand(f"{words} exits {fitting}", start, command.end, False, output))
         return command
 
     def is_healthy(self) -> bool:

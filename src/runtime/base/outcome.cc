@@ -12,8 +12,6 @@ Error left_open(const Error& error) {
   return is_left_open(error) ? error : Error(error.code(), "{}. {}", error.what(), kOutcomeOpen);
 }
 
-bool is_left_open(const Error& error) {
-  return std::string_view(error.what()).ends_with(kOutcomeOpen);
-}
+bool says_left_open(std::string_view message) { return message.contains(kOutcomeOpen); }
 
 }  // namespace millpond

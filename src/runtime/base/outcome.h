@@ -7,6 +7,7 @@ namespace millpond {
 
 // `error`, with its code, saying once that its command may have been carried out.
 Error left_open(const Error& error);
-bool is_left_open(const Error& error);
+bool says_left_open(std::string_view message);
+inline bool is_left_open(const Error& error) { return says_left_open(error.what()); }
 
 }  // namespace millpond

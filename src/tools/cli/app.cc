@@ -17,8 +17,9 @@ constexpr int kFailed = 1;
 constexpr int kWrongUsage = 2;
 
 void define(CLI::App& app, Context& context) {
-  app.footer(examples_text({"dev up /tmp/pond", "--config /tmp/pond/millpond.toml status"}) +
-             "\n\nExit status: 0 done, 1 refused or failed, 2 wrong usage.");
+  app.footer(
+      examples_text({"dev up /tmp/pond", "--config /tmp/pond/millpond.toml status"}) +
+      "\n\nExit status: 0 done, 1 refused or failed, 2 wrong usage, 3 may have been carried out.");
   app.set_version_flag("--version", "millpond " MILLPOND_VERSION, "Print the version and exit");
   app.add_option(
          "--config", context.config_flag,
@@ -84,7 +85,7 @@ int run(std::vector<std::string> arguments) {
     return kWrongUsage;
   } catch (const std::exception& error) {
     complain(error.what());
-    return kFailed;
+    return exit_status_for(error.what());
   }
   if (std::fflush(stdout) != 0) {
     complain(fmt::format("cannot write the result: {}", std::strerror(errno)));

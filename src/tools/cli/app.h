@@ -6,7 +6,7 @@
 
 namespace millpond::cli {
 
-// Carries out one command, and returns the exit status: 0 done, 1 refused or failed, 2 wrong usage.
+// Carries out one command, and returns the exit status that docs/cli.md describes.
 int run(std::vector<std::string> arguments);
 
 }  // namespace millpond::cli

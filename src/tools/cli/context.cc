@@ -1,5 +1,6 @@
 #include "tools/cli/context.h"
 
+#include "runtime/base/outcome.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
 #include "tools/cli/output.h"
@@ -47,12 +48,17 @@ void Context::ask(const std::string& activity,
   run([&](rpc::Network& network) { return with_client(network, *this, activity, question); });
 }
 
+int exit_status_for(std::string_view error) { return says_left_open(error) ? 3 : 1; }
+
+void Context::report_failure(const std::string& name, const std::string& error) {
+  complain(error.contains(name) ? error : fmt::format("{}: {}", name, error));
+  exit_status = std::max(exit_status, exit_status_for(error));
+}
+
 void Context::report_failures(const pb::Outcomes& outcomes) {
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
-    if (outcome.code() == 0) continue;
-    const bool names_it = outcome.error().contains(outcome.name());
-    complain(names_it ? outcome.error() : fmt::format("{}: {}", outcome.name(), outcome.error()));
-    exit_status = 1;
+    if (outcome.code() != 0) report_failure(outcome.name(), outcome.error());
+    if (!outcome.warning().empty()) complain("warning: " + outcome.warning());
   }
 }
 

@@ -14,6 +14,9 @@
 
 namespace millpond::cli {
 
+// 3 for an error that leaves open whether the command was carried out, and else 1.
+int exit_status_for(std::string_view error);
+
 class Context {
  public:
   std::string config_flag;
@@ -40,7 +43,8 @@ class Context {
     return reply;
   }
 
-  // Reports each failure among `outcomes`, which also fails the command.
+  // Both also fail the command. The second reports each failure and warning among `outcomes`.
+  void report_failure(const std::string& name, const std::string& error);
   void report_failures(const pb::Outcomes& outcomes);
 
   // A place for a command's arguments, which lasts as long as this.

@@ -1,3 +1,4 @@
+#include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_report.h"
 #include "tools/cli/transfer.h"
@@ -99,8 +100,14 @@ void attach(Context& context, AttachArguments& arguments) {
   size_t index = 0;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (outcome.code() != 0) continue;
-    const Attachment disk{.name = outcome.name(), .socket = outcome.socket()};
-    Json& entry = json.emplace_back(Json{{"name", disk.name},
+    const bool has_token = !outcome.export_name().empty();
+    if (arguments.request.token() && !has_token && !outcome.name().contains('@')) {
+      throw Error(Code::kInvalid, "that manager is too old to give a token: upgrade it");
+    }
+    const Attachment disk{.name = has_token ? outcome.export_name() : outcome.name(),
+                          .socket = outcome.socket()};
+    Json& entry = json.emplace_back(Json{{"name", outcome.name()},
+                                         {"export", disk.name},
                                          {"host", outcome.host()},
                                          {"socket", disk.socket},
                                          {"uri", outcome.uri()}});
@@ -125,6 +132,10 @@ void add_attach(CLI::App& family, Context& context) {
           "By default the one named as this machine is; else the disk's owner, or the least loaded")
       ->type_name("HOST");
   add_force(command, arguments.request, "Take a disk that is in use, and cut off its client");
+  command.add_flag_callback(
+      "--token", [&arguments] { arguments.request.set_token(true); },
+      "Add a fresh token to each name, for a VM that is remote, behind a proxy, or shares a "
+      "process");
   CLI::Option* qemu =
       command.add_flag("--qemu", arguments.qemu, "Print QEMU's arguments, not the NBD URI");
   command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
@@ -142,7 +153,7 @@ void add_migrate(CLI::App& family, Context& context) {
   add_operands(command, "NAME", names, "The disks");
   CLI::Option* to =
       command.add_option("--to", *request.mutable_host(),
-                         "May read them from now on, and takes each by writing to it");
+                         "Its next client may read them, and takes each by writing to it");
   auto& cancel = context.make<bool>();
   command.add_flag("--cancel", cancel, "Withdraw that leave")->excludes(to->type_name("HOST"));
   command.callback([&] {
@@ -195,8 +206,30 @@ void add_restores(CLI::App& family, Context& context) {
       .add_option("--to", *request.mutable_snapshot(),
                   "By default the snapshot that each was cloned from")
       ->type_name("NAME@SNAP");
-  add_force(reset, request, "Cut off their clients");
+  add_force(reset, request,
+            "Even if that cuts off a client, wipes a disk that is no clone, or shrinks one");
   reset.callback([&] { call_for_each(context, admin::kReset, request, names, "Resetting"); });
+}
+
+// Thousands of names must not each wait out the same outage.
+Task<> limit_one(admin::Client& client, pb::LimitsRequest request, NamedLimits& disk,
+                 std::optional<Error>& outage) {
+  request.set_name(disk.name);
+  disk.limits =
+      outage ? std::unexpected(*outage) : co_await attempt(client.call(admin::kSetLimits, request));
+  if (!disk.limits && disk.limits.error().code() == Code::kUnavailable)
+    outage = disk.limits.error();
+}
+
+Task<> limit_all(rpc::Network& network, Context& context, pb::LimitsRequest request,
+                 std::vector<NamedLimits>& disks) {
+  constexpr size_t kAtOnce = 128;
+  admin::Client client(network, context.config().manager_addresses, context.patience);
+  std::optional<Error> outage;
+  std::vector<Task<>> calls;
+  calls.reserve(disks.size());
+  for (NamedLimits& disk : disks) calls.push_back(limit_one(client, request, disk, outage));
+  co_await run_all(network.env(), std::move(calls), kAtOnce);
 }
 
 void add_limit(CLI::App& family, Context& context) {
@@ -205,9 +238,10 @@ void add_limit(CLI::App& family, Context& context) {
   auto& iops = context.make<std::optional<int>>();
   auto& bandwidth = context.make<std::optional<uint64_t>>();
   CLI::App& command =
-      add_command(family, "limit", "Show or change a disk's weight and limits, even while it runs",
-                  {"disk limit alice --iops 500 --bandwidth 50M", "disk limit alice --iops 0"});
-  add_operand(*command.alias("limits"), "NAME", *request.mutable_name(), "The disk");
+      add_command(family, "limit", "Show or change disks' weights and limits, even while they run",
+                  {"disk limit alice --iops 500 --bandwidth 50M", "disk limit alice bob --iops 0"});
+  auto& names = context.make<Names>();
+  add_operands(*command.alias("limits"), "NAME", names, "The disks");
   add_count(command, "--weight", weight, 1, 1000,
             "Its share under overload, where other disks have 1");
   add_count(command, "--iops", iops, 0, INT32_MAX, "The most requests a second; 0 for no limit");
@@ -218,7 +252,13 @@ void add_limit(CLI::App& family, Context& context) {
     if (weight) request.set_weight(*weight);
     if (iops) request.set_operations_per_second(*iops);
     if (bandwidth) request.set_bytes_per_second(*bandwidth);
-    print_limits(context.call(admin::kSetLimits, request), context.json);
+    std::vector<NamedLimits> disks;
+    for (const std::string& name : names) disks.push_back({.name = name});
+    context.run([&](rpc::Network& network) { return limit_all(network, context, request, disks); });
+    for (const NamedLimits& disk : disks) {
+      if (!disk.limits) context.report_failure(disk.name, disk.limits.error().what());
+    }
+    print_limits(disks, context.json);
   });
 }
 

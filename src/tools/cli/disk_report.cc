@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/meta/holds.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::cli {
@@ -31,11 +32,63 @@ std::string exclusive_text(const Info& info) {
   return info.has_exclusive_bytes() ? human_size(info.exclusive_bytes()) : "unknown";
 }
 
+bool holds(const pb::ClientInfo& client) { return client.hold().state() < pb::Hold::TAKEN; }
+
+std::string_view role_of(const pb::Hold& hold) {
+  switch (hold.state()) {
+    case pb::Hold::HELD:
+      return hold.role() == pb::Hold::WRITER ? "writer" : "reader";
+    case pb::Hold::VISITING:
+      return "destination";
+    case pb::Hold::SUSPENDED:
+      return "suspended";
+    default:
+      return "former";
+  }
+}
+
+std::string_view connection_of(const pb::ClientInfo& client) {
+  if (!client.has_connected()) return "host down";
+  return client.connected() ? "connected" : "not connected";
+}
+
+// A writer matters most.
+std::string clients_text(const pb::DiskInfo& disk) {
+  const pb::ClientInfo* shown = nullptr;
+  for (const pb::ClientInfo& client : disk.clients()) {
+    if (holds(client) && (shown == nullptr || role_of(client.hold()) == "writer")) shown = &client;
+  }
+  if (shown == nullptr) return "-";
+  const auto others = std::ranges::count_if(disk.clients(), holds) - 1;
+  return fmt::format("{} on {}, {}{}", meta::client_text(shown->hold()),
+                     shown->hold().client().host(), connection_of(*shown),
+                     others == 0 ? "" : fmt::format(", and {} more", others));
+}
+
+Json clients_json(const pb::DiskInfo& disk) {
+  Json clients = Json::array();
+  for (const pb::ClientInfo& client : disk.clients()) {
+    const pb::Client& who = client.hold().client();
+    clients.push_back(
+        {{"host", who.host()},
+         {"role", role_of(client.hold())},
+         {"connected", client.has_connected() ? Json(client.connected()) : Json()},
+         {"program", or_null(client.hold().program())},
+         {"pid", or_null(uint64_t{who.process().pid()})},
+         {"address", or_null(who.address())},
+         {"token", who.token() == 0 ? Json() : Json(fmt::format("{:016x}", who.token()))}});
+  }
+  return clients;
+}
+
 Json disk_json(const pb::DiskInfo& disk) {
+  const auto is_connected = [](const auto& client) { return holds(client) && client.connected(); };
   return {{"name", disk.name()},
           {"size", disk.size()},
           {"parent", or_null(disk.parent())},
           {"owner", or_null(disk.owner())},
+          {"connected", std::ranges::any_of(disk.clients(), is_connected)},
+          {"clients", clients_json(disk)},
           {"migrating_to", or_null(disk.migrating_to())},
           {"used_bytes", disk.used_bytes()},
           {"exclusive_bytes", exclusive_json(disk)},
@@ -55,10 +108,11 @@ void print_disks(const pb::DiskList& list, bool json) {
     for (const pb::DiskInfo& disk : list.disks()) disks.push_back(disk_json(disk));
     return print_json(disks);
   }
-  Table table({"NAME", ">SIZE", ">USED", ">SNAPSHOTS", "PARENT", "OWNER"});
+  Table table({"NAME", ">SIZE", ">USED", ">SNAPSHOTS", "PARENT", "OWNER", "CLIENT"});
   for (const pb::DiskInfo& disk : list.disks()) {
     table.add({disk.name(), human_size(disk.size()), human_size(disk.used_bytes()),
-               std::to_string(disk.snapshots()), or_dash(disk.parent()), or_dash(disk.owner())});
+               std::to_string(disk.snapshots()), or_dash(disk.parent()), or_dash(disk.owner()),
+               clients_text(disk)});
   }
   table.print();
 }
@@ -72,6 +126,12 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.add({"Removal frees", exclusive_text(disk)});
   table.add({"Parent", or_dash(disk.parent())});
   table.add({"Owner", or_dash(disk.owner())});
+  if (disk.clients().empty()) table.add({"Client", "-"});
+  for (const pb::ClientInfo& client : disk.clients()) {
+    const pb::Hold& hold = client.hold();
+    table.add({"Client", fmt::format("{} on {}: {}, {}", meta::client_text(hold),
+                                     hold.client().host(), role_of(hold), connection_of(client))});
+  }
   if (!disk.migrating_to().empty()) table.add({"Migrating to", disk.migrating_to()});
   table.add({"Snapshots", std::to_string(disk.snapshots())});
   table.add({"Limits", limits_text(disk.limits())});
@@ -84,8 +144,19 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.print();
 }
 
-void print_limits(const pb::Limits& limits, bool json) {
-  json ? print_json(limits_json(limits)) : fmt::print("{}\n", limits_text(limits));
+void print_limits(const std::vector<NamedLimits>& disks, bool json) {
+  if (disks.size() == 1) {
+    const Result<pb::Limits>& limits = disks.front().limits;
+    if (limits) json ? print_json(limits_json(*limits)) : fmt::print("{}\n", limits_text(*limits));
+    return;
+  }
+  Json all = Json::array();
+  for (const auto& [name, limits] : disks) {
+    if (!limits) continue;
+    all.emplace_back(Json{{"name", name}}).update(limits_json(*limits));
+    if (!json) fmt::print("{}: {}\n", name, limits_text(*limits));
+  }
+  if (json) print_json(all);
 }
 
 void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json) {

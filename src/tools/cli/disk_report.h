@@ -8,7 +8,13 @@ namespace millpond::cli {
 
 void print_disks(const pb::DiskList& list, bool json);
 void print_disk(const pb::DiskInfo& disk, bool json);
-void print_limits(const pb::Limits& limits, bool json);
+struct NamedLimits {
+  std::string name;
+  Result<pb::Limits> limits = {};
+};
+
+// Leaves out the failures. A disk that was asked about alone is not named.
+void print_limits(const std::vector<NamedLimits>& disks, bool json);
 void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json);
 
 }  // namespace millpond::cli

@@ -23,7 +23,7 @@ Results go to standard output, and progress and errors to standard error.
 )";
 
 constexpr std::string_view kConclusion = R"(.SH EXIT STATUS
-0 if done, 1 if refused or failed, and 2 for wrong usage.
+0 if done, 1 if refused or failed, 2 for wrong usage, and 3 if the command may have been carried out.
 .SH ENVIRONMENT
 .TP
 .B MILLPOND_CONFIG
