@@ -143,7 +143,24 @@ def test_a_migration_that_qemu_cancels_needs_no_step(vm: Vm) -> None:
     destination.process.wait(PATIENCE)
     vm.work()
     assert vm.cluster.owner("vm") == "host0"
+    with pytest.raises(nbd.Error):
+        vm.cluster.open("vm", "host1")
     vm.migrate("host1")
+    vm.finish()
+
+
+def test_a_vm_that_moved_while_suspended_keeps_its_disk(vm: Vm) -> None:
+    vm.work()
+    vm.cluster.cli("snapshot", "create", "vm@s")
+    source, destination = vm.qemu, vm.copy_memory_to("host1")
+    source.command("migrate-continue", state="pre-switchover")
+    wait_until(lambda: destination.command("query-status")["running"], "the switchover")
+    destination.command("stop")
+    source.quit()
+    assert "in use on host1 by qemu" in vm.cluster.refused("disk", "reset", "vm", "--to", "vm@s")
+    destination.command("cont")
+    vm.qemu = destination
+    vm.work()
     vm.finish()
 
 

@@ -16,6 +16,7 @@ class Promise(enum.Enum):
     ONE_WRITER = "3  an old owner's writes never appear"
     BARRED = "3a its host refuses the disk"
     VANISHED = "3b a client that vanishes soon lets go"
+    HELD = "3c an idle VM keeps its disk, or stays out"
     SNAPSHOT = "4  a snapshot is one instant of its call"
     CLONES = "4a clones and rollbacks start from it, apart"
     BACKUPS = "4b a backup restores its snapshot exactly"

@@ -144,6 +144,19 @@ class Storm:
 
 
 @dataclass
+class Nap:
+    """A reset, from `start` to `end`, of the disk of an idle VM, which then tried to write."""
+
+    disk: str
+    host: str
+    start: float
+    end: float
+    forced: bool
+    reset: bool
+    wrote: bool
+
+
+@dataclass
 class Shape:
     """The cluster, and the Unix time at which this record's clock read zero."""
 
@@ -152,7 +165,7 @@ class Shape:
     epoch: float = 0.0
 
 
-Event = Connection | Request | Command | Fault | Demand | Storm | Shape
+Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Shape
 E = TypeVar("E", bound=Event)
 KINDS = {kind.__name__: kind for kind in get_args(Event)}
 

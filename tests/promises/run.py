@@ -24,10 +24,11 @@ from .network import Network
 from .pond import Pond
 from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
 from .site import Site
+from .sleeper import Sleeper
 from .storm import BYTES_A_DESKTOP, Storms
 from .watcher import Watcher
 
-DESKS, IDLERS, ARCHIVISTS = 5, 6, 2
+DESKS, IDLERS, ARCHIVISTS, SLEEPERS = 5, 6, 2, 3
 
 
 def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
@@ -93,6 +94,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
                   for n in range(ARCHIVISTS if imports else 0)]
     operators += [Watcher(site, rng.random())] * imports
+    operators += [Sleeper(site, f"{site.prefix}nap{n}", rng.random()) for n in range(SLEEPERS)]
     for operator in operators:
         operator.start()
     try:

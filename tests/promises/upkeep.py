@@ -6,9 +6,10 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import History, latest_effect
-from .record import DONE, HOLD, IN_USE, Command
+from .record import DONE, HOLD, IN_USE, Command, Fault, Nap
 
 OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
+SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
 
 
 def check_holds(history: History, findings: Findings) -> None:
@@ -22,6 +23,18 @@ def check_holds(history: History, findings: Findings) -> None:
         elif command.outcome == DONE:
             findings.checked[Promise.VANISHED] += any(link.vanished and link.end < command.start
                                                       for link in links)
+
+
+def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
+    """Only force, or a fault that may silence its host, takes a VM's disk. It is then for good."""
+    for nap in naps:
+        silenced = any(fault.start - SILENCE_LINGERS < nap.end
+                       and nap.start < fault.end + SILENCE_LINGERS
+                       and (nap.host in fault.targets or "cut" in fault.kind
+                            or any(target.startswith("node") for target in fault.targets))
+                       for fault in faults if fault.kind != "absent")
+        findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
+        findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 
 
 def check_idle_disks(history: History, findings: Findings) -> None:

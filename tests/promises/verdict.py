@@ -11,9 +11,10 @@ from .ledger import Ledger
 from .outages import Outages
 from .ownership import Ownership
 from .presence import Presence
-from .record import AWAY, CLEARED, EMPTY, TIDY, Command, Demand, Event, Fault, Shape, Storm, only
+from .record import (AWAY, CLEARED, EMPTY, TIDY, Command, Demand, Event, Fault, Nap, Shape, Storm,
+                     only)
 from .storm_verdict import check_storm, check_storms_left
-from .upkeep import check_holds, check_idle_disks
+from .upkeep import check_holds, check_idle_disks, check_naps
 
 SKEW = 0.25  # Machines' clocks must agree within this.
 DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE, CLEARED: Promise.SPACE}
@@ -38,6 +39,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         check_copies(history, shape, findings)
         Presence(history.spoken, history.faults, shape.copies).check(findings)
         check_holds(history, findings)
+        check_naps(only(Nap, events), history.faults, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
         _tally(events, history.spoken, shape.epoch, findings)

@@ -1,0 +1,175 @@
+"""Real QEMU block layers that reconnect only at their next request, and what keeps their disks."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+from pathlib import Path
+from subprocess import PIPE, STDOUT
+from typing import Callable, Iterator
+
+import nbd
+import pytest
+
+from cluster import PATIENCE, Cluster, run, wait_until
+
+PROMPT = b"qemu-io> "
+
+
+class Vm:
+    """It waits two seconds for a lost connection, and then fails the request."""
+
+    def __init__(self, socket: object, export: str) -> None:
+        options = f"driver=nbd,server.type=unix,server.path={socket},export={export}"
+        self.process = subprocess.Popen(
+            ["qemu-io", "--image-opts", f"{options},reconnect-delay=2"],
+            stdin=PIPE,
+            stdout=PIPE,
+            stderr=STDOUT,
+        )
+        self.greeting = self._listen()
+
+    def _listen(self) -> str:
+        assert self.process.stdout
+        said = b""
+        while not said.endswith(PROMPT) and (more := os.read(self.process.stdout.fileno(), 4096)):
+            said += more
+        return said.decode()
+
+    def does(self, request: str) -> bool:
+        assert self.process.stdin
+        self.process.stdin.write(f"{request} 0 4k\n".encode())
+        self.process.stdin.flush()
+        said = self._listen()
+        return "ops/sec" in said and "failed" not in said
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.communicate()
+
+
+Start = Callable[..., Vm]
+
+
+@pytest.fixture
+def start(cluster: Cluster) -> Iterator[Start]:
+    """Starts a VM on the disk `d`, which is a clone of `golden@v1`."""
+    cluster.create("golden", "1M")
+    cluster.cli("snapshot", "create", "golden@v1")
+    cluster.cli("clone", "golden@v1", "d")
+    started: list[Vm] = []
+
+    def start_one(host: str = "host0", export: str = "d", socket: Path | None = None) -> Vm:
+        started.append(Vm(socket or cluster.socket(host), export))
+        return started[-1]
+
+    yield start_one
+    for vm in started:
+        if vm.process.returncode is None:
+            vm.kill()
+
+
+def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
+    cluster: Cluster, start: Start
+) -> None:
+    vm = start()
+    assert vm.does("write -P 1")
+    holder = f"qemu-io (pid {vm.process.pid})"
+    assert f"{holder} on host0, connected" in cluster.cli("disk", "ls").stdout
+    cluster.kill("host0")
+    wait_until(lambda: cluster.owner("d") == "host1", "the failover")
+    cluster.start("host0")
+    cluster.wait_for_member("host0", up=True)
+
+    for command in (["rm"], ["reset"], ["attach", "--host", "host1"]):
+        assert holder in cluster.refused("disk", *command, "d")
+    assert holder in start("host1").greeting
+    info = cluster.json("disk", "info", "d")
+    assert not info["connected"]
+    assert [(one["pid"], one["role"]) for one in info["clients"]] == [(vm.process.pid, "writer")]
+
+    twin = start()
+    assert twin.does("read -P 1") and not twin.does("write -P 2")
+    wait_until(lambda: vm.does("read -P 1"), "the VM's return")
+    assert vm.does("write -P 3")
+    vm.kill()
+    assert not twin.does("write -P 2")
+    twin.kill()
+    cluster.cli("disk", "rm", "d")
+
+
+def test_an_old_vm_stays_out_of_a_new_disk_of_the_same_name(cluster: Cluster, start: Start) -> None:
+    old = start()
+    assert old.does("write -P 1")
+    cluster.cli("disk", "reset", "d", "--force")
+    cluster.cli("disk", "rm", "d")
+    cluster.cli("clone", "golden@v1", "d")
+    assert f"pid {old.process.pid}" in start().greeting
+    cluster.cli("disk", "attach", "d", "--host", "host0")
+    assert not old.does("write -P 2")
+    new = start()
+    assert new.does("read -P 0") and new.does("write -P 3")
+
+
+def test_a_vm_starts_where_it_once_migrated_from(cluster: Cluster, start: Start) -> None:
+    source = start()
+    assert source.does("write -P 1")
+    cluster.cli("disk", "migrate", "d", "--to", "host1")
+    assert start("host1").does("write -P 2")
+    source.kill()
+    cluster.kill("host1")
+    again = start()
+    assert again.does("read -P 2") and again.does("write -P 3")
+
+
+def test_vms_behind_a_proxy_are_told_apart_by_their_tokens(cluster: Cluster, start: Start) -> None:
+    def with_token() -> str:
+        return str(cluster.json("disk", "attach", "d", "--host", "host0", "--token")[0]["export"])
+
+    socket = Path(cluster.socket()).with_name("proxy")
+    line = ["socat", f"UNIX-LISTEN:{socket},fork", f"UNIX-CONNECT:{cluster.socket()}"]
+    with subprocess.Popen(line, stderr=subprocess.DEVNULL) as proxy:
+        try:
+            wait_until(socket.exists, "the proxy")
+            old = start(export=with_token(), socket=socket)
+            assert old.does("write -P 1")
+            assert not start(export=with_token(), socket=socket).does("write -P 2")
+            cluster.cli("disk", "reset", "d", "--force")
+            assert not old.does("write -P 2")
+            # With no token, the proxy's next process may be the same VM.
+            plain = start(socket=socket)
+            assert plain.does("write -P 3")
+            cluster.cli("disk", "reset", "d", "--force")
+            assert not plain.does("write -P 4")
+            assert start(export=with_token(), socket=socket).does("read -P 0")
+        finally:
+            proxy.kill()
+
+
+def test_a_client_with_many_connections_is_one_writer(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    shared_cluster.create("copied", "32M")
+    (tmp_path / "image").write_bytes(data := os.urandom(32 << 20))
+    options = ["--connections=4", "--threads=4", "--request-size=65536"]
+    run("nbdcopy", *options, tmp_path / "image", shared_cluster.uri("copied"))
+    assert shared_cluster.read("copied") == data
+
+
+def test_the_throttled_writes_of_a_client_end_with_it(shared_cluster: Cluster) -> None:
+    names = ["slow", "slower"]
+    for name in names:
+        shared_cluster.create(name, "1M")
+    limited = shared_cluster.cli("disk", "limit", *names, "none", "--iops", 1, "--json", status=1)
+    assert [(one["name"], one["iops"]) for one in json.loads(limited.stdout)] == [
+        (name, 1) for name in names
+    ]
+    client, buffer = shared_cluster.open("slow"), nbd.Buffer.from_bytearray(bytearray(b"x" * 4096))
+    writes = 2 * int(PATIENCE)
+    for block in range(writes):
+        client.aio_pwrite(buffer, block * 4096)
+    while client.aio_in_flight() == writes:
+        client.poll(-1)
+    shared_cluster.cli("disk", "detach", "slow", "--force")
+    assert shared_cluster.read("slow", (writes - 1) * 4096, 4096) == bytes(4096)

@@ -1,0 +1,91 @@
+"""An operator whose VM sleeps through faults and, being QEMU, reconnects only when it wakes."""
+
+import itertools
+import os
+import random
+import select
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from .record import DONE, UNANSWERED, Nap
+from .site import Site
+
+PROMPT = b"qemu-io> "
+# A host that waits a second for the metadata serves a client whose hold is not yet durable.
+SURELY_HELD = 0.9
+
+
+class Qemu:
+    def __init__(self, socket: Path, disk: str) -> None:
+        options = f"driver=nbd,server.type=unix,server.path={socket},export={disk}"
+        self._process = subprocess.Popen(
+            ["qemu-io", "--image-opts", f"{options},reconnect-delay=2"], bufsize=0,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    def listen(self, patience: float) -> str | None:
+        """What it says before its next prompt, if that comes."""
+        assert self._process.stdout
+        said, deadline, output = b"", time.monotonic() + patience, self._process.stdout.fileno()
+        while not said.endswith(PROMPT):
+            ready = select.select([output], [], [], max(0, deadline - time.monotonic()))[0]
+            if not ready or not (more := os.read(output, 4096)):
+                return None
+            said += more
+        return said.decode()
+
+    def writes(self) -> bool:
+        assert self._process.stdin
+        self._process.stdin.write(b"write 0 4k\n")
+        return "wrote 4096" in (self.listen(5) or "")
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.communicate()
+
+
+class Sleeper(threading.Thread):
+    """Only its VM opens its disks, each of which serves for one try."""
+
+    def __init__(self, site: Site, name: str, seed: float) -> None:
+        super().__init__(daemon=True, name=name)
+        self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
+        self._sockets = {host: address for host, address in site.pond.hosts.items()
+                         if isinstance(address, Path)}
+
+    def run(self) -> None:
+        for number in itertools.count():
+            if self._site.calm.wait(self._rng.uniform(0, 1)) or not self._sockets:
+                return
+            disk, host = f"{self.name}-{number}", self._rng.choice(list(self._sockets))
+            if not (self._create(disk) and self._site.make("snapshot", "create", f"{disk}@s")):
+                continue
+            vm = Qemu(self._sockets[host], disk)
+            try:
+                if vm.listen(SURELY_HELD) is not None and vm.writes():
+                    self._site.calm.wait(self._rng.uniform(0, 8))
+                    self._disturb(vm, disk, host)
+            finally:
+                vm.kill()
+            self._site.insist("snapshot", "rm", f"{disk}@s")
+            self._site.insist("disk", "detach", disk, "--force")
+            self._site.insist("disk", "rm", disk)
+
+    def _create(self, disk: str) -> bool:
+        return self._site.make("disk", "create", disk, "--size", "65536")
+
+    def _disturb(self, vm: Qemu, disk: str, host: str) -> None:
+        """Resets the disk, and perhaps makes another of its name."""
+        force = ["--force"] if self._rng.random() < 0.4 else []
+        reset = self._pond.command("disk", "reset", disk, "--to", f"{disk}@s", *force)
+        if reset.outcome == UNANSWERED:
+            return
+        if reset.outcome == DONE:
+            if self._rng.random() < 0.5:
+                self._site.insist("snapshot", "rm", f"{disk}@s")
+                if self._pond.command("disk", "rm", disk).outcome == DONE:
+                    self._create(disk)
+            self._pond.command("disk", "attach", disk, "--host", host)
+        self._pond.recorder.add(
+            Nap(disk, host, reset.start, reset.end, bool(force), reset.outcome == DONE, vm.writes()))
