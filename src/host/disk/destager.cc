@@ -87,6 +87,8 @@ Task<> Destager::run() {
     const std::shared_ptr<const LayerView> view = stack_.view();
     // If the last try ran out of room, a second batch could take what the first needs again.
     const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));
+    failure_ = done ? std::nullopt : std::optional(done.error());
+    failing_since_ = done ? kNever : std::min(failing_since_, env.now());
     if (done) {
       backoff.reset();
       continue;
@@ -103,6 +105,14 @@ Task<> Destager::run() {
     }
     co_await backoff.wait(env);
   }
+}
+
+std::optional<Error> Destager::obstacle() const {
+  // Long enough for the cleaner to make room, if it can.
+  constexpr Duration kLastingFailure = 5s;
+  if (!failure_ || context_.env.now() - failing_since_ < kLastingFailure) return {};
+  if (failure_->code() != Code::kNoSpace && failure_->code() != Code::kDamaged) return {};
+  return failure_;
 }
 
 bool Destager::has_batch_to_follow() const {

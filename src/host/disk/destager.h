@@ -32,6 +32,9 @@ class Destager {
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
+  // Why destage has been failing for seconds, if that is for want of room or of a readable block.
+  std::optional<Error> obstacle() const;
+
   // Keeps batches out while somebody else writes segments for the filling layer.
   Task<Semaphore::Permit> exclude() { return writing_.acquire(kMostFlights); }
 
@@ -70,6 +73,8 @@ class Destager {
   Semaphore writing_{kMostFlights};
   std::deque<Flight> flights_;
   Seq wanted_ = 0;
+  std::optional<Error> failure_;
+  Time failing_since_ = kNever;
   Time oldest_due_ = kNever;
   Time last_record_;
   Condition wake_;

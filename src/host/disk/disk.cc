@@ -122,6 +122,10 @@ void Disk::on_acknowledged(log::Record record) {
 }
 
 void Disk::on_destaged() {
+  if (stack_.filling().record.id() == detour_) {
+    probe("disk.detour_ended");
+    tenure_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
+  }
   turnstile_.note_destaged(tail_.destaged(), destager_.tail_fill());
   // The commit may have met new limits of which no order had told.
   turnstile_.set_limits(record().limits());
@@ -213,8 +217,13 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
   for (;;) {
     while (!settled()) {
       tenure_.check();
+      if (const std::optional<Error> obstacle = destager_.obstacle()) {
+        probe("disk.detach_obstructed");
+        throw Error(Code::kNoSpace, "disk {} stays on {}, since its log cannot be destaged: {}",
+                    record().name(), context_.host, obstacle->what());
+      }
       destager_.hurry();
-      co_await progress_.wait();
+      co_await progress_.wait_until(context_.env.now() + 500ms);
     }
     const Tenure::Lock lock = co_await tenure_.lock();
     // A snapshot may have slipped in.
@@ -228,6 +237,11 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
     tenure_.end(
         Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
     tenure_.check();
+  }
+}
+
+Task<> Disk::await_cuts(Time deadline) {
+  while (!record().cuts().empty() && !has_ended() && co_await progress_.wait_until(deadline)) {
   }
 }
 

@@ -25,6 +25,9 @@ class Disk {
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
+  // It must serve no request: its tail belongs to snapshots that a rollback has left behind. The
+  // tenure ends once they are destaged.
+  bool is_on_detour() const { return detour_ != 0; }
   bool has_ended() const { return tenure_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
   Task<Error> ended() { return tenure_.ended(); }
@@ -54,7 +57,14 @@ class Disk {
   // Destages everything and gives up ownership. From now on writes that have no number yet are
   // refused, and the caller must start no read: another host may be writing before this returns.
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
+  // So it does, with kNoSpace, if destage keeps failing.
   Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
+  // Gives cuts a moment to be destaged.
+  Task<> await_cuts(Time deadline);
+  // Stops serving, and commits nothing more. The metadata goes on naming this host.
+  void abandon() {
+    tenure_.end(Error(Code::kStale, "disk {} has been set aside", record().name()));
+  }
 
  private:
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});
@@ -76,6 +86,7 @@ class Disk {
   Tenure tenure_;
   Meter meter_;
   Stack stack_;
+  const LayerId detour_ = stack_.detour();
   Tail tail_;
   Destager destager_;
   Reading reading_;

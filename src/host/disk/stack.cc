@@ -10,6 +10,13 @@ Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers
   start_filling();
 }
 
+LayerId Stack::detour() const {
+  for (size_t i = 1; i < layers_.size(); ++i) {
+    if (layers_[i].record.parent() != layers_[i - 1].record.id()) return layers_[i].record.id();
+  }
+  return 0;
+}
+
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   const Tenure::Lock lock = co_await tenure_.lock();
   if (!stale || view_->loads == stale->loads) co_await load(lock);

@@ -22,6 +22,8 @@ class Stack {
 
   const VersionedLayer& filling() const { return layers_.front(); }
   const VersionedLayer& writable() const { return layers_.back(); }
+  // The first layer that does not lie on the one before it, or zero.
+  LayerId detour() const;
   pool::SegmentId& next_segment() { return next_segment_; }
 
   // Everything that has been destaged. Null until the first reload.

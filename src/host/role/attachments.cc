@@ -7,12 +7,15 @@
 #include "protocol/meta/migration.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::host {
 namespace {
 
 constexpr size_t kReclaimsAtOnce = 64;
 constexpr Duration kReclaimEvery = 30s;
+constexpr Duration kCutPatience = 500ms;
+constexpr Duration kAbandonedFor = 5s;
 constexpr Duration kRetryPause = 10ms;
 
 Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
@@ -36,6 +39,19 @@ Attachments::Edit unless_it_throws(Attachments::Edit edit) {
       probe("host.claimed_without_hold");
     }
   };
+}
+
+// The disk's record. One that has been removed has an empty one in the next term, unless it may be
+// the store that has lost it.
+Task<std::optional<pb::Disk>> read_fate(meta::Client meta, pb::Disk disk) {
+  meta::Reader reader = meta::Reader::certain(meta);
+  if (auto found = co_await reader.get(meta::disks() / disk.id())) co_return found->record;
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || cluster->record.deletion_stopped()) co_return std::nullopt;
+  pb::Disk empty;
+  empty.set_id(disk.id());
+  empty.set_term(disk.term() + 1);
+  co_return empty;
 }
 
 void evict(pb::Disk& disk, bool for_good) {
@@ -103,7 +119,9 @@ Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t mig
     co_await see_through(attachment, attachment->disk->refresh());
     if (!meta::admits(record, migration)) throw meta::migration_over(record);
   }
-  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving {}", context_.host);
+  if (!attachment->serving() || attachment->disk->is_on_detour()) {
+    throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  }
   co_return attachment;
 }
 
@@ -123,23 +141,52 @@ Task<> Attachments::give_way(pb::DetachOrder order) {
   }
   probe("host.gave_way");
   attachment->enter(Attachment::State::kYielding);
-  co_await attachment->disk->detach();
+  const Result<> done = co_await attempt(attachment->disk->detach());
+  if (!attachment->disk->has_ended()) abandon(*attachment->disk);
+  unwrap(done);
 }
 
 Task<> Attachments::detach(pb::DetachOrder order) {
   if (order.migration() != 0) co_return co_await give_way(std::move(order));
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
-  if ((order.force() || order.has_withdrawals()) && order.term() != disk.record().term()) {
+  if ((order.force() || order.has_withdrawals() || order.discard()) &&
+      order.term() != disk.record().term()) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());
   }
+  if (order.discard()) {
+    co_await disk.await_cuts(context_.env.now() + kCutPatience);
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    co_await meta::check_era(reader, meta::era_of(order));
+  }
   co_await close_connections(attachment, order);
+  if (order.discard()) co_return abandon(disk);
   const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
   if (!disk.has_ended()) {
     probe("host.detach_called_off");
     attachment->enter(Attachment::State::kServing);
   }
   unwrap(done);
+}
+
+void Attachments::abandon(disk::Disk& disk) {
+  probe("host.abandoned");
+  disk.abandon();
+  tasks_.spawn(follow_abandoned(disk.record()));
+}
+
+// Frees the logs as soon as the command has committed, and takes the disk back if it is still ours.
+Task<> Attachments::follow_abandoned(pb::Disk before) {
+  const Time deadline = context_.env.now() + kAbandonedFor;
+  for (Backoff backoff(100ms, 1s); context_.env.now() < deadline;) {
+    co_await backoff.wait(context_.env);
+    const Result<std::optional<pb::Disk>> now = co_await attempt(read_fate(context_.meta, before));
+    if (!now || !*now || (*now)->term() == before.term()) continue;
+    context_.links.release(before, **now);
+    if ((*now)->owner_session() != context_.session) co_return;
+    break;
+  }
+  co_await take_back(before.id(), context_.session);
 }
 
 // Leaves the attachment leaving, with no connection.

@@ -24,7 +24,9 @@ class DiskExport : public nbd::Export {
   nbd::ExportInfo info() const override {
     return {.size = size_, .id = attachment_->disk->record().id()};
   }
-  Task<Rope> read(uint64_t offset, uint32_t length) override { return disk().read(offset, length); }
+  Task<Rope> read(uint64_t offset, uint32_t length) override {
+    return unless_yielded(disk().read(offset, length));
+  }
   Task<> write(uint64_t offset, Bytes data) override {
     return as_writer(disk().write(offset, std::move(data)));
   }
@@ -32,7 +34,7 @@ class DiskExport : public nbd::Export {
     return as_writer(disk().zero(offset, length));
   }
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
-    return disk().allocation(offset, length);
+    return unless_yielded(disk().allocation(offset, length));
   }
 
   // The source of a migration flushes once more as it quits, and would wait to reconnect.
@@ -45,14 +47,21 @@ class DiskExport : public nbd::Export {
   }
 
  private:
-  disk::Disk& disk() const {
-    if (attachment_->yielded()) throw Error(Code::kDenied, "the disk has migrated to another host");
-    return *attachment_->disk;
-  }
+  disk::Disk& disk() const { return *attachment_->disk; }
 
-  // `change` has not begun.
+  // These take a request that has not begun. Only the tasks that they give may throw.
+  template <class T>
+  Task<T> unless_yielded(Task<T> request) const {
+    return attachment_->yielded() ? refuse<T>() : std::move(request);
+  }
+  template <class T>
+  static Task<T> refuse() {
+    co_return unwrap(
+        Result<T>(std::unexpected(Error(Code::kDenied, "the disk has migrated to another host"))));
+  }
   Task<> as_writer(Task<> change) {
-    writes_ = writes_ || holds_.try_begin_writing(*use_, attachment_->disk->record());
+    if (attachment_->yielded()) return refuse<void>();
+    writes_ = writes_ || holds_.try_begin_writing(*use_, disk().record());
     return writes_ ? std::move(change) : once_writer(std::move(change));
   }
   Task<> once_writer(Task<> change) {

@@ -34,7 +34,7 @@ Task<std::vector<std::string>> Exports::list() {
   std::vector<std::string> names;
   for (const auto& disk :
        co_await from_metadata(context_.env, kLongPatience, reader.list(meta::disks()))) {
-    names.push_back(disks[disk.record.id()] = disk.record.name());
+    if (!disk.record.removed()) names.push_back(disks[disk.record.id()] = disk.record.name());
   }
   for (const auto& snapshot :
        co_await from_metadata(context_.env, kLongPatience, reader.list(meta::all_snapshots()))) {
@@ -142,13 +142,13 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, pb::Hold
 Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arrival arrival) {
   const pb::Client& client = arrival.who.client();
   const std::shared_ptr<Attachment> attachment = attachments_.find(disk.id());
-  const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-    return hold.client().host() != client.host() && meta::is_live(disk, hold) &&
-           hold.state() != pb::Hold::VISITING;
+  const bool unsettled = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+    const bool is_own = meta::is_same(hold.client(), client);
+    return hold.state() == pb::Hold::SUSPENDED || (is_own && hold.state() == pb::Hold::VISITING);
   });
   const bool displaces = std::ranges::any_of(
       disk.displaced(), [&](const std::string& host) { return host != client.host(); });
-  if (!attachment || held_elsewhere || displaces || !hosts_in_the_way(disk, client).empty()) {
+  if (!attachment || unsettled || displaces || !hosts_in_the_way(disk, client).empty()) {
     throw no_metadata();
   }
   auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
@@ -200,6 +200,16 @@ Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
 Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Attachment> attachment,
                                                   std::shared_ptr<Holds::Use> use) {
   if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
+  if (attachment->disk->is_on_detour()) {
+    probe("host.waited_for_detour");
+    if (co_await attempt(with_timeout(context_.env, kLongPatience, attachment->disk->ended()))) {
+      throw Error(Code::kStale, "the disk is being opened anew");
+    }
+    throw Error(Code::kUnavailable,
+                "disk {} opens once the snapshots from before its rollback have been destaged: see "
+                "`millpond status`",
+                attachment->disk->record().name());
+  }
   auto served = std::make_unique<DiskExport>(attachment, holds_, std::move(use));
   // A write of a broken connection must not appear after its replacement has read.
   co_await attachment->disk->wait_for(attachment->orphaned_through);

@@ -52,6 +52,8 @@ Task<> keep_asking(Env& env, std::string disk, std::string host, std::function<T
     if (code == Code::kStale || code == Code::kFenced || code == Code::kUndecided) {
       co_return outcome.set(Handover::kReleased);
     }
+    // It has no client, and a takeover needs no destage.
+    if (code == Code::kNoSpace) co_return outcome.set(Handover::kSilent);
     if (code != Code::kUnavailable) co_return outcome.fail(detached.error());
     if (env.now() > deadline) {
       co_return outcome.fail(

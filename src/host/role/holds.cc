@@ -209,7 +209,13 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
     tasks_.spawn(commit_presence(disk.record().id(), presence));
   } else if (!is_writer(disk.record(), client)) {
     probe("host.writer_changed");
-    co_await disk.amend(tidying([&](pb::Disk& record) { make_writer(record, client); }));
+    co_await disk.amend(tidying([&](pb::Disk& record) {
+      // A writer whose hold was suspended may have come back ahead of this commit.
+      if (presence->connections == 0 || find_rival(record, *presence) != nullptr) {
+        throw Error(Code::kStale, "the clients of disk {} have changed", record.name());
+      }
+      make_writer(record, client);
+    }));
   }
   presence->wrote = true;
   presence->untouched = false;

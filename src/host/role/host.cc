@@ -64,6 +64,7 @@ class Host {
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);
+    record.set_takes_detours(true);
     co_await uplink_.register_host(record);
     tasks_.spawn(uplink_.stay_registered(std::move(record)));
     context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});

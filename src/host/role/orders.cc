@@ -93,6 +93,8 @@ Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
+  if (attachment->disk->record().removed())
+    throw Error(Code::kNotFound, "the disk has been removed");
   Time cut_by = kNever;
   if (order.has_cut_by_ns()) {
     cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();

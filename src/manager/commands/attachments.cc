@@ -38,6 +38,14 @@ std::string holders_host(const Context& context, const pb::Disk& disk) {
   return "";
 }
 
+// One step. Gives the reason if the clients are gone, but the disk must stay with its owner.
+Task<std::string> release_by_force(Context& context, pb::Disk disk, Clients clients, bool& begun) {
+  const Result<bool> released = co_await attempt(release(context, std::move(disk), clients));
+  const bool obstructed = !released && released.error().code() == Code::kNoSpace;
+  if (obstructed || unwrap(released)) begun = true;
+  co_return obstructed ? released.error().what() : "";
+}
+
 // For a forced attach to `host`. Returns true if nothing is left to do but to take the disk there,
 // which takes the holds on its present owner.
 Task<bool> take_for(Context& context, const pb::AttachRequest& request, const std::string& host,
@@ -63,7 +71,7 @@ Task<bool> take_for(Context& context, const pb::AttachRequest& request, const st
   }
   if (disk.owner() != host || disk.term() != seen.term()) co_return true;
   if (std::ranges::none_of(disk.holds(), is_meant)) co_return true;
-  if (co_await release(context, disk, Clients::kBar)) begun = true;
+  co_await release_by_force(context, disk, Clients::kBar, begun);
   co_return false;
 }
 
@@ -156,14 +164,19 @@ Task<bool> plan(Context& context, std::vector<Attachment>& attachments) {
   co_return true;
 }
 
-Task<bool> try_detach(Context& context, pb::Disk seen, bool force, bool& begun) {
+Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& outcome,
+                      bool& begun) {
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
   if (!force && !co_await check_unheld(context, reader, disk)) co_return false;
+  if (!disk.owner().empty() && force) {
+    const Clients clients = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
+    outcome.set_warning(co_await release_by_force(context, disk, clients, begun));
+    co_return !outcome.warning().empty();
+  }
   if (!disk.owner().empty()) {
-    const Clients forced = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
-    if (co_await release(context, disk, force ? forced : Clients::kRefuse)) begun = true;
+    if (co_await release(context, disk, Clients::kRefuse)) begun = true;
     co_return false;
   }
   co_return co_await try_change(context, present,
@@ -253,9 +266,9 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
 Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
-  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
     return converge(context, [&, i](bool& begun) {
-      return try_detach(context, unwrap(disks[i]), request.force(), begun);
+      return try_detach(context, unwrap(disks[i]), request.force(), outcome, begun);
     });
   });
 }

@@ -59,12 +59,14 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by) {
+Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
+                      Discarding& discarding) {
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
-  if (!present) co_return true;
+  if (!present || present->record.removed()) co_return true;
   require_made_by(present->record, seen.name(), made_by);
-  co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta));
+  co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta),
+                                    discarding);
 }
 
 }  // namespace
@@ -73,8 +75,8 @@ Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context, [&, seen = unwrap(disks[i])] {
-      return try_remove(context, seen, request.made_by());
+    return converge(context, [&, seen = unwrap(disks[i]), discarding = Discarding()] mutable {
+      return try_remove(context, seen, request.made_by(), discarding);
     });
   });
 }

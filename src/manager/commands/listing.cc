@@ -124,7 +124,7 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   pb::DiskList list;
   std::vector<LayerId> origins;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (!disk.name().starts_with(request.prefix())) return;
+    if (disk.removed() || !disk.name().starts_with(request.prefix())) return;
     *list.add_disks() = describe(disk, usage, context.env().unix_seconds());
     origins.push_back(disk.origin_layer());
   });

@@ -38,7 +38,7 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name) {
 
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
   auto present = co_await reader.get(meta::disks() / disk.id());
-  if (!present) throw meta::no_such_disk(disk.name());
+  if (!present || present->record.removed()) throw meta::no_such_disk(disk.name());
   co_return std::move(*present);
 }
 

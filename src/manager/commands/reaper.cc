@@ -32,7 +32,7 @@ Task<bool> try_renew(Context& context, uint64_t intent) {
 }
 
 // A mark that no longer fits its disk or snapshot goes alone.
-Task<bool> try_reap(Context& context, const Mark& seen) {
+Task<bool> try_reap(Context& context, const Mark& seen, Discarding& discarding) {
   const pb::Temporary& mark = seen.record;
   const meta::Key<pb::Temporary> key = meta::temporaries() / mark.intent();
   meta::Reader reader(context.meta);
@@ -53,15 +53,17 @@ Task<bool> try_reap(Context& context, const Mark& seen) {
   } else if (const auto disk = co_await reader.get(meta::disks() / mark.disk());
              disk && is_made_by(disk->record, mark.name(), mark.intent())) {
     probe("manager.reaping_disk");
-    co_return co_await try_erase_disk(context, reader, *disk, std::move(transaction));
+    co_return co_await try_erase_disk(context, reader, *disk, std::move(transaction), discarding);
   }
   co_return (co_await transaction.commit()).has_value();
 }
 
 // A disk that has a client or a snapshot is refused, and tried again at the next look.
 Task<> reap(Context context, Mark mark) {
-  const Result<> done = co_await attempt(with_timeout(
-      context.env(), kLongestReaping, converge(context, [&] { return try_reap(context, mark); })));
+  Discarding discarding;
+  const Result<> done = co_await attempt(
+      with_timeout(context.env(), kLongestReaping,
+                   converge(context, [&] { return try_reap(context, mark, discarding); })));
   if (done) spdlog::info("tidied up after the silent command that made {}", mark.record.name());
 }
 

@@ -1,12 +1,65 @@
 #include "manager/commands/release.h"
 
+#include <map>
+
 #include "manager/commands/holders.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
 #include "protocol/meta/barring.h"
+#include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::manager {
+namespace {
+
+pb::DetachOrder detach_order(const pb::Disk& disk, Clients clients) {
+  pb::DetachOrder order;
+  order.set_disk(disk.id());
+  order.set_overtaken(clients == Clients::kSpare);
+  order.set_force(clients == Clients::kCutOff || clients == Clients::kBar);
+  order.set_bar(clients == Clients::kBar);
+  order.set_term(disk.term());
+  return order;
+}
+
+// How many of the oldest cuts must be kept. A layer that has lost its name gets no new clone.
+Task<int> count_needed_cuts(meta::Reader& reader, pb::Disk disk) {
+  if (disk.cuts().empty()) co_return 0;
+  std::map<LayerId, int> places{{disk.layer(), 0}};
+  for (int i = 0; i < disk.cuts_size(); ++i) places[disk.cuts(i).layer()] = i + 1;
+  int needed = 0;
+  const auto keep = [&](LayerId layer) {
+    if (places.contains(layer)) needed = std::max(needed, places[layer]);
+  };
+  for (const auto& snapshot : co_await reader.list(meta::snapshots(disk.id()))) {
+    keep(snapshot.record.layer());
+  }
+  if (needed == disk.cuts_size()) co_return needed;
+  co_await reader.scan<pb::Layer>(meta::layers(), [&](const pb::Layer& layer) {
+    if (layer.disk() != disk.id()) keep(layer.parent());
+  });
+  co_return needed;
+}
+
+// Gives a disk whose cuts are kept a name that nobody uses, and an empty layer to go on with.
+Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transaction,
+            pb::Disk& disk) {
+  probe("manager.removal_deferred");
+  const pb::Layer last = (co_await read_layer(reader, disk.cuts().rbegin()->layer())).record;
+  const pb::Layer top = meta::new_layer(context.env(), disk.id(), &last);
+  transaction.put(meta::layers() / top.id(), top);
+  disk.set_layer(top.id());
+  disk.set_name(fmt::format("removing-{:016x}", disk.id()));
+  disk.set_intent(meta::new_id(context.env()));
+  disk.set_removed(true);
+  disk.set_made_temporary(true);
+  disk.clear_holds();
+  meta::take_name(transaction, disk, std::nullopt);
+  meta::mark_temporary(transaction, disk.intent(), disk);
+  transaction.put(meta::disks() / disk.id(), disk);
+}
+
+}  // namespace
 
 Task<bool> rescue(Context& context, pb::Disk disk) {
   if (!disk.loss().empty()) {
@@ -26,14 +79,41 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
 
 Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
   if (co_await rescue(context, disk)) co_return false;
-  pb::DetachOrder order;
-  order.set_disk(disk.id());
-  order.set_overtaken(clients == Clients::kSpare);
-  order.set_force(clients == Clients::kCutOff || clients == Clients::kBar);
-  order.set_bar(clients == Clients::kBar);
-  order.set_term(disk.term());
-  co_await give_order(context, disk.owner(), control::kDetach, order);
+  co_await give_order(context, disk.owner(), control::kDetach, detach_order(disk, clients));
   co_return true;
+}
+
+Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
+  if (co_await rescue(context, disk)) co_return false;
+  pb::DetachOrder order = detach_order(disk, clients);
+  // A host that would misread a detour must not find one, so the cuts are then destaged first.
+  const auto knows = [](const auto& host) { return host.second.takes_detours(); };
+  order.set_discard(std::ranges::all_of(context.roster.records().hosts, knows));
+  co_await give_order(context, disk.owner(), control::kDetach, order);
+  if (order.discard()) term_ = disk.term();
+  co_return true;
+}
+
+Task<> Discarding::discard(meta::Reader& reader, meta::Transaction& transaction, pb::Disk& disk) {
+  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  if (disk.owner().empty()) co_return;
+  for (const int needed = co_await count_needed_cuts(reader, disk); disk.cuts_size() > needed;) {
+    finish_layer(transaction, co_await read_layer(reader, disk.cuts().rbegin()->layer()));
+    disk.mutable_cuts()->RemoveLast();
+  }
+  disk.set_term(disk.term() + 1);
+  if (disk.cuts().empty()) {
+    transaction.erase(meta::owned_by(disk.owner()) / disk.id());
+    disk.clear_owner();
+    disk.clear_owner_session();
+    disk.clear_epochs();
+    co_return;
+  }
+  probe("manager.kept_cuts");
+  const Seq last = disk.cuts().rbegin()->through();
+  for (pb::Epoch& epoch : *disk.mutable_epochs()) {
+    if (!epoch.has_end() || epoch.end() > last) epoch.set_end(last);
+  }
 }
 
 void begin_incarnation(pb::Disk& disk, uint64_t intent) {
@@ -44,7 +124,7 @@ void begin_incarnation(pb::Disk& disk, uint64_t intent) {
 }
 
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
-                          meta::Transaction transaction) {
+                          meta::Transaction transaction, Discarding& discarding) {
   pb::Disk& disk = present.record;
   if (const auto snapshots = co_await reader.list(meta::snapshots(disk.id())); !snapshots.empty()) {
     throw Error(Code::kBusy,
@@ -53,8 +133,11 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
   if (!co_await check_unheld(context, reader, disk)) co_return false;
-  if (!disk.owner().empty()) {
-    co_await release(context, disk, Clients::kRefuse);
+  if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
+    throw Error(Code::kBusy, "the clones of a removed disk still need its log");
+  }
+  if (!discarding.is_ready(disk)) {
+    co_await discarding.advance(context, disk, Clients::kRefuse);
     co_return false;
   }
   // Taking a snapshot changes the disk's record, so this also expects that it has none.
@@ -62,7 +145,8 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   transaction.erase(meta::disks() / disk.id());
   meta::take_holds(disk);
   meta::give_up_name(transaction, disk);
-  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  co_await Discarding::discard(reader, transaction, disk);
+  if (!disk.cuts().empty()) co_await hide(context, reader, transaction, disk);
   co_return (co_await transaction.commit()).has_value();
 }
 

@@ -127,7 +127,7 @@ enum class Repointing : uint8_t { kRollback, kReset, kForcedReset };
 
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
 Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
-                       uint64_t intent, Repointing how, bool& begun) {
+                       uint64_t intent, Repointing how, Discarding& discarding, bool& begun) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (intent != 0 && disk.intent() == intent) co_return true;
@@ -140,19 +140,20 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   const bool force = how == Repointing::kForcedReset;
   const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
   const Clients clients = force ? forced : Clients::kRefuse;
-  if (clients != Clients::kBar || disk.owner().empty()) {
+  if (clients != Clients::kBar || discarding.is_ready(disk)) {
     pb::HoldsOrder order;
     order.set_overtaken(force);
     const HoldFilter ignored = force ? held_when(seen) : nullptr;
     if (!co_await check_unheld(context, reader, disk, order, ignored)) co_return false;
   }
-  if (!disk.owner().empty()) {
-    if (co_await release(context, disk, clients) && clients == Clients::kBar) begun = true;
+  if (!discarding.is_ready(disk)) {
+    if (co_await discarding.advance(context, disk, clients) && clients == Clients::kBar)
+      begun = true;
     co_return false;
   }
   meta::Transaction transaction(context.meta);
   transaction.expect(key_of(target.snapshot), *named);
-  finish_layer(transaction, co_await read_layer(reader, disk.layer()));
+  co_await Discarding::discard(reader, transaction, disk);
   const pb::Layer parent = (co_await read_layer(reader, target.snapshot.layer())).record;
   const pb::Layer top = meta::new_layer(context.env(), disk.id(), &parent);
   transaction.put(meta::layers() / top.id(), top);
@@ -167,6 +168,13 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();
+}
+
+Task<> repoint(Context& context, pb::Disk seen, Target target, uint64_t intent, Repointing how) {
+  Discarding discarding;
+  co_await converge(context, [&](bool& begun) {
+    return try_repoint(context, seen, target, intent, how, discarding, begun);
+  });
 }
 
 Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk seen,
@@ -187,10 +195,8 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
                 "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it",
                 seen.name(), seen.origin());
   }
-  co_await converge(context, [&](bool& begun) {
-    const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
-    return try_repoint(context, seen, target, request.intent().id(), how, begun);
-  });
+  const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
+  co_await repoint(context, seen, target, request.intent().id(), how);
 }
 
 }  // namespace
@@ -225,10 +231,7 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
   const Target target = co_await resolve_snapshot(context, request.intent(), request.snapshot());
   const meta::Path path = meta::parse_path(request.snapshot());
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
-  const uint64_t intent = request.intent().id();
-  co_await converge(context, [&](bool& begun) {
-    return try_repoint(context, seen, target, intent, Repointing::kRollback, begun);
-  });
+  co_await repoint(context, seen, target, request.intent().id(), Repointing::kRollback);
   co_return {};
 }
 

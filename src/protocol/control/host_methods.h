@@ -9,7 +9,8 @@ namespace millpond::control {
 
 // Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
 inline constexpr rpc::Method<pb::AttachOrder, pb::Done> kAttach{0x0501};
-// Returns once the disk is destaged and has no owner.
+// Returns once the disk is destaged and has no owner. Throws kNoSpace, and serves on, if destage
+// keeps failing.
 inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
 // Throws kExists if the name is taken.
 inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};

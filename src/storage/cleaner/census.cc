@@ -1,5 +1,7 @@
 #include "storage/cleaner/census.h"
 
+#include <ranges>
+
 #include "runtime/io/task_group.h"
 
 namespace millpond::cleaner {
@@ -48,8 +50,15 @@ Task<Census> take_census(meta::Client meta) {
   for (const auto& host : co_await reader.list(meta::hosts())) {
     addresses[host.record.name()] = host.record.address();
   }
-  // The layer of a cut is an ancestor of the writable one.
   for (const auto& [disk, revision] : co_await reader.list(meta::disks())) {
+    // The layer of a cut is an ancestor of the writable one, unless the disk is on a detour.
+    LayerId above = disk.layer();
+    for (const pb::Cut& cut : disk.cuts() | std::views::reverse) {
+      const auto next = census.layers.find(std::exchange(above, cut.layer()));
+      if (next != census.layers.end() && next->second.record.parent() != cut.layer()) {
+        add_reader(census, cut.layer());
+      }
+    }
     if (Census::Layer* top = add_reader(census, disk.layer())) {
       top->owner = addresses[disk.owner()];
       top->can_clean = disk.cuts().empty() && top->owner.empty() == disk.owner().empty();

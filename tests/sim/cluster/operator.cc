@@ -240,7 +240,7 @@ Task<> Operator::detach() {
   pb::DetachRequest request;
   request.add_names(stage_.history.disks[disk].name);
   request.set_force(random_.chance(0.5));
-  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy});
+  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy, Code::kNoSpace});
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }

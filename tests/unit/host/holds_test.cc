@@ -285,6 +285,27 @@ TEST_P(Holding, AForcedDetachOnlySuspendsIt) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
+TEST_P(Holding, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
+  cluster.store().latency = {20ms, 20ms};
+  for (Duration lead = 0ms; lead < 300ms; lead += 10ms) {
+    stop_vm();
+    vm = start();
+    client = open(0, "d", vm->name());
+    client->write(0, 2);
+    const Process twin = start();
+    detach(/*force=*/true);
+    auto other = open(0, "d", twin->name());
+    Client::Ticket write = 0;
+    TaskGroup writing(stage.env);
+    writing.spawn(after(lead, [&] { write = other->send_write(0, 3); }));
+    client = try_open(0, "d", vm->name());
+    world.run_for(1s);
+    if (!other->succeeds(write)) continue;
+    other.reset();
+    EXPECT_FALSE(client && client->succeeds(client->send_write(0, 4))) << lead / 1ms;
+  }
+}
+
 TEST_P(Holding, AFormerClientStaysOutOfTheNextDiskOfThatName) {
   ASSERT_EQ(reset(/*force=*/true), "");
   remove();

@@ -250,17 +250,15 @@ TEST_P(LateOrders, NorDoesItEvictTheHostLate) {
 }
 
 TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
-  snapshot("d@s");
   delay_destage(15s);
   client = open(0);
   client->write(0, 2);
-  pb::ResetRequest request;
-  request.add_names("d");
-  request.set_snapshot("d@s");
+  pb::AttachRequest request = attach_request();
+  request.set_host(host(0).name());
   request.set_force(true);
   TaskGroup faults(stage.env);
   faults.spawn(after(1s, [this] { wires.reset_connections(host(0)); }));
-  ASSERT_NE(failure_of(admin::kReset, request, 0s), "");
+  ASSERT_NE(failure_of(admin::kAttach, request, 0s), "");
   delay_destage(200us);
   world.run_for(1min);
   ASSERT_FALSE(try_open(0));

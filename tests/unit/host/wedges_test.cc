@@ -1,0 +1,186 @@
+// Commands that discard a disk, or cut its client off, while its log cannot be destaged.
+#include <gmock/gmock.h>
+
+#include "protocol/meta/keys.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Block 0 is 1 in the snapshot d@old, and 2 in a log that has nowhere to go.
+class Wedged : public Site {
+ protected:
+  Wedged() {
+    client->write(0, 1);
+    snapshot("d@old");
+    world.run_for(2s);
+    set_room(false);
+    client->write(0, 2);
+    // This much needs space that the pools never had.
+    for (uint64_t block = 1; block < kDiskBlocks / 4; block += 64)
+      client->succeeds(client->send_write(block, 2, 64));
+  }
+
+  void set_room(bool room) {
+    for (const sim::Member* node : nodes()) node->pool().full = !room;
+  }
+  // Its cut stays in the log, and a write follows it.
+  void take_stuck_snapshot() {
+    snapshot("d@new");
+    client->write(0, 3);
+    world.run_for(1s);
+    ASSERT_EQ(record().cuts_size(), 1);
+  }
+
+  template <class Request>
+  pb::Outcome run(rpc::Method<Request, pb::Outcomes> method, const std::string& name,
+                  Request request = {}) {
+    request.add_names(name);
+    return command(method, request).outcomes(0);
+  }
+  void remove(const std::string& name) {
+    const auto method = name.contains('@') ? admin::kRemoveSnapshots : admin::kRemoveDisks;
+    EXPECT_EQ(run(method, name).error(), "");
+  }
+  void roll_back(const std::string& path) {
+    client.reset();
+    pb::SnapshotRequest request;
+    request.set_snapshot(path);
+    command(admin::kRollback, request);
+  }
+  void clone(const std::string& path, const std::string& name) {
+    pb::CloneRequest request;
+    request.set_snapshot(path);
+    request.set_name(name);
+    command(admin::kClone, request);
+  }
+  size_t disks() { return cluster.store().records(meta::disks()).size(); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Wedged, kSeeds);
+
+TEST_P(Wedged, ADetachSaysWhyItCannot) {
+  client.reset();
+  EXPECT_THAT(run(admin::kDetach, "d").error(), HasSubstr("cannot be destaged"));
+  EXPECT_EQ(open(1)->read(0), 2);
+}
+
+TEST_P(Wedged, AForcedDetachCutsTheClientOff) {
+  pb::DetachRequest request;
+  request.set_force(true);
+  const pb::Outcome outcome = run(admin::kDetach, "d", request);
+  EXPECT_EQ(outcome.error(), "");
+  EXPECT_THAT(outcome.warning(), HasSubstr("cannot be destaged"));
+  EXPECT_FALSE(client->is_open());
+  EXPECT_EQ(open(0)->read(0), 2);
+}
+
+TEST_P(Wedged, ARemovalFreesTheLog) {
+  take_stuck_snapshot();
+  client.reset();
+  for (const char* name : {"d@old", "d@new", "d"}) remove(name);
+  EXPECT_EQ(disks(), 0);
+  EXPECT_THAT(cluster.store().records(meta::all_owned()), IsEmpty());
+  world.run_for(3s);
+  EXPECT_EQ(command(admin::kStatus, {}).log().used_bytes(), 0);
+}
+
+TEST_P(Wedged, ARollbackServesAtOnce) {
+  roll_back("d@old");
+  client = open(1);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 0);
+}
+
+TEST_P(Wedged, SoDoesOneToASnapshotThatIsStillInTheLog) {
+  take_stuck_snapshot();
+  roll_back("d@new");
+  client = open(0);
+  EXPECT_EQ(client->read(0), 2);
+  set_room(true);
+  world.run_for(10s);
+  client->write(0, 4);
+  host(0).kill();
+  EXPECT_EQ(open(1)->read(0), 4);
+  EXPECT_EQ(open(1, "d@new")->read(0), 2);
+}
+
+TEST_P(Wedged, ARollbackPastSuchASnapshotKeepsIt) {
+  take_stuck_snapshot();
+  roll_back("d@old");
+  EXPECT_FALSE(try_open(0));
+  EXPECT_THAT(refusal, HasSubstr("have been destaged"));
+  host(0).kill();
+  world.run_for(10s);
+  set_room(true);
+  client = open(1);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 0);
+  EXPECT_EQ(open(1, "d@new")->read(0), 2);
+}
+
+TEST_P(Wedged, AndGoesOnIfItIsRemovedMeanwhile) {
+  take_stuck_snapshot();
+  roll_back("d@old");
+  remove("d@new");
+  world.run_for(5min);
+  set_room(true);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(Wedged, ARemovalKeepsWhatACloneNeeds) {
+  take_stuck_snapshot();
+  clone("d@new", "e");
+  client.reset();
+  for (const char* name : {"d@old", "d@new", "d"}) remove(name);
+  EXPECT_EQ(command(admin::kListDisks, {}).disks_size(), 1);
+  create("d");
+  world.run_for(2min);
+  set_room(true);
+  EXPECT_EQ(open(1, "e")->read(0), 2);
+  EXPECT_TRUE(eventually([&] { return disks() == 2; }, 1min));
+  EXPECT_NE(record().id(), 0);
+}
+
+TEST_P(Wedged, ARollbackThatFailsHasLostNothing) {
+  client.reset();
+  const ProbeCount abandoned("host.abandoned");
+  TaskGroup faults(stage.env);
+  const auto strike = [&] -> Task<> {
+    while (abandoned() == 0) co_await stage.env.sleep(5us);
+    manager().kill();
+  };
+  faults.spawn(strike());
+  pb::SnapshotRequest request;
+  request.set_snapshot("d@old");
+  admin::Client impatient(stage.network, cluster.manager_addresses(), 0s);
+  EXPECT_FALSE(world.run(stage.process, attempt(impatient.call(admin::kRollback, request))));
+  const uint32_t term = record().term();
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  EXPECT_TRUE(eventually([&] { return record().term() > term; }));
+  EXPECT_EQ(open(0)->read(0), 2);
+}
+
+using Throttled = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, Throttled, kSeeds);
+
+TEST_P(Throttled, WritesDoNotOutliveTheirConnection) {
+  pb::LimitsRequest limits;
+  limits.set_name("d");
+  limits.set_operations_per_second(2);
+  command(admin::kSetLimits, limits);
+  for (uint64_t block = 0; block < 128; ++block) client->send_write(block, 1);
+  world.run_for(100ms);
+  const Duration began = world.now();
+  detach(/*force=*/true);
+  EXPECT_LT(world.now() - began, 1s);
+  client = open(0);
+  world.run_for(2min);
+  EXPECT_EQ(client->read(127), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
