@@ -49,6 +49,7 @@ def test_a_write_to_a_part_of_it_is_kept_and_the_rest_stays_an_error(make_cluste
         client = cluster.open("d", "host1")
 
     client.pwrite(b"r" * (BLOCK - 512), BLOCK + 512)
+    assert client.pread(2 * BLOCK, BLOCK) == b"w" * 512 + b"r" * (BLOCK - 512) + b"c" * BLOCK
     client.shutdown()
     cluster.cli("disk", "detach", "d")
     client = cluster.open("d", "host0")

@@ -15,10 +15,20 @@ Piece uncovered(const Pieces& pieces, uint64_t offset, uint64_t length) {
   return {from, from < to ? to - from : 0};
 }
 
+Task<> read_below(const Reading& reading, const LayerView& view, Piece range, uint8_t* to) {
+  for (const Bytes& part :
+       co_await view.read(reading.context.env, reading.context.pool, range.offset, range.length)) {
+    to = std::copy_n(part.data(), part.size(), to);
+  }
+}
+
 Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces pieces, uint64_t offset,
                       uint64_t length) {
   TailRecords records;
-  for (const Piece& piece : pieces) records.try_emplace(piece.seq, reading.tail.at(piece.seq));
+  for (const Piece& piece : pieces) {
+    const auto [record, is_new] = records.try_emplace(piece.seq, reading.tail.at(piece.seq));
+    if (is_new && record->second.is_spoiled()) record->second.data = {};
+  }
   co_await load_data(reading.context, reading.tenure, records);
   if (const TailRecord& only = records.begin()->second; pieces[0].length == length && !only.zero) {
     co_return Rope{only.data_of(pieces[0])};
@@ -26,10 +36,16 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
 
   Bytes result = Bytes::allocate(length);
   if (const Piece rest = uncovered(pieces, offset, length); rest.length > 0) {
-    uint8_t* at = result.mutable_data() + (rest.offset - offset);
-    for (const Bytes& part :
-         co_await view.read(reading.context.env, reading.context.pool, rest.offset, rest.length)) {
-      at = std::copy_n(part.data(), part.size(), at);
+    const auto fill = [&](Piece gap) {
+      return read_below(reading, view, gap, result.mutable_data() + (gap.offset - offset));
+    };
+    const Result<> filled = co_await attempt(fill(rest));
+    if (!filled && filled.error().code() != Code::kDamaged) throw Error(filled.error());
+    // The damage may lie under the pieces only.
+    for (size_t i = 0; !filled && i <= pieces.size(); ++i) {
+      const uint64_t from = i == 0 ? offset : pieces[i - 1].end();
+      const uint64_t to = i == pieces.size() ? offset + length : pieces[i].offset;
+      if (from < to) co_await fill({from, to - from});
     }
   }
   for (const Piece& piece : pieces) {

@@ -1,4 +1,5 @@
 // Destage by reference: a clone's blocks stay in the logs, and are there whatever befalls them.
+#include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 namespace millpond::manager {
 namespace {
@@ -48,6 +49,27 @@ TEST(LogDeal, NoLogGetsMoreThanOneHostAboveItsShare) {
     const auto with_spares = loads_of(site_of(4 * nodes, nodes), 3);
     EXPECT_LE(std::ranges::max(with_spares | std::views::values), 13) << nodes << " nodes";
   }
+}
+
+TEST(LogDeal, FirstChoicesAreAGroupAndStayEven) {
+  constexpr int kNodes = 132;
+  Roster::Records records = site_of(4 * kNodes, kNodes);
+  std::set<std::set<NodeId>> pairs;
+  for (NodeId node = 0; node < kNodes; ++node) {
+    for (const NodeId step : {1, 3, 7, 12, 20, 33, 47, 61}) {
+      pb::Group& group = records.groups.emplace_back().record;
+      group.add_nodes(node + 1);
+      group.add_nodes((node + step) % kNodes + 1);
+      pairs.emplace(group.nodes().begin(), group.nodes().end());
+    }
+  }
+  LogDeal deal;
+  deal.update(records);
+  for (const auto& [name, host] : records.hosts) {
+    const std::vector<NodeId> hand = deal.of(name);
+    EXPECT_TRUE(pairs.contains({hand.at(0), hand.at(1)})) << name;
+  }
+  EXPECT_LE(std::ranges::max(loads_of(records) | std::views::values), 9);
 }
 
 TEST(LogDeal, CopiesGoToDifferentDomainsEvenIfThatOverloadsOne) {
