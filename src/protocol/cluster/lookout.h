@@ -41,7 +41,7 @@ class Lookout {
   Task<> run();
   void choose();
   void judge();
-  Task<> keep_calling(NodeId node, Watch& watch);
+  Task<> keep_calling(NodeId id, Watch& watch);
   Task<> call(std::string address);
 
   rpc::Network& network_;
