@@ -13,6 +13,7 @@
 
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host_methods.h"
+#include "protocol/pool/changes.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
@@ -111,6 +112,12 @@ Task<pb::InventoryReply> empty_inventory(BootId boot) {
   co_return reply;
 }
 
+Task<pb::ChangesReply> no_changes(pb::ChangesRequest /*request*/) {
+  pb::ChangesReply reply;
+  reply.set_known(true);
+  co_return reply;
+}
+
 Task<> be_node(Crowd& crowd, uint64_t number) {
   rpc::Network network(crowd.env, crowd.handshake);
   std::unique_ptr<Listener> listener = crowd.env.listen("127.0.0.1:0");
@@ -127,6 +134,7 @@ Task<> be_node(Crowd& crowd, uint64_t number) {
   router.on(pool::kInventory, [&](const pb::InventoryRequest& /*request*/) {
     return empty_inventory(record.boot());
   });
+  router.on(pool::kChanges, no_changes);
   const rpc::Server server(network, std::move(listener), router);
   co_await uplink.register_node(record);
   co_await crowd.env.sleep_until(kNever);

@@ -37,6 +37,7 @@ class Handlers {
     route(pool::kWriteByReference, &Handlers::write_by_reference);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
+    route(pool::kChanges, &Handlers::changes);
     route(pool::kErase, &Handlers::erase);
     route(pool::kMend, &Handlers::mend);
     route(pool::kCatchUp, &Handlers::catch_up);
@@ -104,6 +105,11 @@ class Handlers {
         pool::encode_segments(store_.list({request.group(), pool::id_of(request.from())},
                                           std::min(request.limit(), pool::kInventoryPage))));
     co_return reply;
+  }
+
+  Task<pb::ChangesReply> changes(pb::ChangesRequest request) {
+    check_addressee(request.node());
+    co_return store_.feed().answer(request, boot_);
   }
 
   Task<pb::PoolDone> erase(pb::EraseRequest request) {

@@ -78,6 +78,7 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
     unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
     reserved_blocks_ += reserved;
   }
+  feed_.note_added({entry.segment, entry.group, entry.blocks});
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -252,7 +253,10 @@ Task<> Store::erase(std::vector<Name> names) {
   }
   std::vector<Slots> segments;
   for (const Name& name : names) {
-    if (Slots slots = take_from_catalog(name); !slots.empty()) segments.push_back(std::move(slots));
+    const uint32_t blocks = blocks_in(name);
+    if (blocks == 0) continue;
+    feed_.note_erased({name.segment, name.group, blocks});
+    segments.push_back(take_from_catalog(name));
   }
   if (!segments.empty()) co_await remove(segments).get();
 }

@@ -15,6 +15,7 @@
 
 #include "node/drive/watched_file.h"
 #include "node/pool/device.h"
+#include "node/pool/feed.h"
 #include "node/pool/free_space.h"
 #include "node/pool/index.h"
 #include "node/pool/location.h"
@@ -64,6 +65,7 @@ class Store {
   // Waits for the puts to `group` that have begun.
   Task<> finish_writes(GroupId group);
   const std::map<GroupId, Group>& groups() const { return groups_; }
+  const Feed& feed() const { return feed_; }
 
   // The file in which scattered segments' blocks lie.
   bool reads_log() const { return log_ != nullptr; }
@@ -124,6 +126,7 @@ class Store {
   Allocator space_;
   absl::btree_map<Name, Slots> catalog_;
   std::map<GroupId, Group> groups_;
+  Feed feed_;
 
   std::map<Name, Unsettled> unsettled_;
   uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written

@@ -12,7 +12,7 @@ namespace millpond::cleaner {
 // One layer's segments, with those of the layers that it has absorbed.
 class Account {
  public:
-  // Starts a round. Returns the blocks in segments that were not there before.
+  // Returns the blocks in segments that were not there before.
   uint64_t restock(std::span<const pool::StoredSegment> segments, Time now);
 
   // How many blocks have died since the last scan, by the layer's count. Nothing if the layer is as
@@ -34,7 +34,8 @@ class Account {
 
   void record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned, Time now);
 
-  Time rest_until{};  // after a failure
+  Time rest_until{};      // after a failure
+  uint64_t editions = 0;  // a hash of those of the shelves that it was last stocked from
 
  private:
   struct Origin {

@@ -10,7 +10,7 @@
 namespace millpond::cleaner {
 namespace {
 
-// A round begins with a survey of all layers and segments, whose cost grows with the cluster. So
+// A round begins with a survey of all layers, whose cost grows with the cluster. So
 // pauses are multiples of the time that the last survey took, unless guests are short of room.
 struct Pace {
   Duration least;
@@ -40,6 +40,7 @@ struct Cleaner::State {
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
+        stock(network, cluster, tools),
         executor(tools, network),
         reshaper(tools, executor, options.is_mine),
         collector(tools, executor, cluster, options.is_mine) {}
@@ -55,7 +56,7 @@ struct Cleaner::State {
     }
 
     last_round = env.now();
-    const Inventory inventory = co_await take_inventory(tools, directory);
+    co_await stock.refresh();
     const Census census = co_await take_census(tools.meta);
     // One survey that waited for a dead node, or for the store, says nothing about the next.
     survey = std::min(env.now() - last_round, 2 * survey + 10ms);
@@ -64,7 +65,7 @@ struct Cleaner::State {
     co_await executor.herald().begin_round(census, is_mine);
 
     // Reshaping changes records, after which this census would plan work that cannot be done.
-    const bool collected = co_await collector.collect(inventory, census, kSlice.after(survey));
+    const bool collected = co_await collector.collect(stock, census, kSlice.after(survey));
     const bool reshaped = co_await reshaper.reshape(census, env.now() + kSlice.after(survey));
     if (collected || reshaped) last_change = env.now();
     co_return collected || reshaped;
@@ -88,6 +89,7 @@ struct Cleaner::State {
   pool::Client pool;
   map::PageCache pages;
   Tools tools;
+  Stock stock;
   Executor executor;
   Reshaper reshaper;
   Collector collector;

@@ -1,7 +1,9 @@
 #include "storage/cleaner/collector.h"
 
+#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -37,6 +39,16 @@ constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
+
+using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
+
+std::vector<pool::StoredSegment> segments_on(const Shelves& shelves) {
+  std::vector<pool::StoredSegment> segments;
+  for (const Stock::Shelf* shelf : shelves) {
+    segments.insert(segments.end(), shelf->segments.begin(), shelf->segments.end());
+  }
+  return segments;
+}
 
 // The segments of the absorbed layers that are too many, those with the least to move first.
 std::vector<Candidate> crowding_segments(const Holding& holding) {
@@ -88,11 +100,11 @@ struct Collector::Round {
   bool more = false;                // another round should follow soon
 };
 
-Task<bool> Collector::collect(const Inventory& inventory, const Census& census, Duration slice) {
+Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration slice) {
   Round round{.census = census, .slice = slice};
   const std::optional<uint64_t> room = guest_room(directory_.view());
   round.space.room = room.value_or(0);
-  std::vector<pool::StoredSegment> dead = co_await restock(inventory, round);
+  std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
   if (!dead.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(dead));
 
@@ -101,22 +113,21 @@ Task<bool> Collector::collect(const Inventory& inventory, const Census& census, 
   co_return round.more;
 }
 
-// Hands each segment to the account of its layer, following merges, and sizes up the pool. Returns
-// the segments whose layer is gone.
-Task<std::vector<pool::StoredSegment>> Collector::restock(const Inventory& inventory,
-                                                          Round& round) {
+// Brings up to date the accounts of the layers whose segments have changed, following merges, and
+// sizes up the pool. Returns the segments whose layer is gone.
+Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
   absl::flat_hash_map<LayerId, LayerId> heirs;
   for (const auto& [id, layer] : round.census.layers) {
     heirs[id] = id;
     for (const LayerId absorbed : layer.record.absorbed()) heirs[absorbed] = id;
   }
   std::vector<pool::StoredSegment> orphans;
-  absl::flat_hash_map<LayerId, std::vector<pool::StoredSegment>> stock;
-  for (const pool::StoredSegment& segment : inventory.segments) {
-    if (const auto heir = heirs.find(segment.id.layer); heir != heirs.end()) {
-      stock[heir->second].push_back(segment);
-    } else if (is_mine_(segment.id.layer)) {
-      orphans.push_back(segment);
+  absl::flat_hash_map<LayerId, Shelves> inherited;
+  for (const auto& [layer, shelf] : stock.shelves()) {
+    if (const auto heir = heirs.find(layer); heir != heirs.end()) {
+      inherited[heir->second].push_back(&shelf);
+    } else if (is_mine_(layer)) {
+      orphans.insert(orphans.end(), shelf.segments.begin(), shelf.segments.end());
     }
     if (tools_.pages.tired(1)) co_await tools_.pages.rest();
   }
@@ -126,17 +137,26 @@ Task<std::vector<pool::StoredSegment>> Collector::restock(const Inventory& inven
   for (const auto& [id, layer] : round.census.layers) {
     if (!layer.in_use) continue;
     uint64_t stored = 0;
-    for (const pool::StoredSegment& segment : stock[id]) stored += footprint(segment.blocks);
+    uint64_t editions = 1;
+    const Shelves& shelves = inherited[id];
+    for (const Stock::Shelf* shelf : shelves) {
+      stored += shelf->footprint;
+      editions = mix(editions, shelf->edition);
+    }
+    size_t rows = 8;
     uint64_t live = layer.record.data_blocks();
     if (is_mine_(id)) {
       Account& account = accounts[id] = std::move(accounts_[id]);
-      fresh += account.restock(stock[id], tools_.meta.env.now());
+      if (std::exchange(account.editions, editions) != editions) {
+        fresh += account.restock(segments_on(shelves), tools_.meta.env.now());
+        rows += 2 * account.size();
+      }
       live += account.page_blocks();
       round.own_garbage += stored - std::min(stored, live);
     }
     round.space.live += live;
     round.space.garbage += stored - std::min(stored, live);
-    if (tools_.pages.tired(8 + 2 * stock[id].size())) co_await tools_.pages.rest();
+    if (tools_.pages.tired(rows)) co_await tools_.pages.rest();
   }
   accounts_ = std::move(accounts);
   watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);

@@ -3,6 +3,7 @@
 
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/executor.h"
+#include "storage/cleaner/stock.h"
 
 namespace millpond::cleaner {
 
@@ -15,17 +16,17 @@ class Collector {
             std::function<bool(LayerId)> is_mine)
       : tools_(tools), executor_(executor), directory_(directory), is_mine_(std::move(is_mine)) {}
 
-  // One round. The inventory must be older than the census: only then is a layer that the census
+  // One round. The stock must be older than the census: only then is a layer that the census
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
   // Returns whether more work may be waiting.
-  Task<bool> collect(const Inventory& inventory, const Census& census, Duration slice);
+  Task<bool> collect(const Stock& stock, const Census& census, Duration slice);
   // Whether guests had used up half of their headroom by the last round.
   bool is_behind() const { return urgency_ > 0.5; }
 
  private:
   struct Round;
 
-  Task<std::vector<pool::StoredSegment>> restock(const Inventory& inventory, Round& round);
+  Task<std::vector<pool::StoredSegment>> restock(const Stock& stock, Round& round);
   void watch_inflow(uint64_t fresh_blocks, Round& round);
   Task<> scan_layers(Round& round);
   Task<> scan(Round& round, const Census::Layer& layer);

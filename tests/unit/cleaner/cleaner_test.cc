@@ -162,6 +162,24 @@ TEST(Cleaner, SparesTheSegmentsOfALayerThatAStaleReadMisses) {
   site.expect_contents();
 }
 
+TEST(Cleaner, FollowsWhatChangesWithoutListingThePoolAgain) {
+  Site site;
+  site.create("a");
+  site.create("b");
+  site.write("a", blocks_between(0, 200));
+  site.start_cleaner();
+  site.world.run_for(3s);
+  const ProbeCount listings("cleaner.listed_all");
+  const uint64_t before = site.stored_blocks();
+  site.write("b", blocks_between(0, 200));
+  site.world.run_for(5s);
+  site.remove("b");
+  site.world.run_for(15s);
+  EXPECT_EQ(site.stored_blocks(), before);
+  EXPECT_EQ(listings(), 0);
+  site.expect_contents();
+}
+
 TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
   Site site;
   site.create("a");

@@ -1,0 +1,30 @@
+// The latest segments to have been stored or erased, in memory, for pool::kChanges.
+#pragma once
+
+#include <deque>
+
+#include "protocol/pool/blocks.h"
+#include "protocol/pool/changes.h"
+
+namespace millpond::poolstore {
+
+class Feed {
+ public:
+  void note_added(const pool::StoredSegment& segment) { note({segment, true}); }
+  void note_erased(const pool::StoredSegment& segment) { note({segment, false}); }
+
+  pb::ChangesReply answer(const pb::ChangesRequest& request, const BootId& boot) const;
+
+ private:
+  struct Change {
+    pool::StoredSegment segment;
+    bool added = false;
+  };
+
+  void note(const Change& change);
+
+  std::deque<Change> changes_;  // oldest first
+  uint64_t count_ = 0;          // since the start
+};
+
+}  // namespace millpond::poolstore

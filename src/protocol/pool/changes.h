@@ -1,0 +1,13 @@
+// How a cleaner follows a pool without listing it.
+#pragma once
+
+#include "protocol/pool/changes.pb.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::pool {
+
+// The segments that were stored or erased since an earlier call. A group that the node drops on
+// leaving it is not told, since its segments live on.
+inline constexpr rpc::Method<pb::ChangesRequest, pb::ChangesReply> kChanges{0x0430};
+
+}  // namespace millpond::pool

@@ -1,0 +1,49 @@
+// The segments in the pool, by layer, kept up to date from the nodes' word of what has changed.
+//
+// Like an inventory, it names only segments that some node has held, so what holds for an inventory
+// that is older than a census holds for this. It can miss some, or name some that are gone, until
+// the next time that all are listed: that is whenever a node's word has a gap, and now and then.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <vector>
+
+#include "protocol/pool/changes.h"
+#include "storage/cleaner/census.h"
+#include "storage/pool/peers.h"
+
+namespace millpond::cleaner {
+
+class Stock {
+ public:
+  struct Shelf {
+    absl::btree_set<pool::StoredSegment> segments;
+    uint64_t footprint = 0;  // of them all
+    uint64_t edition = 0;    // new with each change, among all shelves
+  };
+
+  Stock(rpc::Network& network, cluster::Directory& directory, Tools tools)
+      : peers_(network, directory), tools_(tools) {}
+
+  Task<> refresh();
+  // By the layer in the segments' names. None is empty.
+  const absl::btree_map<LayerId, Shelf>& shelves() const { return shelves_; }
+
+ private:
+  Task<> follow(NodeId node);
+  Task<> list_all();
+  Task<> apply(std::vector<pool::StoredSegment> segments, bool added);
+
+  pool::Peers peers_;
+  Tools tools_;
+  absl::btree_map<LayerId, Shelf> shelves_;
+  uint64_t edition_ = 0;
+  std::map<NodeId, pb::ChangesRequest> followed_;  // the nodes that answered last time
+  Time list_at_ = Time::min();
+  Duration listing_{};  // what the last one took
+};
+
+}  // namespace millpond::cleaner
