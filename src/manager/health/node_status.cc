@@ -139,6 +139,10 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
       continue;
     }
     judge_running(status, node, diagnosis);
+    if (!record.unmet().empty()) {
+      add(status, pb::Problem::WARNING, fmt::format("node {} is not as configured", record.name()),
+          record.unmet(), "change the setting back, and add a drive for more room");
+    }
     const pb::LogReport& log = context.liveness.log(record.boot())->report;
     if (log.share() != 0) share = std::min(share, log.share());
     if (log.damaged()) {

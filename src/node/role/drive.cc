@@ -60,6 +60,7 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
   record_.set_boot(draw_boot(env_));
   record_.set_domain(surroundings.options.domain);
   record_.set_drive(options_.pool_path);
+  record_.set_unmet(options_.unmet);
   for (const std::string& address : surroundings.shard_addresses) {
     record_.add_shard_addresses(address);
   }

@@ -26,6 +26,7 @@ struct DriveOptions {
   uint64_t pool_bytes = 16 * kGiB;
   std::string log_address{};  // if empty, one of the process's ports
   std::string pool_address{};
+  std::string unmet{};  // for `status`: a setting that cannot take effect
 
   bool operator==(const DriveOptions&) const = default;
 };

@@ -9,17 +9,20 @@
 namespace millpond::cli {
 namespace {
 
-void warn_if_ignored(const std::string& path, const char* key, uint64_t wanted) {
+void note_unmet_size(node::DriveOptions& drive) {
   std::error_code not_a_file;
-  const uint64_t size = std::filesystem::file_size(path, not_a_file);
-  if (not_a_file || size >= round_down(wanted, kMiB)) return;
-  spdlog::warn("{} stays at {}, since {} counts only for a new file. For more room, add a drive",
-               path, human_size(size), key);
+  const uint64_t size = std::filesystem::file_size(drive.pool_path, not_a_file);
+  if (not_a_file || drive.pool_path == drive.log_path || size >= round_down(drive.pool_bytes, kMiB)) {
+    return;
+  }
+  drive.unmet = fmt::format("its pool_size is {}, but {} was made with {} and cannot grow",
+                            human_size(drive.pool_bytes), drive.pool_path, human_size(size));
+  spdlog::warn("drive {}: {}", drive.name, drive.unmet);
 }
 
 // What fails here fails again when the drive is opened, and then stops only that drive.
-void prepare(const std::vector<node::DriveOptions>& drives) {
-  for (const node::DriveOptions& drive : drives) {
+void prepare(std::vector<node::DriveOptions>& drives) {
+  for (node::DriveOptions& drive : drives) {
     try {
       for (const std::string& path : {drive.log_path, drive.pool_path}) {
         config::require_no_missing_device(path);
@@ -29,7 +32,7 @@ void prepare(const std::vector<node::DriveOptions>& drives) {
       if (drives.size() == 1) throw;
       spdlog::warn("{}", error.what());
     }
-    warn_if_ignored(drive.pool_path, "pool_size", drive.pool_bytes);
+    note_unmet_size(drive);
   }
 }
 
@@ -41,7 +44,7 @@ Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
       // A file system that hangs must not hold up the heartbeat.
       auto drives = co_await compute(env, [file, name] {
         const config::Config config = config::load(file);
-        const node::Options& node = config::find_own(config, config.nodes, "node", name);
+        node::Options node = config::find_own(config, config.nodes, "node", name);
         prepare(node.drives);
         return node.drives;
       });
