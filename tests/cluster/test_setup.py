@@ -156,3 +156,6 @@ def test_a_server_with_ten_drives(tmp_path: Path) -> None:
         wait_until(lambda: sum(node["up"] for node in a.status()["nodes"]) == 11, "every drive")
         nodes = {node["name"]: node for node in a.status()["nodes"]}
         assert nodes["a.10"]["drive"] == f"{drives[9]}/pool" and nodes["a.10"]["domain"] == "a"
+        for cancel, draining in (([], 10), (["--cancel"], 0)):
+            a.cli("node", "drain", "a", *cancel)
+            assert sum(node["draining"] for node in a.json("node", "ls")) == draining

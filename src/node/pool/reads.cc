@@ -9,7 +9,28 @@ namespace {
 constexpr uint32_t kScannedAtOnce = 64;
 constexpr size_t kStepsReadAtOnce = 32;
 
+Task<pool::SealedRuns> or_zeros(Task<pool::SealedRuns> read, uint32_t count) {
+  Result<pool::SealedRuns> runs = co_await attempt(std::move(read));
+  if (runs && !runs->empty()) co_return std::move(*runs);
+  co_return {
+      pool::SealedRun{Bytes::zeros(count * sizeof(pool::Seal)), Bytes::zeros(count * kBlockBytes)}};
+}
+
 }  // namespace
+
+Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest request) {
+  std::vector<Task<pool::SealedRuns>> reads;
+  for (const pool::Step& step : pool::decode_steps(request.steps())) {
+    reads.push_back(or_zeros(reader(request.node(), step.address, step.count), step.count));
+  }
+  pool::SealedRuns all;
+  for (pool::SealedRuns& runs : co_await gather(env, std::move(reads), kStepsReadAtOnce)) {
+    std::ranges::move(runs, std::back_inserter(all));
+  }
+  Rope answer;
+  append_runs(answer, all);
+  co_return answer;
+}
 
 Rope answer_with(const pool::SealedRuns& runs, const BootId& boot) {
   Rope answer;
@@ -57,24 +78,10 @@ Task<Rope> Reads::read(Bytes request) {
 
 Task<Rope> Reads::read_steps(pb::ReadStepsRequest request) {
   if (request.node() != store_.id()) refuse_addressee(request.node());
-  std::vector<Task<pool::SealedRuns>> reads;
-  for (const pool::Step& step : pool::decode_steps(request.steps())) {
-    reads.push_back(read_step(step));
-  }
-  pool::SealedRuns all;
-  for (pool::SealedRuns& runs : co_await gather(env_, std::move(reads), kStepsReadAtOnce)) {
-    std::ranges::move(runs, std::back_inserter(all));
-  }
-  Rope answer;
-  append_runs(answer, all);
-  co_return answer;
-}
-
-Task<pool::SealedRuns> Reads::read_step(pool::Step step) {
-  Result<pool::SealedRuns> runs = co_await attempt(read_for_guest(step.address, step.count));
-  if (runs && !runs->empty()) co_return std::move(*runs);
-  co_return {pool::SealedRun{Bytes::zeros(step.count * sizeof(pool::Seal)),
-                             Bytes::zeros(step.count * kBlockBytes)}};
+  const auto reader = [this](NodeId /*node*/, pool::Address address, uint32_t count) {
+    return read_for_guest(address, count);
+  };
+  co_return co_await answer_steps(env_, reader, std::move(request));
 }
 
 Task<pool::SealedRuns> Reads::read_for_guest(pool::Address address, uint32_t count) {

@@ -23,6 +23,8 @@ using ShardReader = std::function<Task<pool::SealedRuns>(NodeId, pool::Address, 
 
 // The answer to pool::kRead.
 Rope answer_with(const pool::SealedRuns& runs, const BootId& boot);
+// The answer to pool::kReadSteps.
+Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest request);
 [[noreturn]] void refuse_addressee(NodeId node);
 
 class Reads {
@@ -41,7 +43,6 @@ class Reads {
  private:
   Task<Rope> read(Bytes request);
   Task<Rope> read_steps(pb::ReadStepsRequest request);
-  Task<pool::SealedRuns> read_step(pool::Step step);
   Task<pool::SealedRuns> read_for_guest(pool::Address address, uint32_t count);
   Task<pool::SealedRuns> scan(pool::Address address, uint32_t count);
 

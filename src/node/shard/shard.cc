@@ -53,6 +53,9 @@ Shard::DrivePtr Shard::admit(NodeId node) {
 
 Task<Rope> Shard::answer(Bytes request) {
   const pool::Transfer transfer = pool::decode_transfer(request);
+  if (transfer.purpose == pool::Purpose::kUpkeep) {
+    throw Error(Code::kInvalid, "a shard answers from its cache, and so not for upkeep");
+  }
   const DrivePtr drive = admit(transfer.node);
   co_return poolstore::answer_with(co_await read_from(*drive, transfer.address, transfer.count),
                                    drive->source.boot);

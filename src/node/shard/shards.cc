@@ -24,6 +24,10 @@ Task<> Shards::serve(size_t index, rpc::Network& network,
   Shard shard(env, cache_bytes_ / size(), listener->address());
   rpc::Router router;
   shard.route(router);
+  // Each step is read by the shard that caches it.
+  router.on(pool::kReadSteps, [&env, this](pb::ReadStepsRequest request) {
+    return poolstore::answer_steps(env, reader(env), std::move(request));
+  });
   router.on(cluster::kFigures,
             [&env](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env, {}); });
   const Remote<Shard>::Home home(shards_[index], env, shard);

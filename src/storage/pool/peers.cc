@@ -23,11 +23,15 @@ rpc::Caller& Peers::caller(NodeId node, Lane lane) {
 }
 
 rpc::Caller& Peers::reader(NodeId node, Address address, Lane lane) {
+  return lane == Lane::kBackground ? caller(node, lane) : shard(node, address, lane);
+}
+
+rpc::Caller& Peers::shard(NodeId node, Address address, Lane lane) {
   const pb::NodeView* view = directory_.node(node);
-  if (lane != Lane::kBackground && view != nullptr && view->node().shard_addresses_size() > 0) {
+  if (view != nullptr && view->node().shard_addresses_size() > 0) {
     const auto& shards = view->node().shard_addresses();
-    const std::string& shard = shards[static_cast<int>(shard_of(address, shards.size()))];
-    if (rpc::Caller* link = shards_.find(shard, lane == Lane::kLongRead)) return *link;
+    const std::string& chosen = shards[static_cast<int>(shard_of(address, shards.size()))];
+    if (rpc::Caller* link = shards_.find(chosen, std::to_underlying(lane))) return *link;
   }
   return caller(node, lane);
 }

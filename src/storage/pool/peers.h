@@ -49,7 +49,9 @@ class Peers {
   Health& health(NodeId node) { return health_[node]; }
   // Throws kUnavailable if the directory has no such node.
   rpc::Caller& caller(NodeId node, Lane lane);
-  // For kRead: the shard that serves `address` if it is connected, or else as caller().
+  // The shard that serves `address` if it is connected, or else as caller().
+  rpc::Caller& shard(NodeId node, Address address, Lane lane);
+  // For kRead. Upkeep, in the background, must see what the drive holds, so it asks no shard.
   rpc::Caller& reader(NodeId node, Address address, Lane lane);
 
   Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);

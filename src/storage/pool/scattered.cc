@@ -27,10 +27,11 @@ Task<> run_errands(Peers& peers, NodeId node, std::span<const Errand> errands, P
   request.set_steps(encode_steps(steps));
   const bool awaited = purpose == Purpose::kDestage;
   try {
-    const SealedRun all =
-        decode_run(co_await peers.caller(node, awaited ? Lane::kLongRead : Lane::kBackground)
-                       .call(kReadSteps, std::move(request), awaited ? 500ms : 2s),
-                   total);
+    const SealedRun all = decode_run(
+        co_await peers
+            .shard(node, steps.front().address, awaited ? Lane::kLongRead : Lane::kBackground)
+            .call(kReadSteps, std::move(request), awaited ? 500ms : 2s),
+        total);
     uint32_t first = 0;
     for (const auto& [step, blocks] : errands) {
       SealedRun run = part_of(all, std::exchange(first, first + step.count), step.count);

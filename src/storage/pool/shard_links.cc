@@ -13,13 +13,13 @@ constexpr Duration kUnusedAfter = 1min;
 
 }  // namespace
 
-rpc::Caller* ShardLinks::find(const std::string& address, bool long_read) {
+rpc::Caller* ShardLinks::find(const std::string& address, size_t lane) {
   auto found = links_.find(address);
   if (found == links_.end()) {
     forget_unused();
     found = links_.try_emplace(address).first;
   }
-  Link& link = found->second[long_read ? 1 : 0];
+  Link& link = found->second.at(lane);
   if (link.connection && link.connection->is_open()) return link.connection.get();
   if (network_.env().now() >= link.next_dial) {
     link.next_dial = kNever;

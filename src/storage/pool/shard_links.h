@@ -17,8 +17,8 @@ class ShardLinks {
  public:
   explicit ShardLinks(rpc::Network& network) : network_(network), dials_(network.env()) {}
 
-  // Null while there is no connection. Long reads have one of their own. Call it at once.
-  rpc::Caller* find(const std::string& address, bool long_read);
+  // Null while there is no connection. Each of three lanes has its own. Call it at once.
+  rpc::Caller* find(const std::string& address, size_t lane);
 
  private:
   struct Link {
@@ -32,7 +32,7 @@ class ShardLinks {
   void forget_unused();
 
   rpc::Network& network_;
-  std::map<std::string, std::array<Link, 2>> links_;
+  std::map<std::string, std::array<Link, 3>> links_;
   TaskGroup dials_;
 };
 

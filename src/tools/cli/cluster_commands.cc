@@ -49,6 +49,27 @@ void add_listing(CLI::App& family, Context& context, const std::string& key,
   });
 }
 
+// Every drive of the machine `name`. A name that nothing has is left for the manager to refuse.
+std::vector<std::string> drive_names(const pb::ClusterStatus& status, const std::string& name) {
+  std::vector<std::string> drives;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.name() == name || (!node.drive().empty() && node.name().starts_with(name + "."))) {
+      drives.push_back(node.name());
+    }
+  }
+  return drives.empty() ? std::vector{name} : drives;
+}
+
+// The node that `request` names, or else every drive of that machine.
+void drain_drives(Context& context, pb::MemberRequest request) {
+  std::vector drives = drive_names(context.call(admin::kStatus, {}), request.name());
+  if (std::ranges::count(drives, request.name()) != 0) drives = {request.name()};
+  for (const std::string& drive : drives) {
+    request.set_name(drive);
+    context.call(admin::kDrainNode, request);
+  }
+}
+
 void add_away_command(CLI::App& family, Context& context) {
   struct Arguments {
     std::vector<std::string> names;
@@ -73,14 +94,7 @@ void add_away_command(CLI::App& family, Context& context) {
     request.set_cancel(arguments.cancel);
     request.set_seconds(arguments.time.value_or(1h) / 1s);
     for (const std::string& name : arguments.names) {
-      std::vector<std::string> drives;
-      for (const pb::NodeStatus& node : status.nodes()) {
-        if (node.name() == name || (!node.drive().empty() && node.name().starts_with(name + "."))) {
-          drives.push_back(node.name());
-        }
-      }
-      if (drives.empty()) drives.push_back(name);
-      for (const std::string& drive : drives) {
+      for (const std::string& drive : drive_names(status, name)) {
         request.set_name(drive);
         context.call(admin::kExcuseNode, request);
       }
@@ -103,11 +117,11 @@ void add_node_commands(CLI::App& app, Context& context) {
   CLI::App& drain =
       add_command(family, "drain", "Move a node's data to the others, in the background",
                   {"node drain node3", "node drain node3 --cancel"});
-  add_operand(drain, "NAME", *request.mutable_name(), "The node");
+  add_operand(drain, "NAME", *request.mutable_name(), "The node, or a machine for all its drives");
   drain.add_flag_callback(
       "--cancel", [&] { request.set_cancel(true); }, "Let the node take data again");
   drain.callback([&] {
-    context.call(admin::kDrainNode, request);
+    drain_drives(context, request);
     if (!request.cancel()) {
       fmt::print(stderr, "{} is draining. Remove it once `millpond node ls` shows it as drained.\n",
                  request.name());

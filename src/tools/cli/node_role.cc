@@ -12,7 +12,8 @@ namespace {
 void note_unmet_size(node::DriveOptions& drive) {
   std::error_code not_a_file;
   const uint64_t size = std::filesystem::file_size(drive.pool_path, not_a_file);
-  if (not_a_file || drive.pool_path == drive.log_path || size >= round_down(drive.pool_bytes, kMiB)) {
+  if (not_a_file || drive.pool_path == drive.log_path ||
+      size >= round_down(drive.pool_bytes, kMiB)) {
     return;
   }
   drive.unmet = fmt::format("its pool_size is {}, but {} was made with {} and cannot grow",

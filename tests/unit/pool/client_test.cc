@@ -86,11 +86,12 @@ TEST_F(ClientTest, ScatteredReadsGetPastAFrozenNode) {
 }
 
 TEST_F(ClientTest, ScatteredReadsFailAsOthersDo) {
-  const Written written = write(8);
+  Written written = write(8);
   const auto code = [&](uint64_t tag_error) {
     return world.run(host, attempt(read_scattered_and_compare(written, tag_error))).error().code();
   };
   EXPECT_EQ(code(1), Code::kDamaged);
+  written = write(8);  // that no shard has cached
   world.run(host, client.erase({{written.address.segment, written.address.group}}));
   EXPECT_EQ(code(0), Code::kStale);
 }

@@ -75,6 +75,28 @@ TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
   EXPECT_TRUE(runs[1][0].data == content_of(segment.seed, 0));
 }
 
+TEST_F(ShardTest, AnswersStepsWhicheverShardCachesThem) {
+  const Written whole = write(kMaxSegmentBlocks);
+  const Node& node = *holders(whole)[0];
+  std::vector<Step> steps;
+  for (uint32_t slot = 0; slot < whole.count; slot += 128)
+    steps.push_back({whole.address + slot, 2});
+  pb::ReadStepsRequest request;
+  request.set_node(node.id);
+  request.set_steps(encode_steps(steps));
+  std::vector<uint64_t> reads;
+  const pb::Node record = node_view(node)->node();
+  for (const std::string& address : record.shard_addresses()) {
+    const Bytes answer = world.run(host, network.peer(address).call(kReadSteps, request, 1s));
+    const SealedRun run = decode_run(answer, 2 * steps.size());
+    for (uint32_t i = 0; i < steps.size(); ++i) {
+      EXPECT_TRUE(is_intact(steps[i].address, part_of(run, 2 * i, 2)));
+    }
+    reads.push_back(node.drive().counts().reads);
+  }
+  EXPECT_EQ(reads[0], reads[1]);
+}
+
 TEST_F(ShardTest, NoReadWaitsForAShardBehindAFirewall) {
   Peers peers(network, directory);
   for (const Node& node : nodes) {
