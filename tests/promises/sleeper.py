@@ -87,5 +87,6 @@ class Sleeper(threading.Thread):
                 if self._pond.command("disk", "rm", disk).outcome == DONE:
                     self._create(disk)
             self._pond.command("disk", "attach", disk, "--host", host)
-        self._pond.recorder.add(
-            Nap(disk, host, reset.start, reset.end, bool(force), reset.outcome == DONE, vm.writes()))
+        done = reset.outcome == DONE
+        nap = Nap(disk, host, reset.start, reset.end, bool(force), done, vm.writes())
+        self._pond.recorder.add(nap)

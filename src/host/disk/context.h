@@ -1,6 +1,7 @@
 // What all the disks of one host share. Owned by the host's thread, and outlives its disks.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "host/appender/links.h"
@@ -59,6 +60,7 @@ struct Context {
   pool::Client pool;
   map::PageCache pages;
   map::Chains chains;
+  std::set<LayerId> destaged;  // some layers whose whole chains are known to be in the pool
   cache::HostCache cache;
   TailMemory tails;
   Semaphore destaging;  // both in bytes

@@ -27,6 +27,15 @@ Task<std::deque<VersionedLayer>> read_layers(meta::Reader& reader, const pb::Dis
   co_return layers;
 }
 
+// A disk that was claimed while it waits for its image could not be removed or reset meanwhile.
+Task<> require_destaged_parent(Context& context, meta::Reader& reader, const pb::Layer& top) {
+  constexpr size_t kMostRemembered = 4096;
+  if (!top.map().empty() || top.parent() == 0 || context.destaged.contains(top.parent())) co_return;
+  co_await context.chains.load(reader, top.parent());
+  if (context.destaged.size() == kMostRemembered) context.destaged.clear();
+  context.destaged.insert(top.parent());
+}
+
 struct Settled {
   Recovered recovered;
   std::string loss;
@@ -105,6 +114,8 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
   claim.needs_recovery = !disk.epochs().empty();
+  if (disk.owner().empty())
+    co_await require_destaged_parent(context, reader, claim.layers.front().record);
   co_await context.links.wait_for_log_set();
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);

@@ -45,6 +45,7 @@ class Attachment {
 
   std::unique_ptr<disk::Disk> disk;  // set before `opened`
   Promise<> opened;
+  bool awaits_image = false;  // why `opened` failed: it is to be tried again
   int connections = 0;
   Seq orphaned_through = 0;  // the records of connections that have closed end here
   Condition changed;         // the state, or `connections`

@@ -79,7 +79,7 @@ std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
 }
 
 Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wish wish) {
-  for (;;) {
+  for (Backoff backoff(5ms, 200ms);;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<Attachment>();
@@ -90,6 +90,11 @@ Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wis
     // An operator's order has been carried out, even if the disk is already on its way elsewhere.
     const bool obeyed = fresh && is_operators(order);
     if (opened && (attachment->serving() || obeyed)) co_return attachment;
+    if (attachment->awaits_image) {
+      probe("host.waited_for_image");
+      co_await backoff.wait(context_.env);
+      continue;
+    }
     // Somebody else's failure may not be ours: their order may have been weaker.
     if (!opened && fresh) {
       const bool claimed = obeyed && attachment->disk;
@@ -363,8 +368,11 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
     if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
       co_return std::nullopt;
   }
-  co_return co_await disk::claim(context_, reader, std::move(*seen), order.has_unbar_before(),
-                                 meta::era_of(order), unless_it_throws(edit));
+  const Edit joined = unless_it_throws(edit);
+  Result<std::optional<disk::Claim>> claim = co_await attempt(disk::claim(
+      context_, reader, std::move(*seen), order.has_unbar_before(), meta::era_of(order), joined));
+  if (!claim && claim.error().code() == Code::kBusy) held_.at(order.disk())->awaits_image = true;
+  co_return unwrap(std::move(claim));
 }
 
 }  // namespace millpond::host

@@ -107,10 +107,12 @@ TEST_P(Snapshots, OfAGroupLeaveAParentUnlockedWhileItsCloneWaitsForIt) {
   const Time began = stage.env.now();
   snapshot("d@alone");
   EXPECT_LT(stage.env.now() - began, 500ms);
-  EXPECT_FALSE(taken.has_value());
-  delay_destage(1ms);
-  world.run_until([&] { return attached && taken; });
+  // The clone waits with no owner, so the group need not wait at all.
+  EXPECT_FALSE(attached.has_value());
   EXPECT_EQ(taken, true);
+  delay_destage(1ms);
+  world.run_until([&] { return attached.has_value(); });
+  EXPECT_EQ(attached, true);
 }
 
 }  // namespace

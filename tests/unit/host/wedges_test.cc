@@ -145,6 +145,13 @@ TEST_P(Wedged, ARemovalKeepsWhatACloneNeeds) {
   EXPECT_NE(record().id(), 0);
 }
 
+TEST_P(Wedged, ACloneThatCannotBeOpenedYetCanBeRemoved) {
+  take_stuck_snapshot();
+  clone("d@new", "e");
+  EXPECT_FALSE(try_open(1, "e"));
+  remove("e");
+}
+
 TEST_P(Wedged, ARollbackThatFailsHasLostNothing) {
   client.reset();
   const ProbeCount abandoned("host.abandoned");

@@ -60,6 +60,22 @@ LOOP_TEST(Streams, CarryAnyMixOfSizesBothWays) {
   co_await run_all(env, std::move(tasks));
 }
 
+LOOP_TEST(Streams, TellWhoIsAtTheOtherEnd) {
+  const ScratchDirectory directory;
+  const Peer remote = (co_await connect_pair(env)).server->peer();
+  EXPECT_EQ(remote.address, "127.0.0.1");
+  EXPECT_EQ(remote.process.pid, 0);
+
+  const Peer local = (co_await connect_pair(env, directory / "socket")).server->peer();
+  EXPECT_EQ(local.process.pid, getpid());
+  EXPECT_EQ(local.program, "os_test");
+  const Duration age = env.age_of(local.process).value_or(-1s);
+  EXPECT_TRUE(age >= 0s && age < 1h);
+  // Its pid is another's after a reboot, or once it has been used again.
+  EXPECT_FALSE(env.age_of({"earlier", local.process.pid, local.process.started}));
+  EXPECT_FALSE(env.age_of({local.process.boot, local.process.pid, local.process.started - 1}));
+}
+
 LOOP_TEST(Streams, CarryMorePiecesThanOneCallTakes) {
   const auto [client, server] = co_await connect_pair(env);
   const Bytes bytes = noise(50'000, 2);

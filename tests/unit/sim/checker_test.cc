@@ -22,6 +22,16 @@ class Story {
     history.sessions.push_back({disk, snapshot, host, ++now_, ++now_});
     return history.sessions.size() - 1;
   }
+  size_t start_client() {
+    history.clients.push_back({.life = {.start = ++now_}});
+    return history.clients.size() - 1;
+  }
+  void end_client(size_t client) { history.clients[client].life.end = ++now_; }
+  size_t open_as(size_t client, size_t host) {
+    const size_t session = open(host);
+    history.sessions[session].client = client;
+    return session;
+  }
   void close(size_t session) { history.sessions[session].closed = ++now_; }
   void attach(size_t host) { history.attaches.push_back({0, host, {++now_, ++now_}}); }
   void migrate(std::optional<size_t> host) {
@@ -104,6 +114,51 @@ TEST_F(CheckerTest, AnAcknowledgementNeedsEveryCopy) {
   EXPECT_EQ(verdict(), kAllowed);
   history.accesses.back().copies = 1;
   EXPECT_EQ(verdict(), kDurable);
+}
+
+class ClientsTest : public testing::Test, public Story {
+ protected:
+  size_t client = start_client();
+  size_t vm = open_as(client, 0);
+};
+
+TEST_F(ClientsTest, NoneWritesAgainAfterAnother) {
+  write(vm, 1);
+  write(open_as(start_client(), 0), 2);
+  EXPECT_EQ(verdict(), kAllowed);
+  write(vm, 3);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(ClientsTest, OnlyASecondOneIsDenied) {
+  close(vm);
+  Story rival = *this;
+  rival.answer(rival.send(rival.open_as(rival.start_client(), 0), 1), Outcome::kDenied);
+  EXPECT_EQ(rival.verdict(), kAllowed);
+  end_client(client);
+  answer(send(open_as(start_client(), 0), 1), Outcome::kDenied);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(ClientsTest, NoneComesBackAfterARollback) {
+  close(vm);
+  roll_back(snapshot());
+  open_as(start_client(), 0);
+  EXPECT_EQ(verdict(), kAllowed);
+  open_as(client, 0);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(ClientsTest, AHostIsBarredUntilItsOldClientHasExited) {
+  const size_t taker = open_as(start_client(), 1);
+  close(vm);
+  close(taker);
+  Story early = *this;
+  early.open_as(early.start_client(), 0);
+  EXPECT_EQ(early.verdict(), kOneWriter);
+  end_client(client);
+  open_as(start_client(), 0);
+  EXPECT_EQ(verdict(), kAllowed);
 }
 
 TEST_F(CheckerTest, AVisitorTakesTheDiskOnlyByWriting) {
