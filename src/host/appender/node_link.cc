@@ -89,6 +89,7 @@ Task<> NodeLink::renew() {
   pb::RenewRequest request;
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
+  request.set_waiting(shared_.credits.are_waited_for());
   for (const auto& [disk, tenant] : shared_.tenants) {
     if (!tenant->uses(*this)) continue;
     pb::Tenure& tenure = *request.add_disks();

@@ -179,6 +179,7 @@ admission::Grant Service::State::grant(Time now) {
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
   sessions_.note_renewal(request.session(), request.weight(), now);
+  if (request.waiting()) governor_.note_waiting(now);
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
@@ -222,7 +223,8 @@ pb::LogReport Service::State::report() {
   report.set_damaged(writer_.damaged());
   const Time now = env_.now();
   report.set_debt_bytes(debt_.bytes_to_report(now));
-  report.set_share(grant(now).share);
+  const uint64_t share = grant(now).share;
+  report.set_share(governor_.holds_back() ? share : 0);
   sessions_.describe(report, now);
   return report;
 }

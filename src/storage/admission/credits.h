@@ -20,6 +20,7 @@ class Credits {
 
   // Replaces the node's last grant. One with no share withdraws it.
   void set_grant(NodeId node, Grant grant);
+  bool are_waited_for() const { return changed_.has_waiters(); }
   // Of all the accounts.
   uint64_t weight() const { return weight_; }
 

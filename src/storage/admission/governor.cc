@@ -26,6 +26,13 @@ constexpr double kNothingAskedBelow = 0.25;
 constexpr double kShortestRushSeconds = 0.5;
 constexpr double kLongestFillSeconds = 30;
 
+// How fast the target may rise above the speed of release, as a part of itself in a second.
+constexpr double kSlowRise = 0.04;
+constexpr double kFastRise = 2;
+constexpr double kKeepingUpFill = 0.6;
+constexpr double kKeepingUpLive = 0.27;
+constexpr Duration kWaitingRemembered = 1s;
+
 constexpr Duration kUpdateEvery = 50ms;
 constexpr Duration kTally = 1s;
 // The share answers a large and lasting error in a few times the delay with which a grant reaches
@@ -98,6 +105,18 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
   return live + dead_part_;
 }
 
+// The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
+// would all leap with it, and then be stopped. So it is followed slowly, unless the pool goes on keeping up.
+double Governor::steady_target(double wanted, double released, const LogState& log, double elapsed) {
+  const double base = std::max(target_, released);
+  const bool keeps_up = fraction_ != 0 && log.fill < kKeepingUpFill &&
+      static_cast<double>(log.live_credits) < kKeepingUpLive * static_cast<double>(log.room_bytes);
+  kept_up_seconds_ = std::clamp(kept_up_seconds_ + (keeps_up ? elapsed : -2 * elapsed), 0.0, 3.0);
+  const double rise = std::min(kSlowRise * std::exp(1.5 * kept_up_seconds_), kFastRise);
+  const double most = base * std::exp(std::min(rise * elapsed, 1.0));
+  return target_ = fraction_ == 0 ? wanted : std::min(wanted, most);
+}
+
 // No less than the share in force, if any disk is being held to that.
 double Governor::busiest_disk_speed(Time now) {
   if (now >= tally_began_ + kTally) {
@@ -112,19 +131,22 @@ void Governor::update(Time now, const LogState& log) {
   const double elapsed = in_seconds(now - samples_.back().time);
   const double intake = (stored_ - samples_.back().stored) / elapsed;
   samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
-  const double busiest = busiest_disk_speed(now);
+  const double busiest = busiest_ = busiest_disk_speed(now);
   const double room = static_cast<double>(log.room_bytes);
-  const double target =
-      std::max({release_speed(log) * correction(steady_fill(log, elapsed), log.fill),
-                (kOnset - log.fill) * room / kShortestRushSeconds,
-                (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
+  const double released = release_speed(log);
+  const double wanted = std::max({released * correction(steady_fill(log, elapsed), log.fill),
+                                  (kOnset - log.fill) * room / kShortestRushSeconds,
+                                  (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
+  const double target = steady_target(wanted, released, log, elapsed);
 
   // The bounds keep the loop from winding up where the share has no effect: while disks spend their
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
   const double least = 1 / weight;
   const double most = std::max(2 * busiest / target, 2 * least);
-  const bool is_needless = intake < target / 4 || (fraction_ >= most && intake < target);
+  // Disks that wait, for this log or another, would spend a whole log in a moment if let go.
+  const bool is_needless = now > waited_at_ + kWaitingRemembered &&
+                           (intake < wanted / 4 || (fraction_ >= most && intake < wanted));
   if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && is_needless) {
     fraction_ = 0;
     grant_ = {};

@@ -27,10 +27,16 @@ class Governor {
   explicit Governor(Time now);
 
   void note_stored(DiskId disk, uint64_t credits);
+  // A host has a disk that is waiting for credits.
+  void note_waiting(Time now) { waited_at_ = now; }
   // Whether update() has anything to do.
   bool is_due(Time now) const;
   void update(Time now, const LogState& log);
   Grant grant() const { return grant_; }
+  // Whether a disk has come near its share lately. A grant lasts until the log has drained.
+  bool holds_back() const {
+    return grant_.share != 0 && 2 * busiest_ >= static_cast<double>(grant_.share);
+  }
 
  private:
   struct Sample {
@@ -41,6 +47,7 @@ class Governor {
 
   double release_speed(const LogState& log);
   double steady_fill(const LogState& log, double elapsed);
+  double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double busiest_disk_speed(Time now);
 
   double stored_ = 0;
@@ -51,6 +58,11 @@ class Governor {
   uint64_t most_in_tally_ = 0;
   double most_in_last_tally_ = 0;  // a second
 
+  double busiest_ = 0;  // likewise
+
+  Time waited_at_ = Time::min();
+  double kept_up_seconds_ = 0;
+  double target_ = 0;     // of the intake
   double dead_part_ = 0;  // of the log: pinned, and not live
   double error_ = 0;      // of the intake, as a part of the target
   double fraction_ = 0;   // the share, as a part of the target; zero while no grant is in force

@@ -46,5 +46,18 @@ TEST_F(GovernorTest, LetsGoOfALoadThatGoesOnOnceThePoolHasCaughtUp) {
   EXPECT_FALSE(throttled);
 }
 
+TEST_F(GovernorTest, WhileDisksWaitItRaisesTheShareByDegreesAndNeverLetsGo) {
+  for (int i = 1; i <= 200; ++i) step(std::min(i * kStep, 0.5), std::min(i * kStep, 0.25));
+  for (int i = 1; i <= 40; ++i) step(0.5 + i * kStep, 0.25 + i * kStep);
+  for (int i = 0; i < 200; ++i) step(0.8, 0.4);
+  // Half the log comes free at once.
+  const uint64_t share = governor_.grant().share;
+  for (int i = 0; i < 100; ++i) {
+    governor_.note_waiting(Time() + steps_ * 50ms);
+    ASSERT_TRUE(step(0.45, 0.4));
+    if (i == 10) EXPECT_LT(governor_.grant().share, share * 5 / 4);
+  }
+}
+
 }  // namespace
 }  // namespace millpond::admission

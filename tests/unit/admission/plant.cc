@@ -68,6 +68,7 @@ Task<> Plant::renew(Host& host, SessionId session) {
     pb::RenewRequest request;
     request.set_session(session);
     request.set_weight(host.credits.weight());
+    request.set_waiting(host.credits.are_waited_for());
     const pb::RenewReply reply = co_await host.connection->call(log::kRenew, request, 1min);
     host.credits.set_grant(1, {reply.share(), reply.burst()});
     outcome_.throttled_renewals += reply.share() != 0 ? 1 : 0;
