@@ -77,7 +77,6 @@ class Machine:
             self.idle_hosts = {name: count for name, count in disks.items() if count}
             for name in disks:
                 table = {"socket": f"{options.data}/{name}.sock", "memory": options.host_memory}
-                table["destage_pace"] = options.destage_pace
                 self._add("host", name, ["address"], table)
 
     def start_roles(self) -> None:

@@ -28,7 +28,6 @@ class Host {
         exports_(network, uplink_, context_, attachments_, holds_),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
-    context_.pool.pace_writes(options_.destage_pace);
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));

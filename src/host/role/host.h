@@ -23,7 +23,6 @@ struct Options {
   uint64_t memory_bytes = kGiB;
   std::string cache_path;  // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
-  uint64_t destage_pace = 0;  // in bytes a second to each node; 0 for no limit
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

@@ -60,6 +60,7 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
   }
   if (!open_) throw broken();
 
+  if (bulk_) stream_->pace(bulk_->admit(now, total_size(request), backlog()));
   send(Kind::kCall, method, call.id, std::move(request));
   while (!call.result && !co_await call.settled.wait_until(std::min(deadline, now + kPingAfter))) {
     now = env_.now();

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "runtime/io/task_group.h"
+#include "runtime/rpc/bulk_pace.h"
 #include "runtime/rpc/connection.h"
 #include "runtime/rpc/frame.h"
 
@@ -25,6 +26,11 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
 
   // Reads and dispatches until the channel closes. Cancelling it closes the channel.
   static Task<> run(std::shared_ptr<Channel> channel);
+
+  // No link is shared with a peer on this machine, so that one is not paced.
+  void pace_by_backlog() {
+    if (!stream_->is_local()) bulk_.emplace(env_.now());
+  }
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
   void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) override;
@@ -52,6 +58,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   const Router* router_;
   TaskGroup& handlers_;
   uint64_t peer_;
+  std::optional<BulkPace> bulk_;
   bool open_ = true;
   Condition ended_;
 

@@ -28,8 +28,8 @@ Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
 // the next attempt is due.
 class Peer final : public Caller {
  public:
-  Peer(Network& network, std::string address, uint64_t pace)
-      : network_(network), env_(network.env()), address_(std::move(address)), pace_(pace) {}
+  Peer(Network& network, std::string address, Traffic traffic)
+      : network_(network), env_(network.env()), address_(std::move(address)), traffic_(traffic) {}
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
     if (!connected()) {
@@ -58,7 +58,7 @@ class Peer final : public Caller {
 
   Task<> try_to_connect() {
     Result<std::shared_ptr<Connection>> result =
-        co_await attempt(network_.connect(address_, nullptr, pace_));
+        co_await attempt(network_.connect(address_, nullptr, traffic_));
     if (result) {
       connection_ = std::move(*result);
       failure_.reset();
@@ -73,7 +73,7 @@ class Peer final : public Caller {
   Network& network_;
   Env& env_;
   std::string address_;
-  uint64_t pace_;
+  Traffic traffic_;
   std::shared_ptr<Connection> connection_;
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
@@ -99,25 +99,25 @@ Network::Network(Env& env, const Handshake& handshake)
 Network::~Network() { state_->tasks.cancel(); }
 
 Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router,
-                                                   uint64_t pace) {
+                                                   Traffic traffic) {
   Result<std::unique_ptr<Stream>> stream =
       co_await attempt(with_timeout(env_, kConnectTimeout, dial(*this, address)));
   if (!stream) {
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }
-  if (pace != 0) (*stream)->pace(pace);
   std::vector<std::string>& known = state_->addresses;
   const size_t number = std::ranges::find(known, address) - known.begin();
   if (number == known.size()) known.push_back(address);
   auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks, number);
+  if (traffic == Traffic::kBulk) channel->pace_by_backlog();
   state_->tasks.spawn(Channel::run(channel));
   // The caller's references are counted apart from the reader's, and the last of them closes it.
   co_return std::shared_ptr<Connection>(channel.get(),
                                         [channel](Connection*) { channel->close(); });
 }
 
-Caller& Network::peer(const std::string& address, int lane, uint64_t pace) {
-  return state_->peers[address].try_emplace(lane, *this, address, pace).first->second;
+Caller& Network::peer(const std::string& address, int lane, Traffic traffic) {
+  return state_->peers[address].try_emplace(lane, *this, address, traffic).first->second;
 }
 
 std::string Network::address_of(uint64_t peer) const { return state_->addresses.at(peer); }

@@ -19,6 +19,10 @@ class Handshake {
   virtual Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const = 0;
 };
 
+// Bulk is spread over time, so that it leaves no queue in the network for prompt traffic to wait
+// in.
+enum class Traffic : uint8_t { kPrompt, kBulk };
+
 // Outlives every connection, caller and server made from it.
 class Network {
  public:
@@ -31,15 +35,14 @@ class Network {
   Extras& extras() { return extras_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
-  // `router` handles what the other end sends. Gives up after a second or two. `pace` is the most
-  // bytes that this end sends in a second, or 0 for no limit.
+  // `router` handles what the other end sends. Gives up after a second or two.
   Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr,
-                                            uint64_t pace = 0);
+                                            Traffic traffic = Traffic::kPrompt);
 
   // A shared caller that connects on demand, and again after a break or a long silence. Each `lane`
   // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
-  // `pace` of its first use.
-  Caller& peer(const std::string& address, int lane = 0, uint64_t pace = 0);
+  // `traffic` of its first use.
+  Caller& peer(const std::string& address, int lane = 0, Traffic traffic = Traffic::kPrompt);
   // Of the peer that a Wait for a call names. Empty if the peer made the connection.
   std::string address_of(uint64_t peer) const;
 

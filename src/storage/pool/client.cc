@@ -94,10 +94,6 @@ ReadCounts& Client::counts() { return state_->counts; }
 
 void Client::set_local_copies(LocalCopies* local) { state_->local = local; }
 
-void Client::pace_writes(uint64_t bytes_per_second) {
-  state_->peers.pace_background(bytes_per_second);
-}
-
 void Client::connect_ahead() {
   if (state_->peers.directory().view().nodes_size() > kMostNodesGreeted) return;
   for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {

@@ -75,9 +75,6 @@ class Client : public BlockSource {
   // large cluster it does nothing, since every host would keep a connection to every pool.
   void connect_ahead();
 
-  // The fastest that segments are sent to any one node, or 0 for no limit. Set it before any use.
-  void pace_writes(uint64_t bytes_per_second);
-
   // Offers the cache a block that was just written. It keeps a copy.
   void remember(Address address, const Block& block);
 

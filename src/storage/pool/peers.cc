@@ -19,7 +19,7 @@ rpc::Caller& Peers::caller(NodeId node, Lane lane) {
   const pb::NodeView* view = directory_.node(node);
   if (view == nullptr) throw Error(Code::kUnavailable, "node {:016x} is not registered", node);
   return network_.peer(view->node().pool_address(), static_cast<int>(lane),
-                       lane == Lane::kBackground ? background_pace_ : 0);
+                       lane == Lane::kBackground ? rpc::Traffic::kBulk : rpc::Traffic::kPrompt);
 }
 
 rpc::Caller& Peers::reader(NodeId node, Address address, Lane lane) {

@@ -41,8 +41,6 @@ class Peers {
   Extras& extras() const { return network_.extras(); }
   cluster::Directory& directory() const { return directory_; }
 
-  void pace_background(uint64_t bytes_per_second) { background_pace_ = bytes_per_second; }
-
   bool is_up(NodeId node) const;
   bool is_sound(NodeId node) const;
   // Stays valid.
@@ -60,7 +58,6 @@ class Peers {
  private:
   rpc::Network& network_;
   cluster::Directory& directory_;
-  uint64_t background_pace_ = 0;
   absl::node_hash_map<NodeId, Health> health_;
   ShardLinks shards_;
 };

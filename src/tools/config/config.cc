@@ -25,9 +25,6 @@ constexpr int kPagePort = 7410;
 constexpr int kManagerMetricsPort = 7411;
 constexpr int kNodeMetricsPort = 7412;
 constexpr int kHostMetricsPort = 7413;
-// Any slower, and a ping behind a full window of segments would be late enough to end the
-// connection.
-constexpr uint64_t kLeastDestagePace = 12 * kMiB;
 
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
@@ -177,7 +174,7 @@ class Loader {
 
   void add_host(const Section& section, uint64_t usual_memory) {
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
+                   "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
@@ -194,10 +191,6 @@ class Loader {
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     read_cache(section, host);
-    host.destage_pace = section.size("destage_pace", host.destage_pace);
-    if (host.destage_pace != 0 && host.destage_pace < kLeastDestagePace) {
-      section.refuse("destage_pace", "expected 0, or at least 12M");
-    }
     config_.hosts.push_back(std::move(host));
   }
 

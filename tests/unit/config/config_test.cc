@@ -39,7 +39,6 @@ log_size = "4G"
 [host.a]
 address = "10.0.0.1:7403"
 memory = 1073741824
-destage_pace = "20M"
 )";
 
 // The complaint about the sample with one change.
@@ -68,7 +67,6 @@ TEST(Config, FillsEachRolesOptions) {
   EXPECT_EQ(node.drives.at(0).pool_path, "/dev/sdb");
   EXPECT_EQ(node.drives.at(0).log_bytes, 4 * kGiB);
   EXPECT_EQ(config.hosts.at(0).memory_bytes, kGiB);
-  EXPECT_EQ(config.hosts.at(0).destage_pace, 20 * kMiB);
 }
 
 TEST(Config, ReadsWhatWindowsSaves) {
@@ -102,7 +100,6 @@ TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake("\"4G\"", "\"4 gigs\""),
               HasSubstr("line 22: [node.a] log_size: '4 gigs' is not"));
   EXPECT_THAT(mistake("\"4G\"", "4"), HasSubstr("line 22: [node.a] log_size: 4 B is too small"));
-  EXPECT_THAT(mistake("\"20M\"", "\"1M\""), HasSubstr("destage_pace: expected 0, or at least"));
   EXPECT_THAT(mistake(":7403", ""), HasSubstr("line 25: [host.a] address: '10.0.0.1' is not"));
   EXPECT_THAT(mistake(":7403", ":7401"), HasSubstr("is also the log_address of a"));
   EXPECT_THAT(mistake("10.0.0.2", "0.0.0.0"), HasSubstr("line 12"));
