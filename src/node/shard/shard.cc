@@ -14,14 +14,16 @@ constexpr Duration kReportInterval = 50ms;
 struct Shard::Drive {
   Source source;
   uint64_t number;
+  Semaphore reading;
   std::unique_ptr<File> pool{};
   std::unique_ptr<File> log{};  // opened for the first segment that lies in it
   Semaphore opening{};
   uint64_t unreported_requests = 0;
 };
 
-Shard::Shard(Env& env, uint64_t cache_bytes, std::string address)
+Shard::Shard(Env& env, uint64_t cache_bytes, uint64_t reads_at_once, std::string address)
     : env_(env),
+      reads_at_once_(reads_at_once),
       address_(std::move(address)),
       locations_(std::max(cache_bytes / kShareForLocations, 64 * kKiB)),
       cached_(env, cache_bytes - cache_bytes / kShareForLocations),
@@ -34,7 +36,7 @@ void Shard::route(rpc::Router& router) {
 }
 
 void Shard::attach(Source source) {
-  drives_.emplace_back(new Drive{std::move(source), ++drives_attached_});
+  drives_.emplace_back(new Drive{std::move(source), ++drives_attached_, Semaphore(reads_at_once_)});
   tasks_.spawn(open_ahead(drives_.back()));
 }
 
@@ -96,8 +98,10 @@ Task<pool::SealedRun> Shard::load(Drive& drive, pool::Address address, uint32_t 
   while (covers(location)) {
     const bool in_log = location->form == poolstore::Form::kScattered;
     if (!drive.pool || (in_log && !drive.log)) co_await open_files(drive, in_log);
+    Semaphore::Permit turn = co_await drive.reading.acquire();
     poolstore::BlocksRead read =
         co_await read_blocks(env_, {*drive.pool, drive.log.get()}, *location, address, count);
+    turn = {};
     if (read.intact) co_return std::move(read.run);
 
     const uint64_t serial = location->serial;

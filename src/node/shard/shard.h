@@ -27,7 +27,8 @@ struct Source {
 
 class Shard {
  public:
-  Shard(Env& env, uint64_t cache_bytes, std::string address);
+  // `reads_at_once` is for each drive. Others wait their turn here.
+  Shard(Env& env, uint64_t cache_bytes, uint64_t reads_at_once, std::string address);
 
   const std::string& address() const { return address_; }
   void route(rpc::Router& router);
@@ -53,6 +54,7 @@ class Shard {
   Task<> report_requests();
 
   Env& env_;
+  uint64_t reads_at_once_;
   std::string address_;
   Locations locations_;
   pool::CachedReader cached_;

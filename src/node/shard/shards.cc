@@ -4,6 +4,14 @@
 #include "protocol/pool/shard_of.h"
 
 namespace millpond::shard {
+namespace {
+
+// Enough to keep a drive busy. More would overflow the kernel's queue, where each takes a thread,
+// and stand in the way of the log's writes.
+constexpr uint64_t kReadsOfADrive = 128;
+constexpr uint64_t kFewestReads = 16;
+
+}  // namespace
 
 Shards::Attachment::Attachment(const Shards& shards, const Source& source)
     : shards_(shards.shards_), boot_(source.boot) {
@@ -21,7 +29,8 @@ Shards::Attachment::~Attachment() {
 Task<> Shards::serve(size_t index, rpc::Network& network,
                      std::unique_ptr<Listener> listener) const {
   Env& env = network.env();
-  Shard shard(env, cache_bytes_ / size(), listener->address());
+  Shard shard(env, cache_bytes_ / size(), std::max(kReadsOfADrive / size(), kFewestReads),
+              listener->address());
   rpc::Router router;
   shard.route(router);
   // Each step is read by the shard that caches it.

@@ -44,9 +44,9 @@ class Loader {
     read_etcd(root, cluster);
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
-    share_cores(config_.nodes, os::usable_cores());
     const std::vector<Section> hosts = processes(root, "host");
     for (const Section& section : hosts) add_host(section, usual_host_memory(hosts.size()));
+    share_cores(config_, os::usable_cores());
     return std::move(config_);
   }
 

@@ -94,11 +94,13 @@ void read_drives(const Section& section, node::Options& node, const std::string&
   node.address = has_default ? usual_address(pool_address) : section.address("address");
 }
 
-void share_cores(std::vector<node::Options>& nodes, uint32_t cores) {
-  std::map<std::string, uint32_t> sharers;
-  for (const node::Options& node : nodes) ++sharers[host_of(node.address)];
-  for (node::Options& node : nodes) {
-    const uint32_t share = cores / sharers[host_of(node.address)];
+void share_cores(Config& config, uint32_t cores) {
+  for (node::Options& node : config.nodes) {
+    const auto is_beside = [&](const auto& role) {
+      return host_of(role.address) == host_of(node.address);
+    };
+    const uint32_t for_nodes = std::ranges::any_of(config.hosts, is_beside) ? cores / 2 : cores;
+    const uint32_t share = for_nodes / std::ranges::count_if(config.nodes, is_beside);
     if (node.shards == 0) node.shards = std::clamp(share / 2, 1U, kMostUsualShards);
     node.thread_pairs = std::max(share / 3, 1U);
   }

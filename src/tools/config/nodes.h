@@ -1,9 +1,7 @@
-// The [node.NAME] tables. Private to src/tools/config.
+// The [node.NAME] tables.
 #pragma once
 
-#include <vector>
-
-#include "node/role/node.h"
+#include "tools/config/config.h"
 #include "tools/config/section.h"
 
 namespace millpond::config {
@@ -13,7 +11,8 @@ namespace millpond::config {
 void read_drives(const Section& section, node::Options& node, const std::string& log_address,
                  const std::string& pool_address);
 
-// Nodes that share a machine divide its cores. Leaves a number of shards that is not zero.
-void share_cores(std::vector<node::Options>& nodes, uint32_t cores);
+// Nodes that share a machine divide its cores, or half of them if it has a host. A number of shards
+// that is not zero stays.
+void share_cores(Config& config, uint32_t cores);
 
 }  // namespace millpond::config

@@ -62,7 +62,7 @@ TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
   const Node& other = *std::ranges::find_if(
       nodes, [&](Node& node) { return std::ranges::count(both, &node) == 0; });
   Env& env = holder->process.env();
-  shard::Shard shard(env, kMiB, "");
+  shard::Shard shard(env, kMiB, 8, "");
   for (const Node* node : {&other, static_cast<const Node*>(holder)}) {
     shard.attach({node->id, node->boot, "pool", "", node->options.reads});
   }
