@@ -14,7 +14,7 @@ Disk::Disk(Context& context, Claim claim)
       needs_recovery_(claim.needs_recovery),
       turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
       tenure_(context, std::move(claim.disk), [this] { on_end(); }),
-      meter_(context.env, record(), context.reads, context.writes, context.slow),
+      meter_(context.env, record(), context.reads, context.writes, &context.slow),
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
       destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),

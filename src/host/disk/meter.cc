@@ -36,8 +36,8 @@ void Meter::Request::finish(uint64_t bytes) {
   meter_.total_ += took;
   meter_.bytes_ += bytes;
   const bool write = &traffic_ == &meter_.host_writes_;
-  if (meter_.slow_.would_keep(write, took)) {
-    meter_.slow_.keep(meter_.disk_, write, bytes, began_, began_ + took);
+  if (meter_.slow_ != nullptr && meter_.slow_->would_keep(write, took)) {
+    meter_.slow_->keep(meter_.disk_, write, bytes, began_, began_ + took);
   }
 }
 

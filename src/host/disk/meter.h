@@ -46,7 +46,7 @@ class Meter {
   };
 
   Meter(const Scheduler& clock, const pb::Disk& disk, Traffic& reads, Traffic& writes,
-        SlowRequests& slow)
+        SlowRequests* slow)
       : clock_(clock), disk_(disk), host_reads_(reads), host_writes_(writes), slow_(slow) {}
 
   Request begin_read() { return {*this, host_reads_, reads_}; }
@@ -59,7 +59,7 @@ class Meter {
   const pb::Disk& disk_;
   Traffic& host_reads_;
   Traffic& host_writes_;
-  SlowRequests& slow_;
+  SlowRequests* slow_;  // may be null
   uint64_t reads_ = 0;
   uint64_t writes_ = 0;
   uint64_t bytes_ = 0;

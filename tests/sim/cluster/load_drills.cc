@@ -6,6 +6,7 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/crowd.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::sim {
 namespace {
@@ -245,6 +246,30 @@ void drill_crowd(Score& score, size_t scale) {
                 2 * in_ms(trial.reads("desktop", 0s, 1s).percentile(0.99)));
 }
 
+// Each host's link carries half of what its guests ask, and the logs need not destage meanwhile.
+void drill_narrow_uplinks(Score& score) {
+  constexpr int kHosts = 3;
+  constexpr uint64_t kUplinkSpeed = 512 * kKiB;
+  constexpr double kCarried = double{kUplinkSpeed} * kHosts / 2 / (kBlockBytes + 128);
+  Trial trial(score, busy_plan(4, kHosts, kLogBytes),
+              {{"hog", 30, 2 * kCarried / 30}, {"light", 6, 1, 2}});
+  const auto moves = [] {
+    return static_cast<double>(probe_counts()["disk.epoch_replaced"] +
+                               probe_counts()["appender.fenced"]);
+  };
+  const double moves_before = moves();
+  for (const Member* host : trial.stage.cluster.members(Role::kHost)) {
+    host->process.uplink_speed = kUplinkSpeed;
+  }
+  trial.run_until(50s);
+  score.at_least("writes a second, as a part of what the links carry",
+                 (trial.speed("hog", 5s, 50s) + trial.speed("light", 5s, 50s)) / kCarried, 0.95);
+  score.at_least("Jain's index of the hogs", trial.writes("hog", 5s, 50s).fairness(), 0.98);
+  score.at_most("disks that changed their logs or their host", moves() - moves_before, 0);
+  score.at_most("p99 of light disks' reads in ms, against a lease",
+                in_ms(trial.reads("light", 0s, 50s).percentile(0.99)), 500);
+}
+
 // As a guest that was restarted on whichever host the disk has moved to.
 Task<> serve_again(Stage& stage, std::string name) {
   std::string owner = Cluster::host_name(0);
@@ -289,6 +314,7 @@ Drills all_drills() {
       {"overload-1.5", [](Score& score) { drill_overload(score, 1.5); }},
       {"overload-3", [](Score& score) { drill_overload(score, 3); }},
       {"crowd", [](Score& score) { drill_crowd(score, 8); }},
+      {"narrow-uplinks", drill_narrow_uplinks},
       {"takeover", drill_takeover},
       {"killed", stopped(kill_node)},
       {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},

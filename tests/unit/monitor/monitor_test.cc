@@ -28,14 +28,15 @@ struct FakeHost : Scheduler {
     figures.set_clock_ns(time.time_since_epoch().count());
     figures.mutable_host()->set_session(session);
     *figures.mutable_write() = writes.figures();
-    *figures.add_disks() = meter.figures({});
+    *figures.add_disks() = meter.figures();
     return {{"there", figures}};
   }
 
   Time time;
   disk::Traffic reads;
   disk::Traffic writes;
-  disk::Meter meter{*this, reads, writes};
+  pb::Disk record;
+  disk::Meter meter{*this, record, reads, writes, nullptr};
 };
 
 pb::ClusterStatus one_host() {
