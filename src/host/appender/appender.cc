@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
@@ -92,6 +93,7 @@ Seq Appender::append(log::Record record) {
   record.header.data_checksum = checksum(record.data);
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
+  pending.packed = log::pack(record.data);
   pending.record = std::move(record);
   launch(pending);
   return numbered();
@@ -163,7 +165,8 @@ void Appender::send_until(Pending& pending, size_t wanted) {
       const Member& member = members_[i];
       if (pending.sent[i] || !member.reachable()) continue;
       if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
-      member.link->append(preamble(member.boot, pending.record.header), pending.record.data);
+      member.link->append(preamble(member.boot, pending.record.header), pending.record.data,
+                          pending.packed);
       pending.sent.set(i);
     }
   }

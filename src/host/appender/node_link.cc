@@ -57,8 +57,10 @@ void NodeLink::note_copy(Time now, Duration took, Duration rival) {
   if (standing_.answered(now, took, rival)) probe("appender.node_slow");
 }
 
-void NodeLink::append(const Bytes& preamble, const Bytes& data) {
+void NodeLink::append(const Bytes& preamble, const Bytes& data, const Bytes& packed) {
   if (unanswered_++ == 0) progress_ = env().now();
+  if (unpacks_ && !packed.empty())
+    return connection_->notify(log::kAppendPacked, {preamble, packed});
   connection_->notify(log::kAppend, data.empty() ? Rope{preamble} : Rope{preamble, data});
 }
 
@@ -105,6 +107,7 @@ Task<> NodeLink::renew() {
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   accepting_ = reply.accepting();
+  unpacks_ = reply.unpacks();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
   const admission::Grant grant{.share = reply.share(), .burst = reply.burst()};

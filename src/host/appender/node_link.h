@@ -59,8 +59,8 @@ class NodeLink {
   // It has made a copy of a record, whose first copy took `rival`.
   void note_copy(Time now, Duration took, Duration rival);
 
-  // `preamble` is the boot id and the record's header.
-  void append(const Bytes& preamble, const Bytes& data);
+  // `preamble` is the boot id and the record's header. `packed` may be empty.
+  void append(const Bytes& preamble, const Bytes& data, const Bytes& packed);
   void release(const pb::Release& release);
   void renew_now();
 
@@ -83,6 +83,7 @@ class NodeLink {
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
+  bool unpacks_ = false;
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;

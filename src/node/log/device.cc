@@ -23,7 +23,7 @@ constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
 
 struct Superblock {
   static constexpr std::array<char, 16> kMagic{"millpond log"};
-  static constexpr uint32_t kVersion = 1;
+  static constexpr uint32_t kVersion = 2;
 
   std::array<char, 16> magic = kMagic;
   uint32_t version = kVersion;
@@ -62,13 +62,12 @@ Superblock new_superblock(Env& env, uint64_t size, NodeId node) {
                         .layout = {.secret = env.random(),
                                    .chunk_bytes = static_cast<uint32_t>(chunk_bytes),
                                    .chunks = static_cast<uint32_t>(room / chunk_bytes)}};
-  superblock.own_checksum = superblock.expected_checksum();
   return superblock;
 }
 
 void check_usable(const Superblock& superblock, const std::string& path, uint64_t size,
                   NodeId node) {
-  if (superblock.version != Superblock::kVersion) {
+  if (superblock.version == 0 || superblock.version > Superblock::kVersion) {
     throw Error(Code::kInvalid, "{} holds a log of format {}: run a newer millpond", path,
                 superblock.version);
   }
@@ -107,6 +106,9 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     superblock = new_superblock(env, size, node);
   }
   check_usable(superblock, path, size, node);
+  // Version 1 is the same without packed records, which its programs would misread.
+  superblock.version = Superblock::kVersion;
+  superblock.own_checksum = superblock.expected_checksum();
 
   // A killed process may have left writes that can be read but are not yet durable.
   co_await file->sync();

@@ -12,7 +12,7 @@ Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
     const Entry* entry = index_.find(request.disk(), name.epoch(), name.seq());
     if (entry == nullptr) continue;
     wanted.push_back({request.disk(), name.epoch(), *entry});
-    data_bytes += entry->data_bytes();
+    data_bytes += entry->guest_bytes();
   }
   if (data_bytes > log::kMaxFetchBytes ||
       wanted.size() > log::kMaxFetchBytes / sizeof(log::RecordHeader)) {
@@ -23,7 +23,7 @@ Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
   for (Stored& record : co_await read_records(env_, device_, index_, std::move(wanted))) {
     if (record.listing.entry.lost) continue;
     reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
-    if (!record.data.empty()) reply.push_back(std::move(record.data));
+    if (!record.data.empty()) reply.push_back(guest_data(record.listing.entry, record.data));
   }
   co_return reply;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
 
 namespace millpond::logstore {
@@ -18,6 +19,13 @@ uint32_t table_checksum(const Header& header, ByteSpan table) {
 }
 
 }  // namespace
+
+Bytes guest_data(const Entry& entry, const Bytes& stored) {
+  if (entry.packed_sectors != 0) {
+    return log::unpack_checked(stored, entry.length, entry.data_checksum);
+  }
+  return checksum(stored) == entry.data_checksum ? stored : Bytes();
+}
 
 Listing Listing::of(const log::RecordHeader& header) {
   return {.disk = header.disk,
@@ -78,7 +86,7 @@ std::optional<Bytes> Window::data(const Entry& entry) const {
   if (entry.data_bytes() == 0) return Bytes();
   if (!holds(entry.position(), entry.data_bytes())) return std::nullopt;
   Bytes data = bytes_.slice(entry.position() - start_, entry.data_bytes());
-  if (checksum(data) != entry.data_checksum) return std::nullopt;
+  if (guest_data(entry, data).empty()) return std::nullopt;
   return data;
 }
 

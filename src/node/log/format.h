@@ -35,7 +35,8 @@ struct Entry {
   Seq seq = 0;
   Seq mark = 0;
   uint64_t length = 0;
-  uint64_t offset_sectors : 56 = 0;
+  uint64_t offset_sectors : 46 = 0;
+  uint64_t packed_sectors : 10 = 0;  // zero unless its data is packed
   uint64_t zero : 1 = 0;
   uint64_t recovery : 1 = 0;
   uint64_t lost : 1 = 0;  // its data was found damaged
@@ -44,9 +45,16 @@ struct Entry {
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 
   uint64_t position() const { return sector * kSectorBytes; }
-  uint64_t data_bytes() const { return zero || lost ? 0 : length; }
+  uint64_t guest_bytes() const { return zero || lost ? 0 : length; }
+  // As they are stored.
+  uint64_t data_bytes() const {
+    return packed_sectors == 0 || lost ? guest_bytes() : packed_sectors * kSectorBytes;
+  }
 };
 static_assert(sizeof(Entry) == 40);
+
+// The guest's bytes, from a record's data as it is stored. Empty if they fail their checksum.
+Bytes guest_data(const Entry& entry, const Bytes& stored);
 
 // One line of the table of a batch or a summary.
 struct Listing {
@@ -57,7 +65,7 @@ struct Listing {
   static Listing of(const log::RecordHeader& header);
   log::RecordHeader header() const;
   uint64_t stored_bytes() const { return sizeof(Listing) + entry.data_bytes(); }
-  uint64_t credits() const { return admission::credits_for(entry.data_bytes()); }
+  uint64_t credits() const { return admission::credits_for(entry.guest_bytes()); }
   uint64_t pool_bytes() const {
     return admission::pool_bytes_for(entry.offset_sectors * kSectorBytes, entry.length, entry.zero);
   }
@@ -104,7 +112,7 @@ class Window {
   std::optional<Header> summary_header() const { return header_at(end() - sizeof(Header)); }
   std::optional<std::vector<Listing>> batch_table(const Header& header) const;
   std::optional<std::vector<Listing>> summary_table(const Header& header) const;
-  std::optional<Bytes> data(const Entry& entry) const;
+  std::optional<Bytes> data(const Entry& entry) const;  // as it is stored
 
   // For whoever allocated the bytes. `header` needs only what the arguments do not tell.
   // A batch starts the window, and its size is returned. Sets each listing's sector.

@@ -44,7 +44,7 @@ class Service::State {
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 
  private:
-  void append(const ConnectionPtr& from, const Bytes& message);
+  void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
@@ -90,7 +90,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       suspects_(env_, writer_, options_.node, options_.boot),
       lending_(options_.lender, env_, storage_->lender) {
-  router_.on(log::kAppend, std::bind_front(&State::append, this));
+  router_.on(log::kAppend, std::bind_front(&State::append, this, false));
+  router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
   router_.on(log::kFetch, std::bind_front(&Fetcher::fetch, &fetcher_));
@@ -120,10 +121,10 @@ std::optional<Verdict> Service::State::judge(std::string_view boot,
   return std::nullopt;
 }
 
-void Service::State::append(const ConnectionPtr& from, const Bytes& message) {
+void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes& message) {
   if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
   Bytes rest = message.slice(log::kBootIdBytes);
-  log::Record record = log::take_record(rest);
+  log::Record record = packed ? log::packed_record(rest) : log::take_record(rest);
   const log::RecordHeader& header = record.header;
   const std::shared_ptr<Peer>& peer = peers_.of(from);
   if (const auto verdict = judge(message.text().substr(0, log::kBootIdBytes), header)) {
@@ -131,8 +132,10 @@ void Service::State::append(const ConnectionPtr& from, const Bytes& message) {
     return;
   }
   const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
-  writer_.submit({Listing::of(header), std::move(record.data),
-                  header.recovery != 0 ? Claim::kRecovery : claim, peer});
+  Listing listing = Listing::of(header);
+  if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
+  writer_.submit(
+      {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});
 }
 
 void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
@@ -183,6 +186,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
+  reply.set_unpacks(true);
   reply.set_accepting(failure().empty() && !storage_->device.drive().is_stalled() &&
                       !vitals().unwritable());
   reply.set_window(storage_->space.recovery_bytes() / 2);

@@ -76,6 +76,7 @@ class Space {
 
   uint32_t prepared() const { return prepared_; }
   void add_prepared();
+  bool has_spares() const { return free_.size() > 4 + layout_.chunks / 32; }
   // While the file system is full, chunks that have not been pre-written do not count.
   void set_can_grow(bool can_grow);
 

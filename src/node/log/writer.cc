@@ -18,6 +18,9 @@ constexpr Duration kSharedFor = 100ms;
 // A device that is quicker than this has one write at a time.
 constexpr Duration kOverlapAfter = 400us;
 constexpr size_t kMostInFlight = 8;
+// While guests write, a new log rests this many times as long as it pre-writes, unless it runs
+// short.
+constexpr int kPreparingRest = 20;
 
 }  // namespace
 
@@ -227,9 +230,14 @@ Task<> Writer::write_batches() {
 Task<> Writer::prepare_chunks() {
   bool warned = false;
   while (space_.prepared() < device_.layout().chunks && failure_.empty()) {
+    const Time start = env_.now();
     const Result<> prepared = co_await attempt(device_.prepare(space_.prepared()));
     if (prepared) {
       space_.add_prepared();
+      const Time rest_until = env_.now() + kPreparingRest * (env_.now() - start);
+      while (env_.now() < std::min(rest_until, shared_until_) && space_.has_spares()) {
+        co_await space_.changed().wait_until(std::min(rest_until, shared_until_));
+      }
     } else if (prepared.error().code() == Code::kNoSpace) {
       probe("log.file_system_full");
       if (!std::exchange(warned, true)) {

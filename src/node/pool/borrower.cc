@@ -21,13 +21,19 @@ void check_records(const pool::ByReference& message, Lender::Loan& loan) {
   }
 }
 
+Place place_within(const logstore::Entry& entry, uint64_t offset) {
+  const auto sectors = static_cast<uint16_t>(offset / kSectorBytes);
+  if (entry.packed_sectors == 0) return {entry.sector + sectors};
+  return {entry.sector, static_cast<uint16_t>(entry.packed_sectors), sectors};
+}
+
 // Gives `segment` its blocks, and lists the slots that it can give none.
 pb::PoolDone resolve(pool::ByReference message, const Lender::Loan& loan, NewSegment& segment) {
   pb::PoolDone answer;
   for (auto& [record, block] : message.slots) {
     const pool::Address address = segment.name.address(segment.count());
     const uint64_t tag = block.seal.tag();
-    Sector sector = kOwnBlock;
+    Place place;
     if (record) {
       const std::optional<logstore::Entry>& entry = loan.records[*record];
       const uint64_t start = entry ? entry->offset_sectors * kSectorBytes : 0;
@@ -35,13 +41,13 @@ pb::PoolDone resolve(pool::ByReference message, const Lender::Loan& loan, NewSeg
           tag < (start + entry->length) / kBlockBytes) {
         block.seal =
             seal_of(address, tag, message.records[*record].parts[tag - start / kBlockBytes]);
-        sector = entry->sector + static_cast<Sector>((tag * kBlockBytes - start) / kSectorBytes);
+        place = place_within(*entry, tag * kBlockBytes - start);
       } else {
         answer.add_lacking(address.slot);
       }
     }
     segment.blocks.push_back(std::move(block));
-    segment.sectors.push_back(sector);
+    segment.places.push_back(place);
   }
   return answer;
 }

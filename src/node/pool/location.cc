@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "node/pool/table.h"
+#include "protocol/log/packing.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -78,21 +79,42 @@ Task<pool::SealedRun> read_aligned(Env& env, File& file, const Location& locatio
 
 // Where one block of a scattered segment is, and where it goes.
 struct Spot {
-  bool in_log;
+  Place place;
   uint64_t position;
   uint8_t* to;
+
+  uint64_t end() const {
+    return position +
+           (place.packed_sectors == 0 ? kBlockBytes : place.packed_sectors * kSectorBytes);
+  }
+  // The last block of a packed record comes first, so that the record is unpacked only once.
+  auto order() const { return std::tuple(place.is_own(), position, -place.sectors_into_data); }
 };
 
 // One part of the log that cannot be read costs only its own blocks.
 Task<> read_spots(File* file, std::span<const Spot> spots) {
   const uint64_t start = round_down(spots.front().position, kBlockBytes);
-  const uint64_t end = round_up(spots.back().position + kBlockBytes, kBlockBytes);
+  const uint64_t end = round_up(std::ranges::max(spots, {}, &Spot::end).end(), kBlockBytes);
   Bytes bytes = Bytes::zeros(end - start);
   if (file != nullptr && end <= file->size()) {
     bytes = (co_await attempt(file->read(start, end - start))).value_or(bytes);
   }
+  Bytes unpacked;
+  uint64_t unpacked_from = 0;
   for (const Spot& spot : spots) {
-    std::copy_n(bytes.data() + (spot.position - start), kBlockBytes, spot.to);
+    ByteSpan data = ByteSpan(bytes).subspan(spot.position - start, spot.end() - spot.position);
+    if (spot.place.packed_sectors != 0) {
+      const uint64_t offset = spot.place.sectors_into_data * kSectorBytes;
+      if (std::exchange(unpacked_from, spot.position) != spot.position) {
+        probe("poolstore.unpacked");
+        unpacked = Bytes::allocate(offset + kBlockBytes);
+        if (!log::unpack(data, {unpacked.mutable_data(), unpacked.size()})) {
+          unpacked = Bytes::zeros(unpacked.size());
+        }
+      }
+      data = ByteSpan(unpacked).subspan(offset);
+    }
+    std::copy_n(data.data(), kBlockBytes, spot.to);
   }
 }
 
@@ -105,26 +127,31 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
   spots.reserve(count);
   uint64_t next_own = table_blocks(Form::kScattered, location.blocks);
   for (uint32_t i = 0; i < slot + count; ++i) {
-    const Sector sector = sector_in(table, location.blocks, i);
-    if (sector == kOwnBlock) ++next_own;
+    const Place place = place_in(table, location.blocks, i);
+    if (place.is_own()) ++next_own;
     if (i < slot) continue;
     // A table that is not this segment's may name any place: the seals will tell.
-    spots.push_back({sector != kOwnBlock,
-                     sector != kOwnBlock
-                         ? sector * kSectorBytes
-                         : block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes,
-                     run.data.mutable_data() + (i - slot) * kBlockBytes});
+    uint8_t* to = run.data.mutable_data() + (i - slot) * kBlockBytes;
+    if (place.is_own()) {
+      spots.push_back({{}, block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes, to});
+    } else if (place.packed_sectors * kSectorBytes < log::kMaxRecordBytes &&
+               place.sectors_into_data * kSectorBytes < log::kMaxRecordBytes) {
+      spots.push_back({place, place.sector * kSectorBytes, to});
+    } else {
+      std::fill_n(to, kBlockBytes, 0);
+    }
   }
-  std::ranges::sort(spots, {}, [](Spot spot) { return std::tuple(spot.in_log, spot.position); });
+  std::ranges::sort(spots, {}, &Spot::order);
   std::vector<Task<>> reads;
   for (size_t first = 0, next = 1; first < spots.size(); ++next) {
-    if (next < spots.size() && spots[next].in_log == spots[first].in_log &&
-        spots[next].position <= spots[next - 1].position + kBlockBytes + kLongestGap &&
+    const bool own = spots[first].place.is_own();
+    if (next < spots.size() && spots[next].place.is_own() == own &&
+        spots[next].position <= spots[next - 1].end() + kLongestGap &&
         spots[next].position < spots[first].position + kLongestGather) {
       continue;
     }
-    reads.push_back(read_spots(spots[first].in_log ? files.log : &files.pool,
-                               std::span(spots).subspan(first, next - first)));
+    reads.push_back(
+        read_spots(own ? &files.pool : files.log, std::span(spots).subspan(first, next - first)));
     first = next;
   }
   co_await run_all(env, std::move(reads), kGathersAtOnce);

@@ -12,7 +12,7 @@ struct PinsHeader {
   uint32_t checksum = 0;  // of the segment's name, all that comes before, and the pins
 };
 
-size_t pins_header_at(uint32_t blocks) { return blocks * (sizeof(pool::Seal) + sizeof(Sector)); }
+size_t pins_header_at(uint32_t blocks) { return blocks * (sizeof(pool::Seal) + sizeof(Place)); }
 
 uint32_t table_checksum(pool::SegmentId id, ByteSpan slots, ByteSpan pins) {
   return checksum(pins, checksum(slots, checksum(bytes_of(id))));
@@ -25,8 +25,8 @@ Bytes table_of(const NewSegment& segment) {
   const auto append = [&](ByteSpan bytes) { at = std::ranges::copy(bytes, at).out; };
   for (const pool::SealedBlock& block : segment.blocks) append(bytes_of(block.seal));
   if (segment.form() == Form::kScattered) {
-    CHECK(segment.sectors.size() == segment.count() && segment.pins.size() <= segment.count());
-    for (const Sector& sector : segment.sectors) append(bytes_of(sector));
+    CHECK(segment.places.size() == segment.count() && segment.pins.size() <= segment.count());
+    for (const Place& place : segment.places) append(bytes_of(place));
     const ByteSpan pins(reinterpret_cast<const uint8_t*>(segment.pins.data()),
                         std::span(segment.pins).size_bytes());
     append(bytes_of(PinsHeader{static_cast<uint32_t>(segment.pins.size()),
@@ -41,7 +41,7 @@ Bytes table_of(const NewSegment& segment) {
 
 uint64_t NewSegment::stored() const {
   return table_blocks(form(), count()) +
-         (sectors.empty() ? count() : std::ranges::count(sectors, kOwnBlock));
+         (places.empty() ? count() : std::ranges::count_if(places, &Place::is_own));
 }
 
 std::vector<Bytes> NewSegment::image() const {
@@ -52,14 +52,14 @@ std::vector<Bytes> NewSegment::image() const {
     pieces.push_back(table.slice(at, kBlockBytes));
   }
   for (uint32_t slot = 0; slot < count(); ++slot) {
-    if (!sectors.empty() && sectors[slot] != kOwnBlock) continue;
+    if (!places.empty() && !places[slot].is_own()) continue;
     pieces.push_back(blocks[slot].data.empty() ? Bytes::zeros(kBlockBytes) : blocks[slot].data);
   }
   return pieces;
 }
 
-Sector sector_in(ByteSpan table, uint32_t blocks, uint32_t slot) {
-  return load<Sector>(table, blocks * sizeof(pool::Seal) + slot * sizeof(Sector));
+Place place_in(ByteSpan table, uint32_t blocks, uint32_t slot) {
+  return load<Place>(table, blocks * sizeof(pool::Seal) + slot * sizeof(Place));
 }
 
 std::optional<Pins> pins_in(ByteSpan table, uint32_t blocks, pool::SegmentId id) {

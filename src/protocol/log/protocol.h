@@ -17,6 +17,8 @@ inline constexpr uint64_t kMaxFetchBytes = 4 * kMiB;
 // record. A record may arrive more than once, and out of order.
 inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301};
 inline constexpr size_t kBootIdBytes = 16;
+// The same, with the record's data packed: see packing.h. Only for a node that says it unpacks.
+inline constexpr rpc::Notice<rpc::Raw> kAppendPacked{0x0320};
 
 enum class Verdict : uint64_t {
   kDurable = 1,

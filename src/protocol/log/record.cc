@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
 
 namespace millpond::log {
@@ -42,6 +43,16 @@ Record take_record(Bytes& bytes) {
     throw Error(Code::kDamaged, "a log record's data fails its checksum");
   }
   bytes = bytes.slice(sizeof header + data.size());
+  return {header, std::move(data)};
+}
+
+Record packed_record(const Bytes& bytes) {
+  const RecordHeader header = parse_header(bytes);
+  Bytes data = bytes.slice(sizeof header);
+  if (data.size() >= header.data_bytes() || data.size() % kSectorBytes != 0 ||
+      unpack_checked(data, header.length, header.data_checksum).empty()) {
+    throw Error(Code::kDamaged, "a log record's packed data fails its checksum");
+  }
   return {header, std::move(data)};
 }
 

@@ -51,5 +51,7 @@ void seal(RecordHeader& header);
 RecordHeader parse_header(ByteSpan bytes);
 // Takes one record off the front of `bytes`.
 Record take_record(Bytes& bytes);
+// As take_record, for a whole message. The data stays packed.
+Record packed_record(const Bytes& bytes);
 
 }  // namespace millpond::log

@@ -18,7 +18,9 @@ Sector contents(Stamp stamp, uint64_t number) {
   if (stamp == kZeros) return sector;
   const uint64_t base = (number + 1) * 0x9e3779b97f4a7c15 ^ stamp * 0xc2b2ae3d27d4eb4f;
   // No word but the first has its top bit set, so none can pass for the mark.
-  for (size_t i = 1; i < sector.size(); ++i) sector[i] = (base + i * 0x2545f4914f6cdd1d) >> 1;
+  // Every third write compresses well.
+  const uint64_t step = stamp % 3 == 0 ? 0 : 0x2545f4914f6cdd1d;
+  for (size_t i = 1; i < sector.size(); ++i) sector[i] = (base + i * step) >> 1;
   sector[0] = kMark | stamp;
   return sector;
 }
@@ -47,7 +49,10 @@ std::vector<Stamp> read_stamps(ByteSpan data, uint64_t first) {
 std::vector<Stamp> find_stamps(ByteSpan stored) {
   std::vector<Stamp> stamps;
   for (size_t at = 0; at + sizeof(uint64_t) <= stored.size(); at += sizeof(uint64_t)) {
-    const auto word = load<uint64_t>(stored, at);
+    // A packed record starts with two bytes of LZ4's own, and then its first word as it is.
+    const bool packed =
+        at % kSectorBytes == 0 && load<uint64_t>(stored, at + 2) >> 32 == kMark >> 32;
+    const auto word = load<uint64_t>(stored, packed ? at + 2 : at);
     if (word >> 32 != kMark >> 32) continue;
     stamps.push_back(static_cast<Stamp>(word));
     at += kSectorBytes - sizeof(uint64_t);

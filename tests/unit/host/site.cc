@@ -2,6 +2,7 @@
 
 #include "protocol/meta/holds.h"
 #include "protocol/meta/keys.h"
+#include "runtime/base/mix.h"
 
 #include "sim/cluster/audit.h"
 
@@ -21,9 +22,14 @@ sim::Plan quiet_plan() {
   return plan;
 }
 
-Bytes filled(uint8_t value, uint32_t blocks) {
+// Each block starts with the value. Unless that is zero, the rest does not compress.
+Bytes filled(uint8_t value, uint64_t first, uint32_t blocks) {
+  if (value == 0) return Bytes::zeros(blocks * kBlockBytes);
   Bytes bytes = Bytes::allocate(blocks * kBlockBytes);
-  std::memset(bytes.mutable_data(), value, bytes.size());
+  for (size_t at = 0; at < bytes.size(); at += sizeof(uint64_t)) {
+    const uint64_t word = mix(value, first * kBlockBytes + at) << 8 | value;
+    std::memcpy(bytes.mutable_data() + at, &word, sizeof word);
+  }
   return bytes;
 }
 
@@ -51,7 +57,7 @@ Client::Ticket Client::send(uint16_t command, uint64_t block, uint32_t blocks, B
 }
 
 Client::Ticket Client::send_write(uint64_t block, uint8_t value, uint32_t blocks) {
-  return send(nbd::kCmdWrite, block, blocks, filled(value, blocks));
+  return send(nbd::kCmdWrite, block, blocks, filled(value, block, blocks));
 }
 
 Client::Ticket Client::send_read(uint64_t block) { return send(nbd::kCmdRead, block, 1, {}); }
@@ -79,7 +85,7 @@ void Client::write(uint64_t block, uint8_t value) { reply_to(send_write(block, v
 
 int Client::read(uint64_t block) {
   const Bytes& data = reply_to(send_read(block)).data;
-  EXPECT_TRUE(data == filled(*data.data(), 1));
+  EXPECT_TRUE(data == filled(*data.data(), block, 1));
   return *data.data();
 }
 

@@ -16,7 +16,7 @@ namespace millpond::host {
 // Long enough for any recovery. What has not happened by then is taken never to.
 inline constexpr Duration kPatience = 20s;
 
-// One NBD connection, which is never made again. Every byte of a block holds the same value.
+// One NBD connection, which is never made again. A block stands for one small value.
 class Client {
  public:
   using Ticket = uint64_t;
