@@ -1,6 +1,7 @@
 """The whole cluster restarts: all at once, or one process at a time."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 from typing import Callable
@@ -102,7 +103,8 @@ def test_a_member_whose_first_try_to_join_fails_tries_again(
     cluster.kill("etcd0")
     failing = tmp_path / "bin" / "etcd"
     failing.parent.mkdir()
-    failing.write_text(f"#!/bin/sh\nrm {failing}\nexit 1\n")
+    tell_version = f'[ "$1" = --version ] && exec {shutil.which("etcd")} --version'
+    failing.write_text(f"#!/bin/sh\n{tell_version}\nrm {failing}\nexit 1\n")
     failing.chmod(0o700)
     cluster.env["PATH"] = f"{failing.parent}:{os.environ['PATH']}"
     cluster.start("etcd0")
