@@ -58,3 +58,49 @@ We took it because the loss was silent, and the wait is loud and ends with one c
 The independent check once saw a new learner exit: etcd asks its peers for the list of members a single time.
 `millpond etcd` becomes etcd, so that signals reach the member, and nothing was left to try again. The join now
 runs in a child, which is killed as soon as it has a log. With a log, etcd asks nobody.
+
+## Reads that are not linearizable
+
+etcd's issue 20418 is a stale answer to a linearizable read after a pause, and Debian 12's release predates the fix. I could
+not make it happen: ten minutes of three members of 3.4.23, with 280 pauses of 0.4 to 2.6 s, gave no stale answer in 20,708
+reads. Its maintainers needed long simulations, so that shows little. With the simulator's store made to answer from an old
+revision, three things are lost, and each now has a test:
+
+| A stale read | Then |
+|---|---|
+| lacks a new disk | A node drops that disk's acknowledged log records |
+| lacks a new layer | The cleaner deletes its segments |
+| misses a commit whose answer was lost | The commit is taken to have failed, and its writer deletes the segments that it named |
+
+A manager did catch most such reads, by their falling revision. It then took etcd to have been restored, stopped all deletion
+and leapt every counter, which is a fault of its own.
+
+Sending every read through the log would cost each a sync. Requiring a mended release would rule out Debian's. So only reads that
+lead to a deletion pay: an empty commit first, whose revision the read must reach. etcd logs any transaction that holds a nested
+one, so this needs no new message, and works through a manager of the last release. A fallen revision is confirmed the same way.
+
+## gRPC in place of the JSON gateway
+
+The gateway turns each request into a gRPC call to its own port, over TLS. A unary gRPC call is only an HTTP/2 POST with five bytes
+in front and a status in its trailer, which libcurl can make. Cores used by three members together, under `metadata_commits`, in
+three alternating runs on a machine that was busy with builds:
+
+| Commits a second | JSON | gRPC |
+|---|---|---|
+| 1,500 | 1.76, 2.00, 1.71 | 1.16, 1.48, 1.45 |
+| 6,000 | 2.82, 3.84, 3.49 | 2.08, 2.85, 1.88 |
+
+So the gateway was about a quarter of etcd's work, and not most of it as I had guessed. The managers' own CPU changed by less than
+the runs differ. Four times the commits cost less than twice as much, so most of the rest is for each transaction, and fewer, larger
+ones are the next gain. With HTTP/2 a request that times out leaves its connection open, so we time requests ourselves and close it.
+
+## A leader on a slow disk
+
+With 20 IOPS under the leader, snapshots stalled for 28 s, and Raft elected nobody, since heartbeats still came. Timing a commit
+through each member cannot tell whose disk it is: all wait for the leader. Each member's metrics give its own time in `fdatasync`.
+They are long, so managers read them only after a slow commit, and ask the leader to hand over if its disk was slow in two trials running.
+
+## Releases
+
+Debian 12 has 3.4.23, and conda-forge nothing after 3.4.16. The etcd and manager tests of `tests/cluster` pass on both. Nothing newer
+could be had, so what we do for 3.5 and 3.6 rests on reading, and on a test in which scripts pose as them.

@@ -28,7 +28,7 @@ The first is the only one that could have lost data. No fault test had broken on
 that stayed up. Our own `rpc` and the choice of manager never resend a call.
 
 Checked and sound: the limits of 128 operations, with nesting, and of 1.5 MiB; no key twice in a batch;
-a transaction of only ranges is linearizable; pages share one revision; code 11 for a compacted or a future
+a transaction of only ranges is linearizable, [but for a bug](etcd.md#reads-that-are-not-linearizable); pages share one revision; code 11 for a compacted or a future
 revision; every error but codes 3 and 11 is an unknown outcome; omitted zero fields. `count` ignores
 `min_mod_revision`, which the documentation leaves open and `Store.KeepsItsContract` pins. We use no watch
 and no lease.

@@ -19,7 +19,7 @@ struct Measure {
 };
 constexpr std::array<Measure, 3> kMeasures{{{"a write to its log", 20ms},
                                             {"a write to its pool", 50ms},
-                                            {"storing a segment in its pool", 2s}}};
+                                            {"storing a segment in its pool", 1s}}};
 using DriveTimes = std::array<Duration, kMeasures.size()>;
 
 // What the hosts that watch one node say.
