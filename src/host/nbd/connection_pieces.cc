@@ -7,6 +7,19 @@
 #include "runtime/base/probe.h"
 
 namespace millpond::nbd {
+namespace {
+
+// An export may throw before it has made a task.
+Task<> write_piece(Export& to, uint64_t offset, Bytes piece) {
+  co_await to.write(offset, std::move(piece));
+}
+
+Task<Rope> read_piece(Export& from, Request request, uint32_t done) {
+  co_return co_await from.read(request.offset + done,
+                               std::min<uint32_t>(kPieceBytes, request.length - done));
+}
+
+}  // namespace
 
 Task<> Connection::serve_in_pieces(Request request, Allowance& allowance) {
   probe("nbd.served_in_pieces");
@@ -23,7 +36,7 @@ Task<> Connection::write_in_pieces(Request request) {
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
     const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
     Bytes piece = co_await stream_->read(length);
-    const Result<> written = co_await attempt(export_->write(request.offset + done, piece));
+    const Result<> written = co_await attempt(write_piece(*export_, request.offset + done, piece));
     if (written) continue;
     // EPERM would say that nothing has changed.
     if (done > 0 && written.error().code() == Code::kDenied) co_return cut_off();
@@ -34,7 +47,7 @@ Task<> Connection::write_in_pieces(Request request) {
 }
 
 Task<> Connection::read_in_pieces(Request request, Allowance::Charge /*charge*/) {
-  Result<Rope> piece = co_await attempt(export_->read(request.offset, kPieceBytes));
+  Result<Rope> piece = co_await attempt(read_piece(*export_, request, 0));
   if (!piece) co_return fail(request, piece.error());
   reply_open_ = true;
   const absl::Cleanup let_others_reply = [this] {
@@ -48,8 +61,7 @@ Task<> Connection::read_in_pieces(Request request, Allowance::Charge /*charge*/)
     for (Bytes& part : *piece) stream_->write(std::move(part));
     co_await stream_->drain(done == request.length ? read_allowance_.backlog_limit() : 0);
     if (done == request.length) co_return stream_->write(end_of_reply(request, terms_));
-    const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
-    piece = co_await attempt(export_->read(request.offset + done, length));
+    piece = co_await attempt(read_piece(*export_, request, done));
   }
   // A simple reply has said that all is well, and only a closed connection can take that back.
   if (!terms_.structured_replies) co_return cut_off();

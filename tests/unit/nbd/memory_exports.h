@@ -39,7 +39,11 @@ class MemoryExport final : public Export {
   ExportInfo info() const override { return disk_.info; }
 
   Task<Rope> read(uint64_t offset, uint32_t length) override {
-    admit(offset, length);
+    admit(offset, length);  // as the host's does, it throws before there is a task
+    return read_admitted(offset, length);
+  }
+
+  Task<Rope> read_admitted(uint64_t offset, uint32_t length) {
     disk_.read_bytes += length;
     Rope pieces;
     const uint64_t end = offset + length;
