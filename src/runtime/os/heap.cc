@@ -11,10 +11,20 @@ namespace millpond::os {
 namespace {
 
 constexpr ptrdiff_t kStepBytes = 4 * kMiB;
+constexpr int kLargestKept = 32 * kMiB;
 // Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
 constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
 
 uint8_t* program_break() { return static_cast<uint8_t*>(sbrk(0)); }
+
+// Only a hint, and harmless if the heap has shrunk meanwhile.
+void touch(uint8_t* from, const uint8_t* to, const std::atomic<bool>& stopping) {
+  from -= reinterpret_cast<uintptr_t>(from) % getpagesize();
+  for (; from < to && !stopping; from += kTouchedAtOnce) {
+    madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
+    sched_yield();
+  }
+}
 
 }  // namespace
 
@@ -25,8 +35,8 @@ Heap::Heap(Scheduler& scheduler)
   mallopt(M_TOP_PAD, kStepBytes);
   // Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
   // and the next burst faults every page in again.
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
+  mallopt(M_MMAP_THRESHOLD, kLargestKept);
+  mallopt(M_TRIM_THRESHOLD, kLargestKept);
 }
 
 void Heap::watch() {
@@ -38,15 +48,19 @@ void Heap::watch() {
 Task<> Heap::touch_top() {
   uint8_t* const to = program_break();
   uint8_t* const from = std::max(std::exchange(touched_until_, to), to - kStepBytes);
-  co_await workers_.run([this, from, to] { touch(from, to); });
+  co_await workers_.run([this, from, to] { touch(from, to, stopping_); });
 }
 
-// Only a hint, and harmless if the heap has shrunk meanwhile.
-void Heap::touch(uint8_t* from, const uint8_t* to) const {
-  from -= reinterpret_cast<uintptr_t>(from) % getpagesize();
-  for (; from < to && !stopping_; from += kTouchedAtOnce) {
-    madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
-    sched_yield();
+Task<> commit_heap(Env& env, uint64_t bytes) {
+  bytes = std::min(bytes, kGiB);  // the allocator's settings are ints
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(bytes + kLargestKept));
+  std::vector<Bytes> steps(bytes / kStepBytes);
+  std::vector<uint8_t*> starts;
+  starts.reserve(steps.size());
+  for (Bytes& step : steps) starts.push_back((step = Bytes::allocate(kStepBytes)).mutable_data());
+  steps.clear();
+  for (uint8_t* const from : starts) {
+    co_await env.offload([from] { touch(from, from + kStepBytes, false); });
   }
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/workers.h"
 
@@ -24,7 +25,6 @@ class Heap {
 
  private:
   Task<> touch_top();
-  void touch(uint8_t* from, const uint8_t* to) const;
 
   uint8_t* const small_until_;  // a heap that stays below this is left alone
   uint8_t* touched_until_;
@@ -33,5 +33,9 @@ class Heap {
   Workers workers_{"heap", 1, Workers::Priority::kBackground};
   TaskGroup tasks_;
 };
+
+// Grows the main thread's heap by `bytes` that are touched in the background and never given back,
+// for a process that has the memory to itself. Returns once they are touched.
+Task<> commit_heap(Env& env, uint64_t bytes);
 
 }  // namespace millpond::os

@@ -1,8 +1,11 @@
+#include <sys/resource.h>
+
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
+#include "runtime/os/heap.h"
 
 #include <atomic>
 #include <csignal>
@@ -10,6 +13,7 @@
 #include <thread>
 
 #include "runtime/os/descriptor.h"
+#include "runtime/os/heap.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {
@@ -140,6 +144,36 @@ LOOP_TEST(Signals, AreCaughtWhileAwaited) {
     TaskGroup group(env);
     group.spawn(raise_signal(number));
     EXPECT_EQ(co_await stop_signal(env), number);
+  }
+}
+
+#if !__has_feature(address_sanitizer)
+LOOP_TEST(Heaps, OnceCommittedAreFilledWithoutPageFaults) {
+  const auto faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  co_await commit_heap(env, 128 * kMiB);
+  const auto before = faults();
+  std::vector<Bytes> blocks(96 * kMiB / kBlockBytes);
+  for (Bytes& block : blocks) block = Bytes::copy(Bytes::zeros(kBlockBytes));
+  EXPECT_LT(faults() - before, blocks.size() / 10);
+}
+#endif
+
+// With many wake-ups in between, a loop leaves its timer set for a deadline that has been
+// withdrawn.
+LOOP_TEST(Timers, FireAfterOthersWereWithdrawn) {
+  const auto [client, server] = co_await connect_pair(env);
+  for (int round = 0; round < 200; ++round) {
+    for (int i = 0; i < round % 20; ++i) {
+      client->write(Bytes::copy("x"));
+      co_await attempt(with_timeout(env, round % 2 == 0 ? 1ms : 1h, server->read(1)));
+    }
+    const Time start = env.now();
+    co_await env.sleep(round * 10us);
+    EXPECT_GE(env.now() - start, round * 10us);
   }
 }
 
