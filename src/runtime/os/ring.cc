@@ -84,13 +84,6 @@ void Ring::cancel_matching(Operation* operation, int flags) {
   entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
 }
 
-void Ring::move_timeout(Operation& operation, __kernel_timespec& delay) {
-  io_uring_sqe* entry = next_entry();
-  io_uring_prep_timeout_update(entry, &delay, reinterpret_cast<uintptr_t>(&operation), 0);
-  io_uring_sqe_set_data(entry, nullptr);
-  entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-}
-
 void Ring::select_buffer(io_uring_sqe* entry) {
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = kBufferGroup;

@@ -41,8 +41,6 @@ class Ring {
     ++in_flight_;
   }
   void cancel(Operation& operation);
-  // `delay` must last until the next submission.
-  void move_timeout(Operation& operation, __kernel_timespec& delay);
   void submit();
 
   // Makes a receive take one of the ring's buffers when data arrives.

@@ -4,7 +4,6 @@
 
 #include "runtime/os/driver.h"
 #include "runtime/os/ring.h"
-#include "runtime/os/standing_timer.h"
 
 namespace millpond::os {
 
@@ -149,10 +148,7 @@ class UringDriver final : public Driver {
     if (std::exchange(files_waiting_, false) && !agenda_.empty()) ring_.submit();
     agenda_.serve();
     ring_.take_back_buffers();
-    const Time now = scheduler_.now();
-    if (deadline <= now) return ring_.enter(0ns);
-    timer_.ring_by(ring_, deadline, now);
-    ring_.enter(std::nullopt);
+    ring_.enter(deadline == kNever ? std::nullopt : std::optional(deadline - scheduler_.now()));
   }
 
   std::shared_ptr<Socket> adopt(Descriptor fd) override {
@@ -182,7 +178,6 @@ class UringDriver final : public Driver {
   const Scheduler& scheduler_;
   const Strain& strain_;
   Socket::Agenda agenda_;
-  StandingTimer timer_;
   Ring ring_;
   bool files_waiting_ = false;
 };
