@@ -1,10 +1,11 @@
 // The parsers that take plain bytes, each given arbitrary ones or a valid encoding with a few
 // changes. A parser may throw an Error, and must do nothing worse.
 #include "input.h"
+#include "protocol/log/packing.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/records.pb.h"
 #include "protocol/meta/value.h"
-#include "protocol/pool/protocol.h"
+#include "protocol/pool/reference.h"
 #include "runtime/rpc/frame.h"
 #include "storage/map/page.h"
 
@@ -28,6 +29,24 @@ void record(Input& input) {
   const log::Record taken = log::take_record(bytes);
   CHECK(taken.data.size() == taken.header.data_bytes() &&
         taken.data.size() <= log::kMaxRecordBytes);
+}
+
+void packed(Input& input) {
+  log::RecordHeader header{.disk = 1, .epoch = 1, .seq = 1, .length = kBlockBytes};
+  log::seal(header);
+  const log::Record taken = log::packed_record(
+      near(input, flatten({Bytes::copy(bytes_of(header)), log::pack(Bytes::zeros(kBlockBytes))})));
+  CHECK(taken.data.size() < taken.header.data_bytes());
+}
+
+void references(Input& input) {
+  const pool::ByReference valid{
+      .disk = 1, .records = {{1, 1, {1, 2}}, {1, 2, {3}}}, .slots = {{0, {}}, {}, {1, {}}}};
+  const pool::ByReference parsed =
+      pool::decode_references(near(input, flatten(encode_references(valid))), 3);
+  for (const auto& [record, block] : parsed.slots) {
+    CHECK(record ? *record < parsed.records.size() : block.data.size() == kBlockBytes);
+  }
 }
 
 void acks(Input& input) {
@@ -83,7 +102,8 @@ void page(Input& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) try {
   using namespace millpond::fuzz;
   Input input(data, size);
-  input.PickValueInArray({frame, record, acks, transfer, blocks, inventory, value, page})(input);
+  input.PickValueInArray(
+      {frame, record, packed, references, acks, transfer, blocks, inventory, value, page})(input);
   return 0;
 } catch (const millpond::Error&) {
   return 0;

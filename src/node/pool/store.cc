@@ -150,10 +150,11 @@ Task<> Store::put(NewSegment segment) {
   check_writable();
   const Name name = segment.name;
   note_version(name.group, segment.group_version);
-  if (const auto found = writing_.find(name); found != writing_.end()) {
+  // A replacement that it waits for stores nothing if the segment is erased meanwhile.
+  for (auto found = writing_.find(name); found != writing_.end(); found = writing_.find(name)) {
     probe("poolstore.write_repeated");
     co_await found->second.get();
-    co_return;
+    if (segment.replace) co_return;
   }
   if (!segment.replace && catalog_.contains(name)) co_return;
   const uint64_t needed = segment.stored();

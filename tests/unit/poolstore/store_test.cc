@@ -248,6 +248,18 @@ TEST(Store, ReadErrorsAtAStartFreeNothing) {
   EXPECT_GT(failed_starts, 0);
 }
 
+TEST_F(StoreTest, AWriteThatMeetsTheReplacementOfADroppedSegmentIsStored) {
+  ASSERT_TRUE(put(1, 8));
+  NewSegment replacement = segment(name_of(1), 8);
+  replacement.replace = true;
+  std::vector<Task<>> steps;
+  steps.push_back(store->put(std::move(replacement)));
+  steps.push_back(store->drop(1, 1));
+  steps.push_back(store->put(segment(name_of(1), 8)));
+  run(run_all(process.env(), std::move(steps)));
+  EXPECT_TRUE(holds(1, 8));
+}
+
 TEST_F(StoreTest, AFailedSyncIsFinal) {
   ASSERT_TRUE(put(1, 4) && put(2, 4));
   drive.write_error_rate = 1;
