@@ -9,7 +9,6 @@
 namespace millpond::appender {
 namespace {
 
-constexpr uint64_t kMostPendingBytes = 8 * kMiB;
 constexpr size_t kMostPendingRecords = 512;
 constexpr Duration kResendEvery = 50ms;
 constexpr Duration kWedgedAfter = 5s;
@@ -76,13 +75,14 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
 }
 
 uint64_t Appender::window() const {
-  uint64_t window = kMostPendingBytes;
+  uint64_t window = Window::kMostBytes;
   for (const Member& member : members_) window = std::min(window, member.link->window());
   return window;
 }
 
 bool Appender::has_room() const {
-  return pending_bytes_ < window() && pending_.size() < kMostPendingRecords;
+  return pending_bytes_ < std::min(window(), links_.window().bytes()) &&
+         pending_.size() < kMostPendingRecords;
 }
 
 Seq Appender::append(log::Record record) {
@@ -193,6 +193,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
   if (pending.durable.none()) {
     pending.first_copy_took = now - pending.sent_at;
     links_.appending().note_answer(now, pending.first_copy_took);
+    links_.window().note_answer(now, pending.first_copy_took, pending_bytes_);
   }
   if (pending.first_choices[index])
     link.note_copy(now, now - pending.sent_at, pending.first_copy_took);

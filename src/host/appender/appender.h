@@ -36,7 +36,8 @@ class Appender : private Tenant {
 
   // The most unacknowledged bytes that the epoch's logs want of a disk.
   uint64_t window() const;
-  // Whether the unacknowledged records are within the bound that keeps a takeover short.
+  // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
+  // short.
   bool has_room() const;
   // Takes the kind, the range, `recovery` and the data from `record`, and returns its number.
   Seq append(log::Record record);

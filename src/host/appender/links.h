@@ -21,6 +21,7 @@ class Links {
 
   Env& env() const { return shared_.network.env(); }
   cluster::Directory& directory() const { return shared_.directory; }
+  Window& window() { return shared_.window; }
   Tenants& tenants() { return shared_.tenants; }
   admission::Credits& credits() { return shared_.credits; }
   int copies() const { return static_cast<int>(directory().view().copies()); }

@@ -8,6 +8,8 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kSilenceIsFailure = 1s;
+// Changing logs sends everything again, which is the last thing that a congested link needs.
+constexpr Duration kSilenceIfCongested = 10s;
 constexpr Duration kRenewTimeout = 1s;
 constexpr Duration kAppendTimeout = 3s;
 constexpr Duration kReconnectPause = 100ms;
@@ -40,7 +42,12 @@ NodeLink::~NodeLink() {
   if (connection_) connection_->close();
 }
 
-bool NodeLink::alive() const { return accepting_ && env().now() < heard_ + kSilenceIsFailure; }
+bool NodeLink::alive() const {
+  const Time now = env().now();
+  const pb::NodeView* view = shared_.directory.node(node_);
+  const bool is_excused = shared_.window.is_congested(now) && view != nullptr && view->up();
+  return accepting_ && now < heard_ + (is_excused ? kSilenceIfCongested : kSilenceIsFailure);
+}
 
 bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSilenceIsFailure; }
 
@@ -79,7 +86,7 @@ Task<> NodeLink::keep_renewing() {
     const Result<> renewed = co_await attempt(renew());
     tried_ = true;
     if (!renewed) {
-      shared_.credits.set_grant(node_, {});
+      if (!alive()) shared_.credits.set_grant(node_, {});
       co_await env().sleep(kReconnectPause);
     } else if (!renewal_wanted_) {
       co_await renewal_due_.wait_until(next_renewal(env().now()));
@@ -138,6 +145,11 @@ Task<> NodeLink::keep_connected() {
 Task<> NodeLink::watch_connection() {
   set_connection(co_await shared_.network.connect(address(), &router_));
   while (connected() && (unanswered_ == 0 || env().now() < progress_ + kAppendTimeout)) {
+    if (unanswered_ > 0) {
+      pb::StillHere here;
+      here.set_session(shared_.session);
+      connection_->notify(log::kStillHere, here);
+    }
     co_await env().sleep_until(next_renewal(env().now()));
   }
 }
@@ -153,6 +165,7 @@ void NodeLink::on_acks(const Bytes& message) {
   progress_ = env().now();
   for (const log::Ack& ack : log::decode_acks(message)) {
     if (unanswered_ > 0) --unanswered_;
+    if (ack.verdict == log::Verdict::kDurable) heard_ = progress_;
     const auto found = shared_.tenants.find(ack.disk);
     if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
   }

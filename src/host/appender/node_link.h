@@ -8,6 +8,7 @@
 #include <string>
 
 #include "host/appender/tenant.h"
+#include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
 #include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
@@ -34,6 +35,7 @@ class NodeLink {
     SessionId session;
     admission::Credits credits{network.env()};
     Tenants tenants;
+    Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     Condition news;           // a node has been heard from after a silence, or under a new boot id
   };

@@ -102,6 +102,9 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     figures.mutable_log()->clear_renewals();
     return cluster::stamped(env_, std::move(figures));
   });
+  router_.on(log::kStillHere, [this](const ConnectionPtr& /*from*/, const pb::StillHere& here) {
+    sessions_.note_life(here.session(), env_.now());
+  });
   router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
     index_.release(release);
   });

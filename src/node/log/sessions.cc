@@ -15,6 +15,11 @@ void Sessions::note_renewal(SessionId session, uint64_t weight, Time now) {
                  [now](const auto& renewal) { return renewal.second.time + kSessionMemory < now; });
 }
 
+void Sessions::note_life(SessionId session, Time now) {
+  if (const auto found = renewals_.find(session); found != renewals_.end())
+    found->second.time = now;
+}
+
 uint64_t Sessions::weight(Time now) const {
   uint64_t weight = 0;
   for (const auto& [session, renewal] : renewals_) {

@@ -12,6 +12,8 @@ namespace millpond::logstore {
 
 class Sessions {
  public:
+  // The host is alive, though it has not renewed.
+  void note_life(SessionId session, Time now);
   // `weight` is that of the session's disks that may append.
   void note_renewal(SessionId session, uint64_t weight, Time now);
   // Of all the sessions whose leases have not run out.

@@ -56,6 +56,10 @@ inline constexpr rpc::Notice<pb::Release> kRelease{0x0306};
 // Node to host, on the connection of each disk's latest append: these hold its oldest records.
 inline constexpr rpc::Notice<pb::DestageWanted> kDestageWanted{0x0307};
 
+// Host to node, among its appends, which get through a congested link when renewals do not. It
+// keeps the host from being taken for dead, and grants nothing.
+inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0320};
+
 Bytes encode_acks(std::span<const Ack> acks);
 std::vector<Ack> decode_acks(const Bytes& message);
 pb::Release release_for(const pb::Disk& disk);

@@ -31,6 +31,7 @@ constexpr double kSlowRise = 0.04;
 constexpr double kFastRise = 2;
 constexpr double kKeepingUpFill = 0.6;
 constexpr double kKeepingUpLive = 0.27;
+constexpr double kQuickerBy = 1.3;
 constexpr Duration kWaitingRemembered = 1s;
 
 constexpr Duration kUpdateEvery = 50ms;
@@ -106,12 +107,17 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
 }
 
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
-// would all leap with it, and then be stopped. So it is followed slowly, unless the pool goes on keeping up.
-double Governor::steady_target(double wanted, double released, const LogState& log, double elapsed) {
+// would all leap with it, and then be stopped. So it is followed slowly, unless the pool proves
+// quicker.
+double Governor::steady_target(double wanted, double released, const LogState& log,
+                               double elapsed) {
   const double base = std::max(target_, released);
-  const bool keeps_up = fraction_ != 0 && log.fill < kKeepingUpFill &&
+  const bool keeps_up =
+      fraction_ != 0 && log.fill < kKeepingUpFill &&
       static_cast<double>(log.live_credits) < kKeepingUpLive * static_cast<double>(log.room_bytes);
-  kept_up_seconds_ = std::clamp(kept_up_seconds_ + (keeps_up ? elapsed : -2 * elapsed), 0.0, 3.0);
+  if (!keeps_up) strained_release_ += (released - strained_release_) * std::min(elapsed / 2, 1.0);
+  const bool is_quicker = keeps_up && released > kQuickerBy * strained_release_;
+  kept_up_seconds_ = std::clamp(kept_up_seconds_ + (is_quicker ? elapsed : -2 * elapsed), 0.0, 3.0);
   const double rise = std::min(kSlowRise * std::exp(1.5 * kept_up_seconds_), kFastRise);
   const double most = base * std::exp(std::min(rise * elapsed, 1.0));
   return target_ = fraction_ == 0 ? wanted : std::min(wanted, most);

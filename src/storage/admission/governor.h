@@ -61,6 +61,7 @@ class Governor {
   double busiest_ = 0;  // likewise
 
   Time waited_at_ = Time::min();
+  double strained_release_ = 0;  // its speed when the pool was last behind
   double kept_up_seconds_ = 0;
   double target_ = 0;     // of the intake
   double dead_part_ = 0;  // of the log: pinned, and not live

@@ -12,6 +12,7 @@ namespace {
 // A large commit is spread over a few groups, for bandwidth; each costs it one comparison.
 constexpr uint64_t kBlocksPerGroup = kMaxSegmentBlocks;
 constexpr uint32_t kMaxRotations = 16;
+constexpr uint64_t kMostWeight = 64;
 
 Task<> erase_twice(Env& env, Client& client, std::vector<StoredSegment> segments) {
   co_await client.erase(segments);
@@ -64,7 +65,11 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
   Client::State& state = *client_.state_;
   const auto count = static_cast<uint32_t>(blocks.size());
   const auto shared = std::make_shared<const std::vector<Block>>(std::move(blocks));
-  const Semaphore::Permit permit = co_await state.write_window.acquire(count * kBlockBytes);
+  // While guests' requests queue, fewer segments are on their way beside them.
+  const uint64_t weight =
+      kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
+  const Semaphore::Permit permit =
+      co_await state.write_window.acquire(count * kBlockBytes * weight);
   while (true) {
     Result<Placement> placed = co_await attempt(place(count, origin));
     ran_out_ |= !placed;
