@@ -36,7 +36,7 @@ Waiter Extras::before_retry(Backoff& backoff) {
 
 uint64_t Extras::ahead(uint64_t most) const {
   if (env_.now() > earned_at_ + kQueuesForgotten) return most;
-  return static_cast<uint64_t>(static_cast<double>(most) * calm_ * (has_credit() ? 1 : 0.25) + 0.5);
+  return std::lround(static_cast<double>(most) * calm_ * (has_credit() ? 1 : 0.25));
 }
 
 // Steps of a fixed ratio follow a quantile, so a few very late answers hardly move it.

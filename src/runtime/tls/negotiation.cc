@@ -6,9 +6,9 @@ namespace {
 // OpenSSL's view of the wire.
 struct Wiring {
   Stream& wire;
+  Secrets& secrets;
   Bytes unread;
   size_t lacking = 0;  // what it last asked for in vain
-  Secrets secrets;
   int secrets_known = 0;
 };
 
@@ -68,8 +68,8 @@ void note_secret(const SSL* ssl, const char* text) {
 
 void reveal_secrets(SSL_CTX* context) { SSL_CTX_set_keylog_callback(context, note_secret); }
 
-Task<Secrets> negotiate(Ssl ssl, Stream& wire) {
-  Wiring wiring{.wire = wire};
+Task<> negotiate(Ssl ssl, Stream& wire, Secrets& secrets) {
+  Wiring wiring{.wire = wire, .secrets = secrets};
   BIO* bio = BIO_new(wire_method());
   CHECK(ssl != nullptr && bio != nullptr);
   BIO_set_data(bio, &wiring);
@@ -80,7 +80,7 @@ Task<Secrets> negotiate(Ssl ssl, Stream& wire) {
     const int result = SSL_do_handshake(ssl.get());
     // OpenSSL counts a session that rests on a pre-shared key as reused.
     if (result == 1 && SSL_session_reused(ssl.get()) == 1 && wiring.secrets_known == 2) {
-      co_return wiring.secrets;
+      co_return;
     }
     if (SSL_get_error(ssl.get(), result) != SSL_ERROR_WANT_READ) break;
     wiring.unread = co_await wire.read(wiring.lacking);

@@ -21,6 +21,6 @@ struct Secrets {
 void reveal_secrets(SSL_CTX* context);
 
 // Runs the handshake that `ssl` is set up for, and reads nothing beyond it. Throws kDenied.
-Task<Secrets> negotiate(Ssl ssl, Stream& wire);
+Task<> negotiate(Ssl ssl, Stream& wire, Secrets& secrets);
 
 }  // namespace millpond::tls

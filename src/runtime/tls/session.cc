@@ -38,7 +38,8 @@ Session::Session(Scheduler& scheduler, const Secrets& secrets, std::unique_ptr<S
 Task<std::unique_ptr<Session>> Session::establish(Ssl ssl, std::unique_ptr<Stream> wire,
                                                   uint64_t bytes_per_key) {
   Scheduler* scheduler = co_await ThisScheduler();
-  const Secrets secrets = co_await negotiate(std::move(ssl), *wire);
+  Secrets secrets;
+  co_await negotiate(std::move(ssl), *wire, secrets);
   co_return std::unique_ptr<Session>(
       new Session(*scheduler, secrets, std::move(wire), bytes_per_key));
 }
