@@ -62,10 +62,12 @@ struct Load {
   std::atomic<uint64_t> taken = 0;
 };
 
+Task<> add_rate(Task<double> rate, std::atomic<double>& total) { total += co_await rate; }
+
 // Runs `work` on so many threads at once, and adds up their rates.
 Task<double> on_threads(Env& env, size_t threads, std::function<Task<double>(Env&)> work) {
   std::atomic<double> total = 0;
-  const auto add = [&](Env& own) -> Task<> { total += co_await work(own); };
+  const auto add = [&](Env& own) { return add_rate(work(own), total); };
   std::vector<Task<>> tasks;
   tasks.reserve(threads);
   for (size_t i = 0; i < threads; ++i) tasks.push_back(env.run_on_new_thread("client", add));
@@ -75,10 +77,17 @@ Task<double> on_threads(Env& env, size_t threads, std::function<Task<double>(Env
 
 Task<double> read_bare(Load& load, const std::string& path, Env& env) {
   const std::unique_ptr<File> file = co_await env.open_to_read(path);
-  const auto read = [&](size_t /*worker*/) -> Task<> {
-    co_await file->read(load.next_block() * kBlockBytes, load.count * kBlockBytes);
+  const auto read = [&](size_t /*worker*/) {
+    return file->read_into(load.next_block() * kBlockBytes,
+                           Bytes::allocate_aligned(load.count * kBlockBytes));
   };
   co_return (co_await repeat(env, kDepth, kRunTime, read)).per_second;
+}
+
+Task<> ask(rpc::Caller& shard, pool::Transfer transfer) {
+  Rope request{pool::encode_transfer(transfer)};
+  const Bytes answer = co_await shard.call(pool::kRead, std::move(request), 10s);
+  CHECK(pool::decode_run(answer, transfer.count).seal(0).checksum != 0);
 }
 
 class Node {
@@ -135,12 +144,10 @@ class Node {
     links.reserve(addresses_.size());
     for (const std::string& address : addresses_)
       links.push_back(co_await network.connect(address));
-    const auto read_one = [&, node = pool_->id()](size_t /*worker*/) -> Task<> {
+    const auto read_one = [&, node = pool_->id()](size_t /*worker*/) {
       const pool::Address address = address_of(load.next_block());
-      Rope request{pool::encode_transfer({.node = node, .address = address, .count = load.count})};
-      const Bytes answer = co_await links[pool::shard_of(address, links.size())]->call(
-          pool::kRead, std::move(request), 10s);
-      CHECK(pool::decode_run(answer, load.count).seal(0).checksum != 0);
+      return ask(*links[pool::shard_of(address, links.size())],
+                 {.node = node, .address = address, .count = load.count});
     };
     co_return (co_await repeat(env, kDepth * links.size() / kClients, kRunTime, read_one))
         .per_second;

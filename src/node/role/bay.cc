@@ -27,8 +27,7 @@ Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number
 Task<> Bay::keep_running(Threads threads, Condition& stopped) {
   Env& env = surroundings_.env;
   for (Backoff backoff(100ms, 5s);; co_await backoff.wait(env)) {
-    run_.reset(new Run{Drive(surroundings_, options_, number_), Poll<pb::LogReport>(env),
-                       Poll<pb::PoolReport>(env)});
+    run_ = std::make_unique<Run>(surroundings_, options_, number_);
     const Result<> result = co_await attempt(run_->drive.run(threads.log, threads.pool));
     CHECK(!result);
     const Error* before = stopped_by();

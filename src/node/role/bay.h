@@ -31,6 +31,9 @@ class Bay {
 
  private:
   struct Run {
+    Run(const Surroundings& surroundings, const DriveOptions& options, uint32_t number)
+        : drive(surroundings, options, number), log(surroundings.env), pool(surroundings.env) {}
+
     Drive drive;
     Poll<pb::LogReport> log;
     Poll<pb::PoolReport> pool;

@@ -61,6 +61,10 @@ Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Optio
   co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
 }
 
+Task<std::vector<monitor::Member>> only(monitor::Member member, Env& /*env*/) {
+  co_return {std::move(member)};
+}
+
 // Runs a role with its metrics, and its page if it has one.
 void run_monitored(Context& context, monitor::Options options,
                    const std::function<Task<>(rpc::Network&)>& role) {
@@ -90,9 +94,7 @@ void run_host(Context& context, const std::string& name) {
   }
   make_parent(options.socket);
   config::prepare_cache(options);
-  const auto itself = [&](Env& /*env*/) -> Task<std::vector<monitor::Member>> {
-    co_return {{options.name, {options.address}}};
-  };
+  const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
 }
