@@ -1,9 +1,8 @@
 #include "tools/storm/options.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
+#include "runtime/os/cores.h"
 #include "tools/storm/workload.h"
 
 namespace millpond::bench {
@@ -30,11 +29,6 @@ uint64_t bytes_written_by_each(const Options& options) {
 
 }  // namespace
 
-uint32_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
 uint32_t default_desktops(uint32_t cores, Workload workload) {
   // Two cores go to etcd, the manager and the nodes before the first desktop boots.
   const uint64_t desktops = round_down(uint64_t{20} * (std::max(cores, 2U) - 2), kDesktopsPerHost);
@@ -44,7 +38,7 @@ uint32_t default_desktops(uint32_t cores, Workload workload) {
 
 ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wraps) {
   const uint32_t desktops =
-      options.desktops.value_or(default_desktops(usable_cores(), options.workload));
+      options.desktops.value_or(default_desktops(os::usable_cores(), options.workload));
   const uint64_t written = desktops * bytes_written_by_each(options);
   const uint64_t stored = written + desktops * options.aged_bytes +
                           image_count(options, desktops) * image_data_bytes(options);

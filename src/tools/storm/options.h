@@ -54,8 +54,6 @@ struct Options {
   bool keep = false;             // the disks
 };
 
-// The cores that this process may use.
-uint32_t usable_cores();
 // A storm that a machine of that size carries, cluster and all.
 uint32_t default_desktops(uint32_t cores, Workload workload = Workload::kSynthetic);
 

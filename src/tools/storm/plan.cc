@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "runtime/os/cores.h"
 #include "tools/storm/workload.h"
 
 namespace millpond::bench {
@@ -43,7 +44,7 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
   }
   const size_t per_thread = options.recorded() ? kReplaysPerThread : kDesktopsPerThread;
   threads = options.threads.value_or(
-      std::min<size_t>(ceil_div(seats.size(), per_thread), ceil_div(usable_cores(), 2)));
+      std::min<size_t>(ceil_div(seats.size(), per_thread), ceil_div(os::usable_cores(), 2)));
 }
 
 std::string Plan::prefix_of(uint32_t shard) const {
@@ -91,7 +92,7 @@ uint32_t Plan::count_desktops(size_t given_disks) const {
   if (options.desktops) return *options.desktops;
   if (options.shards > 1) throw Error(Code::kInvalid, "--shard needs --desktops, for all shards");
   if (given_disks != 0) return given_disks;
-  const uint32_t for_machine = default_desktops(usable_cores(), options.workload);
+  const uint32_t for_machine = default_desktops(os::usable_cores(), options.workload);
   if (hosts.empty()) return for_machine;
   return std::min<size_t>(for_machine, std::max<size_t>(hosts.size() - 1, 1) * kDesktopsPerHost);
 }
