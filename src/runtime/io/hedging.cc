@@ -1,5 +1,7 @@
 #include "runtime/io/hedging.h"
 
+#include <cmath>
+
 namespace millpond {
 namespace {
 
