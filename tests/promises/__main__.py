@@ -12,6 +12,7 @@ from .pond import PROGRAM
 from .record import load
 from .run import run
 from .verdict import judge
+from .write_cache import can_mount
 
 
 def main() -> int:
@@ -22,6 +23,8 @@ def main() -> int:
                         help="run boot storms of that size meanwhile")
     parser.add_argument("--empty", action="store_true",
                         help="remove everything at the end, and wait for the space")
+    parser.add_argument("--timed", action="store_true",
+                        help="judge the promises about time instead, on an idle machine")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--dir", type=Path, help="a new folder, in which the record and logs stay")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD",
@@ -39,9 +42,11 @@ def main() -> int:
     folder.mkdir(parents=True, exist_ok=True)
     if not (cuts := enter_namespace()):
         print("Skipping network cuts: they need root, nft and a network namespace.")
+    if not can_mount():
+        print("Skipping failed drives and the loss of unsynced writes: they need /dev/fuse.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     run(options.program.resolve(), folder, options.seed, options.seconds, cuts,
-        options.storm, options.empty)
+        options.storm, options.empty, options.timed)
     verdict = judge([load(folder / "record.jsonl")])
     print(verdict.report())
     if verdict.violations:

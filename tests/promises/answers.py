@@ -5,16 +5,18 @@ import bisect
 from .findings import Findings, Promise
 from .history import History
 from .record import DONE, ENDING, UNANSWERED, Shape
+from .room import Room
 
 BLOCK_SECTORS = 8
 
 
 def check_errors(history: History, findings: Findings) -> None:
-    """The only errors are a write's ENOSPC, and any on a snapshot that is being removed.
+    """The only errors are a write's ENOSPC in a full pool, and any on a snapshot being removed.
 
     Zeroing a part of a block stores the rest of it, and so counts as a write.
     EPERM on a disk is for `Ownership` to judge.
     """
+    room = Room(history.spoken)
     removals: dict[str, float] = {}
     for command in history.runs_of("snapshot", "rm"):
         removals.setdefault(command.words[2], command.start)
@@ -24,6 +26,8 @@ def check_errors(history: History, findings: Findings) -> None:
             in_part = sent.first % BLOCK_SECTORS or sent.last % BLOCK_SECTORS
             if sent.kind != "write" and not (sent.changes and in_part):
                 findings.broken(Promise.OVERLOAD, export, "refused", sent)
+            elif room.was_ample(sent.start, sent.end):
+                findings.broken(Promise.OVERLOAD, export, "had room for", sent)
         elif sent.outcome != UNANSWERED and (sent.outcome != "EPERM" or "@" in export):
             excused = sent.outcome == DONE or removals.get(export, sent.end) < sent.end
             findings.check(Promise.NO_ERRORS, excused, export, sent)

@@ -26,6 +26,12 @@ def discard(folder: Path) -> None:
 
 def copy(source: Path, target: Path) -> None:
     shutil.rmtree(target, ignore_errors=True)
+    subprocess.run(["cp", "-a", "--sparse=always", f"{source}/.", str(target)], check=True)
+
+
+def put_back(source: Path, target: Path) -> None:
+    """One file."""
+    target.unlink(missing_ok=True)
     subprocess.run(["cp", "-a", "--sparse=always", str(source), str(target)], check=True)
 
 

@@ -1,6 +1,7 @@
 """The processes of one `millpond dev` cluster."""
 
 import json
+import os
 import secrets
 import signal
 import subprocess
@@ -9,20 +10,25 @@ from pathlib import Path
 
 from .pond import Pond
 from .process import deliver, thread_states
-from .record import AWAY, ROLES, Demand, Fault, Recorder
+from .record import AWAY, ROLES, Demand, Fault, Recorder, Sighting
+from .write_cache import WriteCache
 
 FIRST_GROUP = 60_000
+FIRST_RUN, RUN = 5_000, 40  # A node's shards and further drives listen on a run of ports.
 
 
 class DevPond(Pond):
     """Only one thread starts and signals processes.
 
     With `marked`, each process runs under a group id of its own, by which a firewall knows it.
+    With `volatile`, nodes and hosts keep their files under a `WriteCache`.
     """
 
-    def __init__(self, program: Path, folder: Path, recorder: Recorder, marked: bool) -> None:
+    def __init__(self, program: Path, folder: Path, recorder: Recorder, marked: bool,
+                 volatile: bool) -> None:
         super().__init__(program, folder / "millpond.toml", recorder)
-        self.folder, self.marked = folder, marked
+        self.folder, self.marked, self.volatile = folder, marked, volatile
+        self.caches: dict[str, WriteCache] = {}
         self.ports: dict[str, list[int]] = {}
         self.retired: str | None = None  # A node that is not part of the cluster now.
         self._options: list[str] = []
@@ -58,9 +64,26 @@ class DevPond(Pond):
             starter.wait()
         self._dev("down")
         self._pids.clear()
+        for name in list(self.caches):
+            self.unplug(name)
 
     def names(self, role: str = "") -> list[str]:
         return [name for name in self.ports if name.startswith(role) and name != self.retired]
+
+    def drives(self, node: str) -> dict[str, str]:
+        """The name of each, and its folder within the node's."""
+        more = self.tables("node")[node].get("drive", [])
+        return {node: "", **{f"{node}.{number}": f"drive{number}" for number in more}}
+
+    def files(self, name: str) -> Path:
+        """Where a process's folder can be listed and copied."""
+        return self.caches[name].beneath if name in self.caches else self.folder / name
+
+    def unplug(self, name: str) -> Path:
+        """The folder of a stopped process, to do anything with."""
+        if cache := self.caches.pop(name, None):
+            cache.remove()
+        return self.folder / name
 
     def group(self, name: str) -> int:
         return FIRST_GROUP + list(self.ports).index(name)
@@ -68,6 +91,8 @@ class DevPond(Pond):
     def start(self, names: list[str]) -> None:
         """Does not wait for them to serve, which other faults may prevent."""
         for name in names:
+            if self.volatile and name.startswith(("node", "host")) and name not in self.caches:
+                self.caches[name] = WriteCache(self.folder / name)
             starter = subprocess.Popen(
                 [self.program, "dev", "start", self.folder, name], stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL, group=self.group(name) if self.marked else None)
@@ -86,6 +111,25 @@ class DevPond(Pond):
         self._signal(names, how)
         for name in names:
             self._pids.pop(name, None)
+
+    def cut_power(self, names: list[str]) -> None:
+        """A process ends only once the file system has answered it, so it is waited for last."""
+        self.demand_alive(names)
+        self.leave(names)
+        caches = {name: self.caches[name] for name in names if name in self.caches}
+        for cache in caches.values():
+            cache.order("cut")
+        pids = [self._pids.pop(name) for name in names if name in self._pids]
+        for pid in filter(thread_states, pids):
+            os.kill(pid, signal.SIGKILL)
+        for name, cache in caches.items():
+            role = name.rstrip("0123456789")
+            self.recorder.add(Sighting(f"unsynced sectors that {role}s lost",
+                                       cache.order("restore")))
+        deliver(signal.SIGKILL, pids)
+
+    def reload(self, node: str) -> None:
+        os.kill(self._pids[node], signal.SIGHUP)
 
     def freeze(self, names: list[str]) -> None:
         self.leave(names)
@@ -114,6 +158,15 @@ class DevPond(Pond):
             for name, table in self.tables(role).items():
                 addresses = [value for key, value in table.items() if key.endswith("address")]
                 self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
+                if self.marked and role == "node":
+                    first = FIRST_RUN + RUN * int(name.removeprefix("node"))
+                    self.ports[name] = sorted({*self.ports[name], *range(first, first + RUN)})
+                    if "address" not in table:
+                        self._set(role, name, f'address = "127.0.0.1:{first}"')
+
+    def _set(self, role: str, name: str, lines: str) -> None:
+        head = f"[{role}.{name}]\n"
+        self.config.write_text(self.config.read_text().replace(head, f"{head}{lines}\n"))
 
     def _offer_tls(self, host: str) -> None:
         """On the host's own port number, at another loopback address."""
@@ -121,9 +174,8 @@ class DevPond(Pond):
         self.remote_key = self.folder / "keys.psk"
         self.remote_key.touch(0o600)
         self.remote_key.write_text(f"desks:{secrets.token_hex(32)}\n")
-        self.config.write_text(self.config.read_text().replace(
-            f"[host.{host}]\n", f'[host.{host}]\nremote_address = "{address[0]}:{address[1]}"\n'
-                                f'remote_key_file = "{self.remote_key}"\n'))
+        self._set("host", host, f'remote_address = "{address[0]}:{address[1]}"\n'
+                                f'remote_key_file = "{self.remote_key}"')
 
     def _signal(self, names: list[str], how: signal.Signals) -> None:
         deliver(how, [self._pids[name] for name in names if name in self._pids])

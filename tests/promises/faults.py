@@ -21,9 +21,12 @@ from .dev import DevPond
 from .hog import Hog
 from .network import Network
 from .record import AWAY, Fault
+from .sightings import note_cache_reads, note_state
 from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
+NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
+               "flip bits live"]
 
 
 class Faults:
@@ -35,23 +38,34 @@ class Faults:
         self._absent_since = 0.0
 
     def play(self) -> None:
-        """Heals each round before the next. They are dealt from a deck, so short runs vary too."""
-        deck: list[Callable[[], None]] = []
+        """Heals each round before the next. They are dealt from a deck, so short runs vary too.
+
+        The second is always a loss of power.
+        """
+        deck: list[Callable[[], None]] = [self._power_cut, self._passing]
         try:
             demand_health(self._pond)
             while time.monotonic() < self._site.end:
                 if not deck:
-                    deck = [*[self._passing] * 8, *[self._node_damage] * 6, *[self._blackout] * 2,
+                    deck = [*[self._passing] * 8, *[self._node_damage] * 9, *[self._blackout] * 2,
                             *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
                             *[self._long_outage] * 2, self._hosts_apart, self._full_pool,
                             self._replace_node, *[self._staggered] * 2,
-                            *[self._manager_lost] * 2]
+                            *[self._manager_lost] * 2, *[self._power_cut] * 4,
+                            *[self._drive_failure] * 3, *[self._cache_damage] * 3]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
                 deck.pop()()
                 time.sleep(self._rng.uniform(0.5, 3))
         finally:
             self._note_absence()
+
+    def silence(self, name: str) -> Harm:
+        """Kills or freezes one process, or cuts it off from all others."""
+        harms = [self._down("kill", [name]), self._frozen([name])]
+        if self._network:
+            harms.append(self._cut("cut", [name], sorted(set(self._pond.names()) - {name})))
+        return self._rng.choice(harms)
 
     def _passing(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -63,6 +77,14 @@ class Faults:
 
     def _blackout(self) -> None:
         with self._down("kill all", self._free):
+            time.sleep(self._rng.uniform(0, 1))
+
+    def _power_cut(self) -> None:
+        """Of every node and host, and perhaps again while they recover."""
+        names = self._rng.choice([self._free, self._pond.names("node") + self._pond.names("host")])
+        for _ in range(self._rng.choice([1, 1, 2])):
+            with self._down("power loss", names):
+                time.sleep(self._rng.uniform(0, 1))
             time.sleep(self._rng.uniform(0, 1))
 
     def _staggered(self) -> None:
@@ -131,15 +153,18 @@ class Faults:
         self._free = pond.names()
         [old] = self._take("node", 1)
         if drained := self._rng.random() < 0.5:
-            self._site.insist("node", "drain", old)
+            for drive in pond.drives(old):
+                self._site.insist("node", "drain", drive)
             self._passing()
         else:
             pond.kill([old])
         with self._noted("remove drained" if drained else "remove dead", [old]):
-            demand(pond, f"{old} can be removed", lambda: self._site.unmake("node", "remove", old))
+            for drive in pond.drives(old):
+                demand(pond, f"{drive} can be removed",
+                       functools.partial(self._site.unmake, "node", "remove", drive))
         if drained:
             pond.kill([old])
-        damage.wipe(pond.folder / old)
+        damage.wipe(pond.unplug(old))
         shutil.rmtree(self._old_copy(old), ignore_errors=True)
         pond.retired, self._absent_since = old, time.monotonic()
         self._passing()
@@ -152,23 +177,66 @@ class Faults:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
         demand_health(self._pond)
         nodes = self._take("node", self._copies - 1)
-        kind = self._rng.choice(["wipe", "wipe pool", "old copy", "flip bits", "flip bits live"])
-        if kind == "old copy":
-            self._keep_copies(nodes)
+        kind = self._rng.choice(NODE_DAMAGE)
+        if kind.startswith("old"):
+            self._keep_copies(nodes, fresh=kind != "old copy")
+        note_state(self._pond, kind, nodes)
         hosts = self._pond.names("host")
         others = self._rng.choice([hosts[:0], self._rng.sample(hosts, 1), hosts, self._free])
         if kind == "flip bits live":
             with self._noted(kind, nodes):
                 for node in nodes:
-                    damage.flip_bits(self._pond.folder / node / "pool", self._rng, True)
+                    damage.flip_bits(self._pond.folder / node / self._any_drive(node) / "pool",
+                                     self._rng, True)
             self._passing()
         else:
-            with self._down("kill", nodes + others), self._noted(kind, nodes):
+            ending = self._rng.choice(["kill", "power loss"])
+            with self._down(ending, nodes + others), self._noted(kind, nodes):
                 self._damage(kind, nodes)
                 self._linger()
         demand_health(self._pond)
         if kind.startswith("flip"):
             demand_clean_check(self._pond)
+
+    def _drive_failure(self) -> None:
+        """One of a node's drives gives I/O errors. It comes back as it was, or blank."""
+        pond = self._pond
+        [node] = self._take("node", 1)
+        if not pond.volatile or len(drives := pond.drives(node)) == 1:
+            return
+        demand_health(pond)
+        drive, folder = self._rng.choice(list(drives.items()))
+        note_state(pond, "failed drive", [node])
+        pond.leave([drive])
+        with self._noted("failed drive", [drive]):
+            part = Path("/", folder, self._rng.choice(["", "log", "pool"]))
+            pond.caches[node].order(f"fail {part}")
+            demand(pond, f"status names the failed drive {drive}",
+                   lambda: f"node {drive} " in pond.command("status").output)
+            self._passing()
+            for file in self._rng.choice([[], ["log", "pool"]]):
+                (pond.folder / node / folder / file).unlink()
+            pond.caches[node].order("fail")
+        pond.reload(node)
+        pond.come_back([drive])
+        demand_health(pond)
+
+    def _cache_damage(self) -> None:
+        """To every host's file, while the host runs or is down."""
+        hosts = self._take("host", len(self._pond.hosts))
+        kind = self._rng.choice(["flip cache", "flip cache live", "old cache", "remove cache"])
+        if kind == "old cache":
+            self._keep_copies(hosts)
+        note_state(self._pond, kind, hosts)
+        if kind == "flip cache live":
+            with self._noted(kind, hosts):
+                for host in hosts:
+                    if (file := self._pond.folder / host / "cache").exists():
+                        damage.flip_bits(file, self._rng)
+            self._passing()
+        else:
+            with self._down("kill", hosts), self._noted(kind, hosts):
+                self._damage(kind, hosts)
 
     def _etcd_damage(self) -> None:
         """With a host dying at the same instant, or with everything."""
@@ -208,7 +276,7 @@ class Faults:
         return taken
 
     def _disturb(self, names: list[str]) -> Harm:
-        kinds = ["kill", "kill", "stop", "freeze", "freeze"]
+        kinds = ["kill", "power loss", "stop", "freeze", "freeze"]
         kinds += ["cut", "cut in", "cut out", "cut new"] if self._network else []
         kind = self._rng.choice(kinds)
         if kind.startswith("cut"):
@@ -219,7 +287,12 @@ class Faults:
 
     @contextlib.contextmanager
     def _down(self, kind: str, names: list[str]) -> Iterator[None]:
-        self._pond.kill(names, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        note_cache_reads(self._pond, names)
+        if kind == "power loss":
+            note_state(self._pond, kind, names)
+            self._pond.cut_power(names)
+        else:
+            self._pond.kill(names, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         with self._noted(kind, names):
             yield
         self._pond.start(self._rng.sample(names, len(names)))
@@ -255,27 +328,35 @@ class Faults:
         finally:
             self._pond.recorder.add(Fault(kind, targets, start, time.monotonic()))
 
-    def _keep_copies(self, names: list[str]) -> None:
-        """The copy that is put back is a few seconds old, or from some earlier round."""
+    def _keep_copies(self, names: list[str], fresh: bool = False) -> None:
+        """The copy that is put back is a few seconds old, or else may be from an earlier round."""
         for name in names:
-            if not self._old_copy(name).exists() or self._rng.random() < 0.6:
+            if fresh or not self._old_copy(name).exists() or self._rng.random() < 0.6:
                 with self._frozen([name]):
-                    damage.copy(self._pond.folder / name, self._old_copy(name))
+                    damage.copy(self._pond.files(name), self._old_copy(name))
         self._linger()
         demand_health(self._pond)
 
     def _damage(self, kind: str, names: list[str]) -> None:
         for name in names:
-            folder = self._pond.folder / name
-            if kind == "wipe":
-                damage.wipe(folder)
-            elif kind == "wipe pool":
-                (folder / "pool").unlink()
-            elif kind == "old copy":
-                damage.copy(self._old_copy(name), folder)
-            else:
-                damage.flip_bits(folder / "log", self._rng)
-                damage.flip_bits(folder / "pool", self._rng)
+            folder, old = self._pond.unplug(name), self._old_copy(name)
+            drive = self._any_drive(name) if name.startswith("node") else ""
+            match kind.split():
+                case ["wipe"]:
+                    damage.wipe(folder)
+                case ["old", "copy"]:
+                    damage.copy(old, folder)
+                case ["wipe" | "remove", file]:
+                    (folder / drive / file).unlink(missing_ok=True)
+                case ["old", file] if (old / drive / file).exists():
+                    damage.put_back(old / drive / file, folder / drive / file)
+                case ["flip", what]:
+                    for file in ["log", "pool"] if what == "bits" else [what]:
+                        if (folder / drive / file).exists():
+                            damage.flip_bits(folder / drive / file, self._rng)
+
+    def _any_drive(self, node: str) -> str:
+        return self._rng.choice(list(self._pond.drives(node).values()))
 
     def _old_copy(self, name: str) -> Path:
         return self._pond.folder / f"old-{name}"

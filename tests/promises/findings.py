@@ -29,12 +29,15 @@ class Promise(enum.Enum):
     PROGRESS = "8  all recovers unaided"
     SPACE = "8a the space of what is removed comes back"
     STORM = "9  all this holds of a storm's desktops"
+    PAUSE = "10 a failed node holds up no request for long"
+    FAILOVER = "11 a failed host's disks soon serve elsewhere"
 
 
 @dataclass
 class Findings:
     checked: Counter[Promise] = field(default_factory=Counter)
     faults: Counter[str] = field(default_factory=Counter)
+    sightings: Counter[str] = field(default_factory=Counter)
     violations: list[tuple[Promise, str]] = field(default_factory=list)
     storms: list[Storm] = field(default_factory=list)
     seconds: float = 0.0
@@ -56,6 +59,7 @@ class Findings:
             examples += [f"VIOLATION of {promise.name}: {text}" for text in found[:5]]
         kinds = ", ".join(f"{kind} {count}" for kind, count in sorted(self.faults.items()))
         lines.append(f"{self.faults.total()} faults in {self.seconds:.0f} s: {kinds}")
+        lines += [f"{count:>14,} {what}" for what, count in sorted(self.sightings.items())]
         if self.storms:
             lines.append(self._report_storms())
         return "\n".join(lines + examples)

@@ -66,23 +66,30 @@ class Presence:
     def _check_health(self, command: Command, status: Any, findings: Findings) -> None:
         """`ok` means that one more node may stop."""
         if status["health"] == "ok":
-            running = [node["name"] for node in status["nodes"]
-                       if node["up"] and self._may_be_up(_name("node", node["name"]), command)]
+            running = {_process(node["name"]) for node in status["nodes"]
+                       if node["up"] and self._may_be_up(_name("node", node["name"]), command)}
             findings.check(Promise.PRESENCE, len(running) > self._copies,
                            "health was ok with only", running, "for", command)
 
     def _may_be_up(self, name: str, command: Command) -> bool:
+        name = _process(name)
         return all(self._echoes.explain(name, stop, command) for stop in self._stopped[name]
                    if stop.start < command.start - FRESH and command.end < stop.end)
 
     def _was_away(self, name: str, command: Command) -> bool:
-        return any(start < command.end and command.start < end for start, end in self._away[name])
+        return any(start < command.end and command.start < end
+                   for whose in {name, _process(name)} for start, end in self._away[whose])
 
     def _heard(self, back: float) -> float:
         """A process that starts needs the metadata."""
         while self._outages.unserved(back, back + SETTLE):
             back += 0.25
         return back + SETTLE
+
+
+def _process(name: str) -> str:
+    """A node's further drives are listed as `node0.1` and so on."""
+    return name.partition(".")[0]
 
 
 def _name(role: str, name: str) -> str:

@@ -38,6 +38,7 @@ HOLD = 77.0  # For how long a client that has vanished may keep its disk.
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
 AWAY = "away"  # No fault, but all the time for which one may have kept a process from a manager.
+DRILL = "drill"  # From just before the one fault in a quiet cluster, until it is healed.
 
 ROLL_CALLS = [["status", "--json"], ["host", "ls", "--json"], ["node", "ls", "--json"]]
 
@@ -157,6 +158,14 @@ class Nap:
 
 
 @dataclass
+class Sighting:
+    """Evidence that the run reached a path. It is added up, and not judged."""
+
+    what: str
+    count: int
+
+
+@dataclass
 class Shape:
     """The cluster, and the Unix time at which this record's clock read zero."""
 
@@ -165,7 +174,7 @@ class Shape:
     epoch: float = 0.0
 
 
-Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Shape
+Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Sighting | Shape
 E = TypeVar("E", bound=Event)
 KINDS = {kind.__name__: kind for kind in get_args(Event)}
 

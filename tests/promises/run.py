@@ -12,9 +12,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .archivist import Archivist
+from .classroom import Classroom
 from .demands import Stuck, demand, demand_clean_check, demand_empty, demand_health, demand_tidy
 from .desk import Desk
 from .dev import DevPond
+from .drills import OPTIONS, play_drills
 from .faults import Faults
 from .guest import draw_edges
 from .hog import Hog
@@ -23,37 +25,47 @@ from .link import can_vanish
 from .network import Network
 from .pond import Pond
 from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
+from .sightings import is_settled, note_cache_reads, note_logs
 from .site import Site
 from .sleeper import Sleeper
 from .storm import BYTES_A_DESKTOP, Storms
 from .watcher import Watcher
+from .write_cache import can_mount
 
-DESKS, IDLERS, ARCHIVISTS, SLEEPERS = 5, 6, 2, 3
+DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS = 5, 6, 2, 3, 2
 
 
 def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
-        empty: bool) -> None:
+        empty: bool, timed: bool) -> None:
     """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
     rng = random.Random(seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
-    pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts)
+    pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
+                   volatile=can_mount() and not timed)
     # With the node that is absent.
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
-        pond.make(shape.nodes, _options(shape, desktops, rng))
+        pond.make(shape.nodes, ["--copies", str(shape.copies),
+                                *(OPTIONS if timed else _options(shape, desktops, rng))])
         network = Network(pond) if cuts else None
         pond.start(pond.names())
         site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
         faults = Faults(site, pond, network, shape.copies, rng.random())
         storms = [Storms(pond, desktops, list(pond.hosts), site.end)] if desktops else []
         with contextlib.suppress(Stuck):  # The record says why.
-            with _working(site, rng, True, *storms):
-                faults.play()
+            if timed:
+                play_drills(site, pond, faults, rng)
+            else:
+                with _working(site, rng, True, *storms):
+                    faults.play()
+            demand(pond, "all scattered segments settle", lambda: is_settled(pond))
             if empty:
                 demand_empty(pond, [site.prefix, IMPORTING, STORMS])
     finally:
         pond.demand_alive(pond.names())
+        note_cache_reads(pond, pond.names())
         pond.down()
+        note_logs(pond)
 
 
 def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hogs: list[float],
@@ -95,6 +107,8 @@ def _working(site: Site, rng: random.Random, imports: bool,
                   for n in range(ARCHIVISTS if imports else 0)]
     operators += [Watcher(site, rng.random())] * imports
     operators += [Sleeper(site, f"{site.prefix}nap{n}", rng.random()) for n in range(SLEEPERS)]
+    operators += [Classroom(site, f"{site.prefix}class{n}", rng.random())
+                  for n in range(CLASSROOMS)]
     for operator in operators:
         operator.start()
     try:
@@ -121,7 +135,7 @@ def _options(shape: Shape, desktops: int, rng: random.Random) -> list[str]:
     """Logs that wrap in seconds, and pools that need the cleaner within a minute."""
     pool = shape.copies * (64 + desktops * BYTES_A_DESKTOP // shape.nodes // 2**20)
     scale = 1 + desktops // 50
-    return f"""--copies {shape.copies} --hosts 3 --managers 2 --etcd 3
+    return f"""--hosts 3 --managers 2 --etcd 3 --drives {rng.choice([1, 2, 2])} --host-cache 32M
         --log-size {scale * rng.choice([4, 8, 16])}M --pool-size {pool}M
         --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
         --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}

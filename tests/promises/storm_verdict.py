@@ -8,6 +8,7 @@ from .findings import Findings, Promise
 from .outages import RESTART, Outages
 from .record import (DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, STORM_NAME, STORMS,
                      Command, Storm)
+from .room import Room
 
 WRONG = "wrong bytes"  # A storm that is cut short says so only on its standard error.
 HOST_DOWN = re.compile(r"snapshot \S+ host (\S+) is down;")
@@ -15,19 +16,19 @@ LOOKING = 3.0  # The longest that a manager takes to say who is up.
 TRYING = 20.0  # For how long a command tries to reach a manager.
 
 
-def check_storm(storm: Storm, outages: Outages, findings: Findings) -> None:
+def check_storm(storm: Storm, outages: Outages, room: Room, findings: Findings) -> None:
     findings.storms.append(storm)
     findings.checked[Promise.STORM] += storm.requests
     for wrong in storm.wrong or [remark for remark in storm.remarks if WRONG in remark]:
         findings.broken(Promise.STORM, wrong)
     for failure in storm.failures:
-        if not _is_excused(storm, failure, outages):
+        if not _is_excused(storm, failure, outages, room):
             findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.stopped:.3f}",
                             failure)
 
 
-def _is_excused(storm: Storm, failure: str, outages: Outages) -> bool:
-    """ENOSPC may end it. An outage may keep it from booting, or fail its clones and snapshots."""
+def _is_excused(storm: Storm, failure: str, outages: Outages, room: Room) -> bool:
+    """A full pool may end it. An outage may keep it from booting, or fail clones and snapshots."""
     def since(seconds: float) -> float:
         return max(storm.start, storm.stopped - seconds)
 
@@ -36,7 +37,7 @@ def _is_excused(storm: Storm, failure: str, outages: Outages) -> bool:
                 or NO_ETCD in failure and outages.no_etcd(start, storm.stopped))
 
     if failure.endswith(NO_SPACE):
-        return True
+        return not room.was_ample(since(LOOKING), storm.stopped)
     if storm.booted and (down := HOST_DOWN.match(failure)):
         return down[1] in storm.hosts and outages.no_host(storm.hosts, storm.booted, storm.stopped)
     if storm.booted:

@@ -6,7 +6,8 @@ from .findings import Findings, Promise
 from .record import Fault, Nap
 from .upkeep import check_naps
 
-RESTART, OTHER = Fault("kill", ["host0"], 10, 12), Fault("kill", ["host1"], 95, 105)
+RESTART = Fault("kill", ["host0"], 10, 12)
+OTHER = Fault("kill", ["host1", "node0"], 95, 105)
 
 
 @pytest.mark.parametrize("start, forced, reset, wrote, kept", [

@@ -6,18 +6,24 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import History, latest_effect
-from .record import DONE, HOLD, IN_USE, Command, Fault, Nap
+from .record import DONE, ENDING, HOLD, IN_USE, Command, Connection, Fault, Nap
 
 OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
 SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
 
 
 def check_holds(history: History, findings: Findings) -> None:
-    """A disk is refused as in use only if it had a client a short while ago."""
+    """A disk is in use only if it had a client a short while ago, or one that its host cut off."""
+    def lets_go(link: Connection) -> float:
+        restarted = any(fault.kind in ENDING and link.host in fault.targets
+                        and link.start < fault.start < link.end + HOLD * link.vanished
+                        for fault in history.faults)
+        return math.inf if link.dropped or restarted else link.end + HOLD
+
     for command in history.runs_of("disk", "attach"):
         links = [link for life in history.lives[command.words[2]] for link in life.connections]
         if IN_USE in command.output:
-            if not any(link.start < command.end and command.start < link.end + HOLD
+            if not any(link.start < command.end and command.start < lets_go(link)
                        for link in links):
                 findings.broken(Promise.VANISHED, "long after its last client", command)
         elif command.outcome == DONE:
@@ -26,13 +32,12 @@ def check_holds(history: History, findings: Findings) -> None:
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
-    """Only force, or a fault that may silence its host, takes a VM's disk. It is then for good."""
+    """Only force, or a fault of its host or of several nodes, takes a VM's disk, and for good."""
     for nap in naps:
-        silenced = any(fault.start - SILENCE_LINGERS < nap.end
-                       and nap.start < fault.end + SILENCE_LINGERS
-                       and (nap.host in fault.targets or "cut" in fault.kind
-                            or any(target.startswith("node") for target in fault.targets))
-                       for fault in faults if fault.kind != "absent")
+        struck = {target for fault in faults for target in fault.targets
+                  if fault.kind != "absent" and fault.start - SILENCE_LINGERS < nap.end
+                  and nap.start < fault.end + SILENCE_LINGERS}
+        silenced = nap.host in struck or sum(name.startswith("node") for name in struck) > 1
         findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 

@@ -11,9 +11,11 @@ from .ledger import Ledger
 from .outages import Outages
 from .ownership import Ownership
 from .presence import Presence
-from .record import (AWAY, CLEARED, EMPTY, TIDY, Command, Demand, Event, Fault, Nap, Shape, Storm,
-                     only)
+from .record import (AWAY, CLEARED, DRILL, EMPTY, TIDY, Command, Demand, Event, Fault, Nap, Shape,
+                     Sighting, Storm, only)
+from .room import Room
 from .storm_verdict import check_storm, check_storms_left
+from .timing import check_drills
 from .upkeep import check_holds, check_idle_disks, check_naps
 
 SKEW = 0.25  # Machines' clocks must agree within this.
@@ -36,6 +38,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
             for life in lives:
                 contents.check(life, fences)
         check_errors(history, findings)
+        check_drills(history, findings)
         check_copies(history, shape, findings)
         Presence(history.spoken, history.faults, shape.copies).check(findings)
         check_holds(history, findings)
@@ -65,8 +68,11 @@ def _tally(events: list[Event], commands: list[Command], epoch: float, findings:
         findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
     faults, storms = only(Fault, events), only(Storm, events)
-    outages = Outages(faults, commands)
+    outages, room = Outages(faults, commands), Room(commands)
     for storm in storms:
-        check_storm(storm, outages, findings)
+        check_storm(storm, outages, room, findings)
     check_storms_left(only(Command, events), storms, outages, epoch, findings)
-    findings.faults.update(fault.kind for fault in faults if fault.kind not in ("absent", AWAY))
+    findings.faults.update(fault.kind for fault in faults
+                           if fault.kind not in ("absent", AWAY, DRILL))
+    for sighting in only(Sighting, events):
+        findings.sightings[sighting.what] += sighting.count

@@ -1,0 +1,71 @@
+"""An operator who releases images, and runs short-lived clones of them.
+
+Hosts keep an image in their cache files. A clone's writes are destaged by reference, so that some
+of them lie in scattered segments whenever a fault comes.
+"""
+
+import itertools
+import random
+import threading
+import time
+
+from .guest import MOST_SECTORS, Guest, sweep
+from .record import DONE
+from .site import Site
+from .stamp import SECTOR
+
+SEATS = 4  # Three clones make a snapshot an image.
+LESSONS = 25  # On one image.
+
+
+class Classroom(threading.Thread):
+    def __init__(self, site: Site, name: str, seed: float) -> None:
+        super().__init__(daemon=True, name=name)
+        self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
+        self._names = (f"{name}-{number}" for number in itertools.count())
+        self._seats: list[str] = []
+
+    def run(self) -> None:
+        while not self._site.calm.is_set():
+            golden = next(self._names)
+            if self._release(golden):
+                for _ in range(LESSONS):
+                    if not self._site.calm.is_set():
+                        self._teach(f"{golden}@image")
+            self._site.insist("snapshot", "rm", f"{golden}@image")
+            self._remove(golden)
+
+    def _release(self, golden: str) -> bool:
+        """The image is read once, since its clones are judged against that."""
+        site, image, deadline = self._site, f"{golden}@image", time.monotonic() + 10
+        if not site.make("disk", "create", golden, "--size", str(MOST_SECTORS * SECTOR)):
+            return False
+        written = sweep(self._pond, golden, self._host(), "write",
+                        lambda: time.monotonic() > deadline)
+        return (written == DONE and site.make("snapshot", "create", image)
+                and site.read_whole(image, self._host(), 10))
+
+    def _teach(self, image: str) -> None:
+        """A new clone is written and destaged. The oldest is read on any host before it goes."""
+        if not self._site.make("clone", image, seat := next(self._names)):
+            return
+        self._seats.append(seat)
+        self._site.disks.append(seat)
+        guest = Guest(self._pond, seat, self._host(), self._site.edges, self._rng.random())
+        guest.start()
+        time.sleep(self._rng.uniform(0.2, 1))
+        guest.kill()
+        self._site.insist("disk", "detach", seat, "--force")
+        if len(self._seats) > SEATS:
+            old, host = self._seats.pop(0), self._host()
+            self._pond.command("disk", "attach", old, "--host", host, "--force")
+            self._site.read_whole(old, host, 10)
+            self._site.disks.remove(old)
+            self._remove(old)
+
+    def _remove(self, disk: str) -> None:
+        self._site.insist("disk", "detach", disk, "--force")
+        self._site.insist("disk", "rm", disk)
+
+    def _host(self) -> str:
+        return self._rng.choice(list(self._pond.hosts))

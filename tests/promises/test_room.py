@@ -1,0 +1,21 @@
+"""The checker finds an ENOSPC in a pool that had room."""
+
+from .findings import Promise
+from .record import NO_SPACE, Storm
+from .story import Story, both
+
+
+@both
+def test_storm_is_refused_with_room(planted: bool) -> None:
+    story = Story()
+    story.events.append(Storm(1, 100, 160, stopped=130, failures=[f"a request: {NO_SPACE}"]))
+    for at, fill in (50, 0.9), (110, 0.2), (129, 0.3 if planted else 0.9), (140, 0.2), (200, 0.9):
+        story.status(at, fill)
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_write_is_refused_with_room(planted: bool) -> None:
+    story = Story()
+    story.status(story.write(story.vm, 1, "ENOSPC").end + 60, 0.3 if planted else 0.9)
+    story.expect(Promise.OVERLOAD, planted)
