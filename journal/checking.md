@@ -1,0 +1,99 @@
+# The check on real processes
+
+[checking.md](../docs/checking.md) says how to run it. This page keeps past runs, and what was learnt in extending it.
+
+## Losing unsynced writes under real processes
+
+A killed process keeps its page cache, and the virtual machines that could lose power kept direct writes. So until
+`write_cache`, only the simulator had ever lost an unsynced write, and nothing tested that `File::sync` and
+`RWF_DSYNC` reach the device.
+
+| Option | Verdict |
+|---|---|
+| A preloaded library | Not built: io_uring bypasses it |
+| Device mapper's `flakey` or `log-writes` | Not built: needs kernel modules and root, and loses whole periods, not chosen sectors |
+| FUSE, holding writes back in memory | Not built: every read must merge two sources, and a copy of the folder is not what the process sees |
+| FUSE, writing through and remembering what each sector replaced | Chosen. Reads are plain, and a cut is a walk over the undo list, newest first |
+
+With `direct_io` the kernel passes `O_DSYNC` with the write and sends no separate sync, so a durable write covers only
+itself, as with FUA. A sync covers only writes that had returned when it began. Both take 0.5 ms, so that a cut finds
+some under way.
+
+A process with a request in FUSE cannot die until that is answered, and an answer of EIO before the kill would let it
+tell others. So a cut has three steps: the file system stops answering, the process gets SIGKILL, and then the requests fail.
+
+The first run started no node: FUSE admits only the mounter's user *and group*, and each process runs under a group of its own for the firewall.
+
+## What the check had stopped covering
+
+Shards and further drives listen on ports that `dev up` does not write down, so network cuts left them open: a node
+that was cut off still served reads. The check now gives each node a run of ports.
+
+## Runs before the redesign
+
+These are of commit `60ec6f7`, judged by the checker of the last release. Both settings had runs with 2 and with 3 copies.
+
+| Setting | Ran | Storms |
+|---|---|---|
+| One machine, with the cluster's files in memory | Seeds 201 (twice), 202, 204, 207, 209, 211 and 213, for 14 minutes of faults each | 100 desktops in each run. 96 ended and read back 134 GiB; 16 were cut short |
+| 15 virtual machines: 8 for nodes, 5 for storms, 2 for guests | Two clusters, side by side on the same nodes' machines, for 13.5 minutes | 300 desktops on one cluster and 200 on the other. 27 storms of 100 ended and read back 41 GiB; 9 were cut short. So were 8 of 90 storms of 2 desktops, run to test starting |
+
+| Promise | One machine: checked | Violations | Several machines: checked | Violations |
+|---|--:|--:|--:|--:|
+| 1 | 1,007,847 | 0 | 756,062 | 0 |
+| 1a | 6,714 | 0 | 2,725 | 0 |
+| 2 | 1,012,932 | 0 | 700,171 | 0 |
+| 2a | 1,012,932 | 0 | 700,171 | 0 |
+| 2b | 60,082 | 0 | 43,367 | 0 |
+| 3 | 366,147 | 0 | 284,199 | 0 |
+| 3a | 26,938 | 0 | 11,693 | 0 |
+| 3b | 575 | 0 | 253 | 0 |
+| 4 | 11,726 | 0 | 7,125 | 0 |
+| 4a | 953,797 | 0 | 628,083 | 0 |
+| 4b | 4,150 | 0 | 1,056 | 0 |
+| 5 | 13,991 | 0 | 9,291 | 0 |
+| 6 | 2,745,100 | 0 | 2,022,028 | 0 |
+| 7 | 380,420 | 0 | 142,180 | 0 |
+| 7a | 7,245 | 0 | 4,188 | 0 |
+| 7b | 276 | 0 | 29 | 0 |
+| 7c | 113,874 | 0 | 80,593 | 0 |
+| 8 | 4,892 | 0 | 749 | 0 |
+| 8a | 61 | 0 | only storms' disks | 0 |
+| 9 | 22,314,193 | 0 | 7,202,828 | 0 |
+
+One more run of seed 201, not in the tables, stopped after 11 minutes because health stayed `degraded`. Disks that
+storms had left in outages filled the pool, and a dead node's copies had no [room](../docs/guarantees.md#assumptions). The check now removes
+such disks. It found nothing else wrong in that run.
+
+| Faults | One machine | Several machines |
+|---|---|---|
+| Power | | 8 losses: 3 of all eight nodes' machines, 4 of the three that run etcd and the managers, and 1 of one |
+| Processes | 298 kills, 37 kills of everything, 64 stops, 215 freezes | 92 kills, 58 stops and 107 freezes, some by a pause of etcd's machines |
+| Imports and exports | 916 killed, 446 stopped, 497 frozen | 260 killed, 119 stopped, 133 frozen |
+| Network | 90 cuts, 183 one-way cuts, 65 of new connections only | 2 partitions, 3 one-way cuts |
+| Storage | 35 wipes, 15 wiped pools, 30 old copies, 42 rounds of flipped bits, 16 tries to fill the pool | 8 wipes, 6 old copies, 10 rounds of flipped bits, 4 tries to fill the pool |
+| Changes of nodes | 15 added, 16 drained, 10 removed dead, 5 removed drained | 1 removed dead, 1 removed drained, each then added again |
+
+Those virtual machines keep direct writes that were not synced, so only the simulator loses them.
+
+## How long a fault lasted, before the redesign
+
+Each row is one run of `bench storm` on a `dev up` cluster, on a busy 32-core virtual machine, with the
+signal sent mid-storm. Every byte read back right. [performance.md](../docs/performance.md) has a larger storm.
+
+| Fault | Desktops | Longest wait of any request | Read from the logs to take over |
+|---|---|---|---|
+| A host is frozen | 90, 30 of them on it | 2.0 s; 63 ms on other hosts | 1.0 MiB, for 5,302 records |
+| A host and a node are killed together | 4 on that host, each aged by 2 GiB | 1.6 s | 229 KiB, for 817 records |
+| A node is frozen for 7 s | 90 | 79 ms | |
+| Two of etcd's three members are down for five minutes | 4 | 164 ms | |
+
+## Loss of power on real machines, before the redesign
+
+Three virtual machines each ran a node, a manager and a member of etcd, and two more each ran a host and
+a shard of `bench storm --desktops 120 --seconds 90`. Three times, the first three lost power together,
+which dropped their unsynced data, and both hosts were killed. Everything was started again 4 s later.
+
+All 422,727 writes read back right, no request failed, and `check` found nothing to mend. The longest
+stall was 7.8 s. These machines keep direct writes that were not synced, so the run tests etcd and the
+creation of files more than the log and the pool. The simulator loses and tears those writes too.
