@@ -1,11 +1,12 @@
 """Whether faults had taken out enough of a cluster to explain a refusal."""
 
 import bisect
+import dataclasses
 import itertools
 import math
 from collections.abc import Iterator
 
-from .record import DONE, ENDING, Command, Fault
+from .record import AWAY, DONE, ENDING, Command, Fault
 
 RESTART = 2.0  # A role that is started again does not serve at once.
 ROLL_CALL = 20.0  # The longest that etcd may take to find its quorum again.
@@ -42,7 +43,7 @@ class Outages:
     """A process that no fault names is not known, and one of each role stands for all such."""
 
     def __init__(self, faults: list[Fault], commands: list[Command]) -> None:
-        self._faults = faults
+        self._faults = [_from_its_signal(fault, faults) for fault in faults]
         self._everyone = {name for fault in faults for name in fault.targets}
         self._everyone |= {role for role in ("manager", "etcd")
                            if not any(name.startswith(role) for name in self._everyone)}
@@ -82,6 +83,15 @@ class Outages:
         for instant in {max(start, fault.start) for fault in near}:
             yield Moment([fault for fault in near if fault.start <= instant < fault.end + RESTART],
                          self._everyone)
+
+
+def _from_its_signal(fault: Fault, faults: list[Fault]) -> Fault:
+    """A member of etcd stops serving at SIGTERM, and may take seconds more to exit."""
+    if fault.kind != "stop" or not fault.targets[0].startswith("etcd"):
+        return fault
+    return dataclasses.replace(fault, start=min(
+        (away.start for away in faults if away.kind == AWAY and away.targets == fault.targets[:1]
+         and away.start < fault.start < away.end), default=fault.start))
 
 
 def _parted(fault: Fault) -> Iterator[tuple[str, str]]:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection, Request
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection
 
 
 class Leave(NamedTuple):
@@ -83,7 +83,9 @@ class Ownership:
         for sent in self._requests:
             ousted, rewind = self._ousted[sent.connection], self._rewinds.get(sent.connection)
             if sent.outcome == "EPERM":
-                findings.check(Promise.NO_ERRORS, self._may_have_migrated(sent), self._disk, sent)
+                link = self._history.connections[sent.connection]
+                findings.check(Promise.NO_ERRORS, self._may_have_migrated(link, sent.end),
+                               self._disk, sent)
             elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
                                 ousted, "and yet acknowledged", sent)
@@ -93,6 +95,8 @@ class Ownership:
             host, ousted = claim.link.host, self._ousted[claim.link.id]
             lifted = min((leave.start for leave in self._leaves
                           if leave.host == host and leave.end > claim.start), default=math.inf)
+            if not claim.link.dropped and self._may_have_migrated(claim.link, claim.link.end):
+                lifted = min(lifted, claim.link.end)  # A migration's source has ended.
             for new in self._links:
                 if new.host == host and ousted < new.start and (new.opened or new.end) < lifted:
                     findings.check(Promise.BARRED, new.opened is None, claim.link,
@@ -112,12 +116,12 @@ class Ownership:
                        math.inf)
         return min(written, self._claimed_elsewhere(visitor, after))
 
-    def _may_have_migrated(self, sent: Request) -> bool:
+    def _may_have_migrated(self, link: Connection, by: float) -> bool:
         """Whether a migration's destination had tried to write, in this connection's life."""
         links = self._history.connections
-        return any(switch.start < sent.end
-                   and self._rewinds.get(switch.connection) is self._rewinds.get(sent.connection)
-                   and links[switch.connection].host != links[sent.connection].host
+        return any(switch.start < by
+                   and self._rewinds.get(switch.connection) is self._rewinds.get(link.id)
+                   and links[switch.connection].host != link.host
                    for switch in self._switches)
 
     def _find_migrations(self) -> list[Leave]:

@@ -408,3 +408,15 @@ def test_restore_misses_a_trim(planted: bool, export: str) -> None:
         story.command(f"disk {line}")
     story.read(story.open(export, "host0"), 1 if planted else ZERO)
     story.expect(Promise.BACKUPS, planted)
+
+
+@both
+def test_a_migrations_source_is_followed_on_its_host(planted: bool) -> None:
+    """The host refuses new clients until the source has ended."""
+    story = Story()
+    story.command("disk migrate a --to host1")
+    story.write(destination := story.open("a", "host1"), 1)
+    destination.end = story.now()
+    story.vm.end = story.vm.end if planted else story.now()
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)

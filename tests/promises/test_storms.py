@@ -5,7 +5,8 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, Command, Fault, Storm
+from .record import (AWAY, DONE, NO_ETCD, NO_HOST, NO_MANAGER, NO_SPACE, NO_STORE, Command, Fault,
+                     Storm)
 from .story import Story, both
 
 EVERYONE = "etcd0 etcd1 etcd2 manager0 manager1 host0 host1 host2 node0"
@@ -158,4 +159,11 @@ def test_one_storm_excuses_the_disks_of_two(planted: bool) -> None:
 def test_storm_blames_another_fault(planted: bool, words: str, enough: Fault,
                                     too_little: Fault) -> None:
     story, _ = failed(words, too_little if planted else enough)
+    story.expect(Promise.STORM, planted)
+
+
+@both
+def test_storm_blames_members_that_are_slow_to_stop(planted: bool) -> None:
+    story, _ = failed(NO_ETCD, Fault("stop", ["etcd0", "etcd1"], 135, 140),
+                      Fault(AWAY, ["etcd0"], 131 if planted else 129, 141))
     story.expect(Promise.STORM, planted)

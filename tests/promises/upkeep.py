@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import History, latest_effect
-from .record import DONE, ENDING, HOLD, IN_USE, Command, Connection, Fault, Nap
+from .record import DONE, HOLD, IN_USE, Command, Connection, Fault, Nap
 
 OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
 SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
@@ -15,10 +15,9 @@ SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as si
 def check_holds(history: History, findings: Findings) -> None:
     """A disk is in use only if it had a client a short while ago, or one that its host cut off."""
     def lets_go(link: Connection) -> float:
-        restarted = any(fault.kind in ENDING and link.host in fault.targets
-                        and link.start < fault.start < link.end + HOLD * link.vanished
-                        for fault in history.faults)
-        return math.inf if link.dropped or restarted else link.end + HOLD
+        unseen = link.vanished and _may_lose_disks(link.host, link.start, link.end + HOLD,
+                                                   history.faults)
+        return math.inf if link.dropped or unseen else link.end + HOLD
 
     for command in history.runs_of("disk", "attach"):
         links = [link for life in history.lives[command.words[2]] for link in life.connections]
@@ -34,12 +33,17 @@ def check_holds(history: History, findings: Findings) -> None:
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
     """Only force, or a fault of its host or of several nodes, takes a VM's disk, and for good."""
     for nap in naps:
-        struck = {target for fault in faults for target in fault.targets
-                  if fault.kind != "absent" and fault.start - SILENCE_LINGERS < nap.end
-                  and nap.start < fault.end + SILENCE_LINGERS}
-        silenced = nap.host in struck or sum(name.startswith("node") for name in struck) > 1
+        silenced = _may_lose_disks(nap.host, nap.start - SILENCE_LINGERS,
+                                   nap.end + SILENCE_LINGERS, faults)
         findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
+
+
+def _may_lose_disks(host: str, start: float, end: float, faults: list[Fault]) -> bool:
+    """Whether a fault struck the host then, or more than one node."""
+    struck = {target for fault in faults for target in fault.targets
+              if fault.kind != "absent" and fault.start < end and start < fault.end}
+    return host in struck or sum(name.startswith("node") for name in struck) > 1
 
 
 def check_idle_disks(history: History, findings: Findings) -> None:
