@@ -16,7 +16,9 @@ constexpr Duration kCalm = 1s;
 constexpr Duration kLongBusy = 2min;
 constexpr Duration kTrickle = 250ms;
 constexpr Duration kStepTimeout = 20s;
-constexpr Duration kFavourInterval = 1h;
+// How often it works out afresh which blocks memory should favour.
+constexpr Duration kLeastFavourInterval = 10s;
+constexpr Duration kMostFavourInterval = 1h;
 // While busy it fetches this much of an image, and half as much again as booting clones read.
 constexpr uint64_t kHeadStartBlocks = 4 * kMiB / kBlockBytes;
 // No more than 250 MiB a second comes from the nodes.
@@ -66,7 +68,8 @@ void Warmer::take_stock() {
   quiet_at_ = now;
 
   const bool lost = library_.file && std::exchange(losses_, library_.file->losses()) != losses_;
-  const bool outdated = library_.favours_outdated || now - favoured_at_ > kFavourInterval;
+  const bool outdated =
+      now - favoured_at_ > (library_.favours_outdated ? kLeastFavourInterval : kMostFavourInterval);
   if (outdated) {
     library_.favours_outdated = false;
     favoured_at_ = now;

@@ -12,6 +12,8 @@ constexpr size_t kReadsAtOnce = 64;
 // A longer read is unlikely to be cached, and its look-up should let the loop poll.
 constexpr uint64_t kMostBlocksAtOnce = 512;
 
+bool is_zeros(const map::Extent& extent) { return !extent.address; }
+
 uint64_t blocks_in(const map::Extents& extents) {
   uint64_t count = 0;
   for (const map::Extent& extent : extents) count += extent.blocks.count;
@@ -41,11 +43,23 @@ Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   } else if (blocks_in(extents) < range.count) {
     extents = map::overlay(co_await below.lookup(range), extents);
   }
-  std::erase_if(extents, [](const map::Extent& extent) { return !extent.address; });
+  std::erase_if(extents, is_zeros);
   co_return extents;
 }
 
 // Only a block that the range covers in part can be of use with lost sectors.
+bool LayerView::try_locate(map::BlockRange range, map::Extents& extents) const {
+  extents.clear();
+  if (range.count > kMostBlocksAtOnce || (top && !top->try_lookup(range, extents))) return false;
+  if (blocks_in(extents) < range.count) {
+    map::Extents lower;
+    if (!below.try_lookup(range, extents.empty() ? extents : lower)) return false;
+    if (!lower.empty()) extents = map::overlay(lower, extents);
+  }
+  std::erase_if(extents, is_zeros);
+  return true;
+}
+
 Task<Rope> LayerView::read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                            pool::Favour favour) const {
   if ((offset | length) % kBlockBytes == 0) return read_intact(env, pool, offset, length, favour);
@@ -62,7 +76,8 @@ Task<Rope> LayerView::read_or_salvage(Env& env, pool::Client& pool, uint64_t off
 Task<Rope> LayerView::read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                                   pool::Favour favour) const {
   const map::BlockRange range = blocks_of(offset, length);
-  const map::Extents extents = co_await locate(range);
+  map::Extents extents;
+  if (!try_locate(range, extents)) extents = co_await locate(range);
   const auto read_extent = [&](const map::Extent& extent) {
     return pool.read_for_guest(*extent.address, extent.blocks.count, extent.blocks.first, favour);
   };
@@ -90,17 +105,10 @@ Task<Rope> LayerView::read_intact(Env& env, pool::Client& pool, uint64_t offset,
 std::optional<Rope> LayerView::try_read(pool::Client& pool, uint64_t offset, uint64_t length,
                                         map::Extents& scratch) const {
   const map::BlockRange range = blocks_of(offset, length);
-  scratch.clear();
-  if (range.count > kMostBlocksAtOnce || (top && !top->try_lookup(range, scratch))) return {};
-  if (blocks_in(scratch) < range.count) {
-    map::Extents lower;
-    if (!below.try_lookup(range, scratch.empty() ? scratch : lower)) return {};
-    if (!lower.empty()) scratch = map::overlay(lower, scratch);
-  }
+  if (!try_locate(range, scratch)) return {};
   Rope rope;
   uint64_t block = range.first;
   for (const auto& [blocks, address] : scratch) {
-    if (!address) continue;
     append_zeros(rope, blocks.first - block);
     if (!pool.try_read(*address, blocks.count, blocks.first, rope)) return {};
     block = blocks.end();

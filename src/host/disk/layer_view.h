@@ -18,6 +18,8 @@ struct LayerView {
 
   // Where the data in `range` is. Everything else reads as zeros.
   Task<map::Extents> locate(map::BlockRange range) const;
+  // The same at once, if the maps that it needs are cached.
+  bool try_locate(map::BlockRange range, map::Extents& extents) const;
 
   // Both read for a guest.
   Task<Rope> read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
