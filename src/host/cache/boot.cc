@@ -54,7 +54,7 @@ bool Boot::is_needed(const pb::Image& image, int64_t unix_seconds) {
 
 void Boot::note_read(map::BlockRange range) {
   blocks_read_ += range.count;
-  image_->booted_blocks += range.count;
+  image_->booted_blocks = std::max(image_->booted_blocks, blocks_read_);
   if (trail_ && !may_be_a_scan(range)) trail_->add(range);
   if (blocks_read_ > kMostBootBlocks || (trail_ && trail_->ranges().size() > kMostBootRanges))
     end();

@@ -62,12 +62,12 @@ pb::BootPart encode_part(std::span<const map::BlockRange> ranges) {
   return part;
 }
 
-void BootSet::count(const pb::BootPart& part, bool alone) {
+void BootSet::count(const pb::BootPart& part, bool believed) {
   for (int i = 0; i + 1 < part.ranges_size(); i += 2) {
     const map::BlockRange range{part.ranges(i), part.ranges(i + 1)};
     if (range.count > Trail::kLongestRange || range.first >= map::kAllBlocks.end() / 2) continue;
     seen_.add(range, [&](map::BlockRange agreed) { members_.add(agreed); });
-    if (alone) members_.add(range);
+    if (believed) members_.add(range);
   }
   members_.seal();
 }

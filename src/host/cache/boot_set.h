@@ -53,9 +53,9 @@ pb::BootPart encode_part(std::span<const map::BlockRange> ranges);
 
 class BootSet {
  public:
-  // A block belongs once two boots have read it, or one if that boot is `alone`. The parts of one
+  // A block belongs once two boots have read it, or one that is `believed`. The parts of one
   // boot never overlap. Ranges that make no sense are left out.
-  void count(const pb::BootPart& part, bool alone);
+  void count(const pb::BootPart& part, bool believed);
   void add(map::BlockRange range);
 
   // It only grows.

@@ -214,6 +214,7 @@ bool CacheFile::give_up_one(absl::FunctionRef<bool(const ChunkHeader&)> may_go) 
 
 // The header goes first, so that a restart knows of whatever may have been written.
 Task<> CacheFile::store(Chunk chunk) {
+  CHECK(has_room());
   const uint32_t place = free_.extract(free_.begin()).value();
   condemned_.insert(place);
   co_await file_->write(header_offset(place), chunk.header.encode(), File::Durability::kAtNextSync);

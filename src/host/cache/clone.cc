@@ -6,6 +6,7 @@ namespace millpond::cache {
 namespace {
 
 constexpr size_t kMostStrays = 16384;
+constexpr uint32_t kNearRanges = 64;
 // Memory keeps a shorter read even if it is not favoured.
 constexpr uint64_t kLongReadBlocks = 64;
 
@@ -42,7 +43,11 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
   if (!boot_ || (!image_->is_image() && image_->clones < 2)) return pool::Favour::kNo;
   if (const std::optional<uint32_t> place = image_->wanted().place_of(range.first);
       place && !image_->whole) {
-    image_->loading.jump_to(*place);
+    // One stray read says nothing of where the boot has got to.
+    if (*place - std::exchange(missed_at_, *place) + kNearRanges <= 2 * kNearRanges) {
+      image_->loading.jump_to(*place);
+    }
+    image_->overtaken = true;
     if (!image_->loading.is_through(image_->wanted())) library_.changed.notify_all();
     return pool::Favour::kYes;
   }

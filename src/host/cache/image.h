@@ -71,8 +71,9 @@ struct Image {
   Time urged_until = Time::min();   // an operator is waiting
   Time lively_until = Time::min();  // its record may change at any moment, and a clone here cares
 
-  uint64_t booted_blocks = 0;          // read by clones here, as they booted
-  uint64_t fetched_blocks = 0;         // fetched ahead of them, while they did
+  uint64_t booted_blocks = 0;          // read by the clone here that is furthest in its boot
+  uint64_t fetched_blocks = 0;         // fetched ahead since the host was last quiet
+  bool overtaken = false;              // since the last step, a clone has missed a block of the set
   std::deque<map::BlockRange> strays;  // read at boot, and not in the set
 
   uint64_t starts = 0;

@@ -168,7 +168,13 @@ Task<> Library::count_boots(meta::Reader& reader, Image& image) {
   if (image.record.boots().empty() && !image.whole && env.now() < image.urged_until) {
     co_await want_whole(image);
   }
-  for (const pb::Boot& boot : image.record.boots()) {
+  const auto& boots = image.record.boots();
+  const auto furthest = std::ranges::max_element(boots, {}, &pb::Boot::blocks);
+  for (const pb::Boot& boot : boots) {
+    const bool fresh = boot.reported() + kLiveliness / 1s > env.unix_seconds();
+    if (fresh && image.clones > 0) image.lively_until = env.now() + kLiveliness / 2;
+    // Clones that are close behind the leader cannot wait for a second boot to agree with it.
+    const bool leads = fresh && &boot == &*furthest && image.booted_blocks > 0;
     uint32_t& counted = image.parts_counted[boot.id()];
     while (counted < std::min(boot.parts(), images::kMostParts)) {
       std::vector<meta::Key<pb::BootPart>> keys;
@@ -176,14 +182,12 @@ Task<> Library::count_boots(meta::Reader& reader, Image& image) {
         keys.push_back(images::part_key(image.layer, boot.id(), part));
       }
       for (const auto& part : co_await reader.get_all(std::move(keys))) {
-        if (part) image.boot_set.count(part->record, image.record.boots_size() == 1);
+        if (part) image.boot_set.count(part->record, leads || boots.size() == 1);
         ++counted;
         co_await env.sleep(0ns);
       }
       changed.notify_all();
     }
-    const bool fresh = boot.reported() + kLiveliness / 1s > env.unix_seconds();
-    if (fresh && image.clones > 0) image.lively_until = env.now() + kLiveliness / 2;
   }
 }
 

@@ -19,8 +19,8 @@ constexpr Duration kStepTimeout = 20s;
 // How often it works out afresh which blocks memory should favour.
 constexpr Duration kLeastFavourInterval = 10s;
 constexpr Duration kMostFavourInterval = 1h;
-// While busy it fetches this much of an image, and half as much again as booting clones read.
-constexpr uint64_t kHeadStartBlocks = 4 * kMiB / kBlockBytes;
+// While busy it fetches this much of an image, and a quarter more than its leading clone has read.
+constexpr uint64_t kHeadStartBlocks = kMiB / kBlockBytes;
 // No more than 250 MiB a second comes from the nodes.
 constexpr Duration kLeastTimePerBlock = 16us;
 // A step that took longer than this has waited in some queue.
@@ -105,7 +105,7 @@ bool Warmer::should(const Image& image, Work work) const {
   const Time now = env_.now();
   const bool free = !busy_ || now < image.urged_until;
   const bool earned = image.booted_blocks > 0 &&
-                      image.fetched_blocks < kHeadStartBlocks + image.booted_blocks * 3 / 2;
+                      image.fetched_blocks < kHeadStartBlocks + image.booted_blocks * 5 / 4;
   const bool trickle = now - quiet_at_ > kLongBusy && now > stored_at_ + kTrickle;
   switch (work) {
     case Work::kLoad:
@@ -124,14 +124,14 @@ bool Warmer::should(const Image& image, Work work) const {
 // Images that are in use come first, and among those the one that is least far ahead of its clones.
 std::optional<Warmer::Job> Warmer::choose() const {
   std::optional<Job> best;
-  std::tuple<bool, Work, int64_t> best_rank;
+  std::tuple<bool, Work, bool, int64_t> best_rank;
   for (const auto& [layer, image] : library_.images) {
     if (!library_.is_wanted(*image) || image->failures.is_avoided(env_.now())) continue;
     for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreStrays}) {
       if (!should(*image, work)) continue;
       const bool in_use = image->clones > 0 || env_.now() < image->urged_until;
       const auto lead = static_cast<int64_t>(image->fetched_blocks - image->booted_blocks);
-      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, lead);
+      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, !image->overtaken, lead);
       if (!best || rank < best_rank) {
         best = {image, work};
         best_rank = rank;
@@ -150,6 +150,7 @@ Task<> Warmer::do_job(Job job) {
     co_await env_.sleep(kSampleTime);
     co_return;
   }
+  const bool overtaken = std::exchange(image.overtaken, false);
   const Time start = env_.now();
   const Result<Haul> haul =
       co_await attempt(with_timeout(env_, kStepTimeout,
@@ -183,6 +184,8 @@ Task<> Warmer::do_job(Job job) {
   int rests = took > kSlowStep ? 3 : 1;
   if (busy_ && haul->stored > 0) rests *= 4;
   if (!busy_ && haul->from_nodes == 0) rests = 0;
+  // Guests would otherwise ask for the same blocks one read at a time.
+  if (overtaken && job.work == Work::kLoad && took <= kSlowStep) rests = 0;
   const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->from_nodes) - took;
   co_await env_.sleep(std::min<Duration>(std::max(rests * took, least), 1s));
 }

@@ -65,8 +65,8 @@ TEST_F(CacheFileTest, NeverGivesADamagedBlock) {
   drive.flip_bit(kChunkBytes + 5 * kBlockBytes + 9);
   drive.flip_bit(2 * kBlockBytes + 70);
   reopen();
-  EXPECT_EQ(read(0, 0, 8), 0);
-  EXPECT_EQ(read(1, 0, 8), 0);
+  ASSERT_EQ(read(0, 0, 8), 0);
+  ASSERT_EQ(read(1, 0, 8), 0);
   EXPECT_EQ(read(2, 0, 8), 8);
   while (file->has_condemned()) world.run(host, file->erase_condemned());
   store(0);
