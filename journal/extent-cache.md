@@ -44,3 +44,20 @@ may say that blocks are favoured, and only other favoured blocks displace those.
 The old cache ran each load as a task of its own, owned by all who waited: a shared pointer, a task group, a B-tree node and a
 turn of the scheduler for every miss, though few misses are ever shared. Now the load runs in the first caller's frame, and
 a promise is made only when a second caller joins. If the first is cancelled, the second starts again.
+
+## First touches
+
+I took the worker's touches to be free, since they hold up no guest. A profile of a synthetic storm of 360 desktops on a
+quiet 8-core virtual machine said otherwise: `Slab::Slab` was 36% of all hosts' CPU and 14% of the nodes', at about 15 µs a
+page, because the hypervisor had to find each one. That was the whole gap between a host and the floor. The cache is now large
+enough to hold a storm, so it grows for as long as the storm lasts, and on a machine that is short of CPU a low priority
+does not make work cheaper.
+
+| Option | |
+|---|---|
+| Huge pages | Not tried. They spare the guest's faults, and the cost here is the hypervisor's |
+| Admit a block only at its second read | Not built. Every boot set would be fetched twice |
+| Take the whole arena at the start | Built: `commit_memory` |
+
+It is on for services, which have the memory set aside for them. It is off for `dev up`, whose 60 idle hosts would take half the
+machine, and `bench size` turns it on with settings that fit the storm.

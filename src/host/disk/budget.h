@@ -21,6 +21,8 @@ struct Budget {
         cleaning(divided / 64),
         requests(divided / 4) {}
 
+  // What a storm takes of the shares that are not for blocks.
+  uint64_t heap() const { return std::min(tails / 2, 256 * kMiB); }
   uint64_t destaging() const { return 2 * batch; }
 
   uint64_t blocks;

@@ -66,6 +66,7 @@ class Host {
     record.set_takes_detours(true);
     co_await uplink_.register_host(record);
     tasks_.spawn(uplink_.stay_registered(std::move(record)));
+    if (options_.commit_memory) context_.pool.cache().commit_memory();
     context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));

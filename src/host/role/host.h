@@ -21,7 +21,8 @@ struct Options {
   std::string remote_key_file;
   nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
-  std::string cache_path;  // of a file or a device for images' blocks; empty for none
+  bool commit_memory = false;  // at the start, and not as the cache fills
+  std::string cache_path;      // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
 };
 

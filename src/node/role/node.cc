@@ -26,7 +26,7 @@ class Process final : public Controls {
       : network_(network),
         env_(network.env()),
         options_(std::move(options)),
-        shards_(options_.shards, options_.cache_bytes),
+        shards_(options_.shards, options_.cache_bytes, options_.commit_memory),
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
         uplink_home_(remote_uplink_, env_, uplink_) {}
 

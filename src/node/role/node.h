@@ -40,6 +40,7 @@ struct Options {
   uint32_t shards = 1;
   uint32_t thread_pairs = 1;  // further drives share the threads of these
   uint64_t cache_bytes = kGiB;
+  bool commit_memory = false;  // at the start, and not as the cache fills
   uint64_t destage_limit = 0;  // bytes a second written to each pool; zero for no limit
 };
 

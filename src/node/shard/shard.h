@@ -31,6 +31,7 @@ class Shard {
   Shard(Env& env, uint64_t cache_bytes, uint64_t reads_at_once, std::string address);
 
   const std::string& address() const { return address_; }
+  void commit_memory() { cached_.cache().commit_memory(); }
   void route(rpc::Router& router);
 
   void attach(Source source);

@@ -31,6 +31,7 @@ Task<> Shards::serve(size_t index, rpc::Network& network,
   Env& env = network.env();
   Shard shard(env, cache_bytes_ / size(), std::max(kReadsOfADrive / size(), kFewestReads),
               listener->address());
+  if (commit_memory_) shard.commit_memory();
   rpc::Router router;
   shard.route(router);
   // Each step is read by the shard that caches it.

@@ -23,7 +23,8 @@ class Shards {
   };
 
   // They divide `cache_bytes` between them.
-  Shards(size_t count, uint64_t cache_bytes) : shards_(count), cache_bytes_(cache_bytes) {}
+  Shards(size_t count, uint64_t cache_bytes, bool commit_memory = false)
+      : shards_(count), cache_bytes_(cache_bytes), commit_memory_(commit_memory) {}
 
   size_t size() const { return shards_.size(); }
   const Remote<Shard>& operator[](size_t index) const { return shards_[index]; }
@@ -37,6 +38,7 @@ class Shards {
  private:
   std::vector<Remote<Shard>> shards_;
   uint64_t cache_bytes_;
+  bool commit_memory_;
 };
 
 }  // namespace millpond::shard

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 namespace millpond::os {
 namespace {
@@ -62,6 +63,13 @@ Task<> commit_heap(Env& env, uint64_t bytes) {
   for (uint8_t* const from : starts) {
     co_await env.offload([from] { touch(from, from + kStepBytes, false); });
   }
+}
+
+uint64_t resident_bytes_of(pid_t pid) {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped >> resident;
+  return resident * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace millpond::os

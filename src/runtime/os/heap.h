@@ -1,6 +1,8 @@
 // The heap of a process whose caches fill while guests wait.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 
@@ -37,5 +39,8 @@ class Heap {
 // Grows the main thread's heap by `bytes` that are touched in the background and never given back,
 // for a process that has the memory to itself. Returns once they are touched.
 Task<> commit_heap(Env& env, uint64_t bytes);
+
+// Of any process, or zero once it has ended.
+uint64_t resident_bytes_of(pid_t pid);
 
 }  // namespace millpond::os

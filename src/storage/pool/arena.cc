@@ -55,7 +55,13 @@ Slab& Arena::take() {
   return *slabs_.back();
 }
 
+void Arena::commit() {
+  committed_ = true;
+  if (maker_.empty()) maker_.spawn(make_spares());
+}
+
 bool Arena::wants_spares() const {
+  if (committed_) return slabs_.size() + spares_.size() < most_slabs_;
   return spares_.size() + kSlabsForEachJob <=
          std::min({kMostSpares, slabs_.size(), most_slabs_ - slabs_.size()});
 }

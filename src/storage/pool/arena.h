@@ -2,7 +2,8 @@
 // thread.
 //
 // The first touch of a page is dear, most of all on a virtual machine. So a worker makes and
-// touches slabs a little ahead of their use, and an arena that is not used takes no memory.
+// touches slabs a little ahead of their use, and an arena that is not used takes no memory. Or, if
+// it is told to, all of them at once, since a storm is the worst time to do it.
 #pragma once
 
 #include <memory>
@@ -57,11 +58,14 @@ class Arena {
 
   uint32_t slab_blocks() const { return slab_blocks_; }
   size_t most_slabs() const { return most_slabs_; }
+  size_t spare_slabs() const { return spares_.size(); }
   // Those that have been taken. They never move.
   const std::vector<std::unique_ptr<Slab>>& slabs() const { return slabs_; }
 
   // An empty slab. There must be fewer than most_slabs().
   Slab& take();
+  // Has the worker make all the rest.
+  void commit();
 
  private:
   bool wants_spares() const;
@@ -70,6 +74,7 @@ class Arena {
   Env& env_;
   uint32_t slab_blocks_;
   size_t most_slabs_;
+  bool committed_ = false;
   std::vector<std::unique_ptr<Slab>> slabs_;
   std::vector<std::unique_ptr<Slab>> spares_;
   TaskGroup maker_;

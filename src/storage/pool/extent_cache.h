@@ -29,6 +29,9 @@ class ExtentCache {
   // `capacity_bytes` includes the cache's own bookkeeping.
   ExtentCache(Env& env, uint64_t capacity_bytes);
 
+  // Takes all its memory now, in the background.
+  void commit_memory() { arena_.commit(); }
+
   // Appends the blocks from `address` up to the first that it lacks, and says how many. For as long
   // as they are held, the slabs that they lie in take no other blocks' place.
   uint32_t find(Address address, uint32_t count, SealedRuns& runs);

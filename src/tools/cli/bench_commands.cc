@@ -5,7 +5,9 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/storm_command.h"
 #include "tools/config/quantities.h"
+#include "tools/dev/layout.h"
 #include "tools/storm/cluster_site.h"
+#include "tools/storm/host_memory.h"
 #include "tools/storm/storm.h"
 #include "tools/storm/uri_site.h"
 
@@ -77,16 +79,22 @@ void add_sizing(CLI::App& family, Context& context) {
   add_json(command, context);
   command.callback([&] {
     const bench::ClusterSize size = bench::cluster_for(options, log_wraps);
+    const uint64_t memory =
+        std::min(bench::host_memory_for(options), dev::host_memory_share(size.hosts));
     if (context.json) {
       const nlohmann::ordered_json json{{"nodes", size.nodes},
                                         {"hosts", size.hosts},
                                         {"log_bytes", size.log_bytes},
-                                        {"pool_bytes", size.pool_bytes}};
+                                        {"pool_bytes", size.pool_bytes},
+                                        {"host_memory_bytes", memory}};
       fmt::print("{}\n", json.dump());
       return;
     }
-    fmt::print("--nodes {} --hosts {} --log-size {} --pool-size {}\n", size.nodes, size.hosts,
-               config::exact_size(size.log_bytes), config::exact_size(size.pool_bytes));
+    fmt::print(
+        "--nodes {} --hosts {} --log-size {} --pool-size {} --host-memory {} --commit-memory "
+        "true\n",
+        size.nodes, size.hosts, config::exact_size(size.log_bytes),
+        config::exact_size(size.pool_bytes), config::exact_size(memory));
   });
 }
 

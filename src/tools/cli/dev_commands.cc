@@ -78,6 +78,10 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
            "Each host's maps and cache; default its share of the machine, from 1G to 8G");
   add_size(command, "--host-cache", layout.host_cache_bytes,
            "Each host's file of images' blocks, or 0 for none; default its share of the disk");
+  command
+      .add_option("--commit-memory", layout.commit_memory,
+                  "Whether caches take all their memory at the start; default false")
+      ->type_name("BOOL");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");
 }

@@ -8,9 +8,11 @@
 #include "runtime/io/task_group.h"
 #include "tools/monitor/sites.h"
 
+#include "host/disk/budget.h"
 #include "host/role/host.h"
 #include "manager/role/manager.h"
 #include "runtime/os/files.h"
+#include "runtime/os/heap.h"
 #include "runtime/os/os.h"
 #include "tools/cli/node_role.h"
 #include "tools/cli/role_startup.h"
@@ -52,6 +54,9 @@ Task<> serve_host(rpc::Network& network, host::Options options) {
   const Promise<> stop;
   TaskGroup tasks(network.env());
   tasks.spawn(relay(stop_request(network.env()), stop));
+  if (options.commit_memory) {
+    tasks.spawn(os::commit_heap(network.env(), disk::Budget(options.memory_bytes).heap()));
+  }
   co_await host::serve(network, std::move(options), stop);
 }
 

@@ -26,6 +26,9 @@ constexpr int kManagerMetricsPort = 7411;
 constexpr int kNodeMetricsPort = 7412;
 constexpr int kHostMetricsPort = 7413;
 
+// Null unless systemd runs this process as a service.
+const char* service_folder() { return std::getenv("STATE_DIRECTORY"); }
+
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
  public:
@@ -34,9 +37,11 @@ class Loader {
     if (root.empty())
       root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
-    cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
-                   "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});
+    cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
+                   "etcd_endpoints", "etcd_ca_file", "etcd_cert_file", "etcd_key_file",
+                   "etcd_token"});
     config_.file = file;
+    config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
@@ -146,6 +151,7 @@ class Loader {
                 has_first_drive ? own_address(section, "pool_address") : "");
     node.shards = section.integer("shards", 0, 1, node::kMaxShards);
     node.cache_bytes = section.size("cache", node.cache_bytes);
+    node.commit_memory = config_.commit_memory;
     node.destage_limit = section.size("destage_limit", node.destage_limit);
     config_.nodes.push_back(std::move(node));
   }
@@ -154,7 +160,7 @@ class Loader {
   void read_cache(const Section& section, host::Options& host) const {
     host.cache_bytes = section.size("cache_size", 0, 2 * kMiB);
     if (!section.has("cache")) {
-      const char* folder = std::getenv("STATE_DIRECTORY");
+      const char* folder = service_folder();
       if (folder != nullptr) host.cache_path = fs::path(folder) / ("cache-" + host.name);
       return;
     }
@@ -190,6 +196,7 @@ class Loader {
       host.remote_key_file = section.path("remote_key_file");
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
+    host.commit_memory = config_.commit_memory;
     read_cache(section, host);
     config_.hosts.push_back(std::move(host));
   }

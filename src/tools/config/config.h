@@ -31,6 +31,7 @@ struct Config {
   std::string machine;  // the one that the file is for
   std::string key_file;
   tls::Encryption encryption = tls::Encryption::kBetweenMachines;
+  bool commit_memory = false;
   std::vector<std::string> manager_addresses;
   etcd::Options etcd;
 

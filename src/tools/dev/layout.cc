@@ -77,6 +77,7 @@ class Planner {
       require_unchanged("--etcd", layout_.etcd, old_.etcd_members.size());
       require_unchanged("--managers", layout_.managers, old_.managers.size());
     }
+    if (layout_.commit_memory) draft_.set("cluster", "", {"commit_memory", *layout_.commit_memory});
     if (layout_.repair_delay) {
       draft_.set("cluster", "", {"repair_delay", fmt::format("{}ms", *layout_.repair_delay / 1ms)});
     }
@@ -148,8 +149,7 @@ class Planner {
     const std::vector<std::string> names = new_names("host", old_.hosts.size(), layout_.hosts, 2);
     if (names.empty()) return;
     const uint64_t all = old_.hosts.size() + names.size();
-    uint64_t memory =
-        std::clamp(round_down(config::machine_memory() / 2 / all, 256 * kMiB), kGiB, 8 * kGiB);
+    uint64_t memory = host_memory_share(all);
     uint64_t cache = std::min(round_down(config::free_bytes(dir_) / 4 / all, 64 * kMiB), 16 * kGiB);
     if (!old_.hosts.empty()) {
       const host::Options& first = old_.hosts.front();
@@ -174,6 +174,10 @@ class Planner {
 };
 
 }  // namespace
+
+uint64_t host_memory_share(size_t hosts) {
+  return std::clamp(round_down(config::machine_memory() / 2 / hosts, 256 * kMiB), kGiB, 8 * kGiB);
+}
 
 config::Config load(const fs::path& dir) {
   if (!fs::exists(dir / kFileName)) {

@@ -22,8 +22,12 @@ struct Layout {
   std::optional<uint64_t> node_cache_bytes;
   std::optional<uint64_t> host_memory_bytes;
   std::optional<uint64_t> host_cache_bytes;  // zero for none
+  std::optional<bool> commit_memory;
   std::optional<Duration> repair_delay;
 };
+
+// What each of so many hosts gets, unless the layout says.
+uint64_t host_memory_share(size_t hosts);
 
 // Throws kNotFound if `dir` holds no cluster, and kInvalid if it holds one of several machines.
 config::Config load(const std::filesystem::path& dir);

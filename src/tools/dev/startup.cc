@@ -1,8 +1,10 @@
 #include "tools/dev/startup.h"
 
+#include "host/disk/budget.h"
 #include "protocol/admin/client.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/files.h"
+#include "runtime/os/heap.h"
 #include "runtime/os/os.h"
 #include "runtime/process/lock.h"
 #include "tools/dev/processes.h"
@@ -17,6 +19,8 @@ constexpr Duration kUpLimit = 5min;  // a new log is written from end to end bef
 constexpr Duration kStartLimit = 20s;
 constexpr Duration kMistakeShowsWithin = 500ms;
 constexpr Duration kSettlesWithin = 10s;
+// A machine that swaps may never have it all resident.
+constexpr Duration kCommitsWithin = 2min;
 
 // Follows processes from their launch until they serve.
 class Watch {
@@ -37,6 +41,7 @@ class Watch {
 
   Task<> until_serving(rpc::Network& network) {
     for (const Process& process : processes(config_)) co_await await_process(network, process);
+    if (config_.commit_memory) co_await await_memory(network.env());
     waiting_for_ = "the cluster's health";
     // With no node to spare it never becomes ok, and a repair may take long.
     const bool can_be_ok = config_.nodes.size() > config_.managers.front().options.copies;
@@ -68,6 +73,27 @@ class Watch {
     }
     in_time = result.has_value();
     if (result) unwrap(*result);
+  }
+
+  Task<> await_memory(Env& env) {
+    waiting_for_ = "the caches' memory";
+    const Time deadline = env.now() + kCommitsWithin;
+    for (const Process& process : launched_) {
+      uint64_t wanted = 0;
+      if (process.role == "host") {
+        const disk::Budget budget(
+            config::find_own(config_, config_.hosts, "host", process.name).memory_bytes);
+        wanted = budget.blocks + budget.heap();
+      } else if (process.role == "node") {
+        wanted = config::find_own(config_, config_.nodes, "node", process.name).cache_bytes;
+      }
+      // The last tenth is given a moment, since not all of a setting is for the arena.
+      for (uint64_t before = 0; env.now() < deadline; co_await env.sleep(kPollInterval)) {
+        const uint64_t resident = os::resident_bytes_of(process.pid.value_or(0));
+        if (resident >= wanted || (resident >= wanted / 10 * 9 && resident == before)) break;
+        before = resident;
+      }
+    }
   }
 
   Task<> refresh(rpc::Network& network) {

@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "runtime/os/heap.h"
 #include "tools/config/config.h"
 
 namespace millpond::bench {
@@ -18,18 +19,11 @@ std::optional<double> cpu_seconds_of(pid_t pid) {
   return in_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-uint64_t resident_bytes_of(pid_t pid) {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped >> resident;
-  return resident * sysconf(_SC_PAGESIZE);
-}
-
 // Since the process started. Nothing once it has ended.
 std::optional<Usage> usage_of(pid_t pid) {
   const std::optional<double> cpu_seconds = cpu_seconds_of(pid);
   if (!cpu_seconds) return std::nullopt;
-  Usage usage{.cpu_seconds = *cpu_seconds, .peak_memory_bytes = resident_bytes_of(pid)};
+  Usage usage{.cpu_seconds = *cpu_seconds, .peak_memory_bytes = os::resident_bytes_of(pid)};
   std::ifstream counters(fmt::format("/proc/{}/io", pid));
   std::string name;
   for (uint64_t value = 0; counters >> name >> value;) {

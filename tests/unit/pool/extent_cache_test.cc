@@ -124,6 +124,17 @@ TEST_F(ExtentCacheTest, FavouredBlocksGetInAtOnceAndOutlastARepeatedScan) {
   EXPECT_EQ(pass(0, 3000), 1);
 }
 
+TEST(Arena, MakesAllItsSlabsAheadOnlyIfItIsToldTo) {
+  sim::World world;
+  Arena arena(world.process("host").env(), 16 * kMiB);
+  world.run_for(1s);
+  EXPECT_EQ(arena.spare_slabs(), 0);
+  arena.take();
+  arena.commit();
+  world.run_for(1s);
+  EXPECT_EQ(arena.spare_slabs(), arena.most_slabs() - 1);
+}
+
 class CachedReaderTest : public testing::Test {
  protected:
   Task<SealedRun> load(Address address, uint32_t count) {
