@@ -58,7 +58,7 @@ inline constexpr rpc::Notice<pb::DestageWanted> kDestageWanted{0x0307};
 
 // Host to node, among its appends, which get through a congested link when renewals do not. It
 // keeps the host from being taken for dead, and grants nothing.
-inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0320};
+inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0321};
 
 Bytes encode_acks(std::span<const Ack> acks);
 std::vector<Ack> decode_acks(const Bytes& message);
