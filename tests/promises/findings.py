@@ -16,6 +16,7 @@ class Promise(enum.Enum):
     ONE_WRITER = "3  an old owner's writes never appear"
     BARRED = "3a its host refuses the disk"
     VANISHED = "3b a client that vanishes soon lets go"
+    HELD = "3c an idle VM keeps its disk, or stays out"
     SNAPSHOT = "4  a snapshot is one instant of its call"
     CLONES = "4a clones and rollbacks start from it, apart"
     BACKUPS = "4b a backup restores its snapshot exactly"
@@ -28,12 +29,15 @@ class Promise(enum.Enum):
     PROGRESS = "8  all recovers unaided"
     SPACE = "8a the space of what is removed comes back"
     STORM = "9  all this holds of a storm's desktops"
+    PAUSE = "10 a failed node holds up no request for long"
+    FAILOVER = "11 a failed host's disks soon serve elsewhere"
 
 
 @dataclass
 class Findings:
     checked: Counter[Promise] = field(default_factory=Counter)
     faults: Counter[str] = field(default_factory=Counter)
+    sightings: Counter[str] = field(default_factory=Counter)
     violations: list[tuple[Promise, str]] = field(default_factory=list)
     storms: list[Storm] = field(default_factory=list)
     seconds: float = 0.0
@@ -55,6 +59,7 @@ class Findings:
             examples += [f"VIOLATION of {promise.name}: {text}" for text in found[:5]]
         kinds = ", ".join(f"{kind} {count}" for kind, count in sorted(self.faults.items()))
         lines.append(f"{self.faults.total()} faults in {self.seconds:.0f} s: {kinds}")
+        lines += [f"{count:>14,} {what}" for what, count in sorted(self.sightings.items())]
         if self.storms:
             lines.append(self._report_storms())
         return "\n".join(lines + examples)

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::appender {
 namespace {
 
-constexpr uint64_t kMostPendingBytes = 8 * kMiB;
 constexpr size_t kMostPendingRecords = 512;
 constexpr Duration kResendEvery = 50ms;
 constexpr Duration kWedgedAfter = 5s;
@@ -75,13 +75,14 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
 }
 
 uint64_t Appender::window() const {
-  uint64_t window = kMostPendingBytes;
+  uint64_t window = Window::kMostBytes;
   for (const Member& member : members_) window = std::min(window, member.link->window());
   return window;
 }
 
 bool Appender::has_room() const {
-  return pending_bytes_ < window() && pending_.size() < kMostPendingRecords;
+  return pending_bytes_ < std::min(window(), links_.window().bytes()) &&
+         pending_.size() < kMostPendingRecords;
 }
 
 Seq Appender::append(log::Record record) {
@@ -92,6 +93,7 @@ Seq Appender::append(log::Record record) {
   record.header.data_checksum = checksum(record.data);
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
+  pending.packed = log::pack(record.data);
   pending.record = std::move(record);
   launch(pending);
   return numbered();
@@ -163,7 +165,8 @@ void Appender::send_until(Pending& pending, size_t wanted) {
       const Member& member = members_[i];
       if (pending.sent[i] || !member.reachable()) continue;
       if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
-      member.link->append(preamble(member.boot, pending.record.header), pending.record.data);
+      member.link->append(preamble(member.boot, pending.record.header), pending.record.data,
+                          pending.packed);
       pending.sent.set(i);
     }
   }
@@ -190,6 +193,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
   if (pending.durable.none()) {
     pending.first_copy_took = now - pending.sent_at;
     links_.appending().note_answer(now, pending.first_copy_took);
+    links_.window().note_answer(now, pending.first_copy_took, pending_bytes_);
   }
   if (pending.first_choices[index])
     link.note_copy(now, now - pending.sent_at, pending.first_copy_took);

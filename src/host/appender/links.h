@@ -21,6 +21,7 @@ class Links {
 
   Env& env() const { return shared_.network.env(); }
   cluster::Directory& directory() const { return shared_.directory; }
+  Window& window() { return shared_.window; }
   Tenants& tenants() { return shared_.tenants; }
   admission::Credits& credits() { return shared_.credits; }
   int copies() const { return static_cast<int>(directory().view().copies()); }
@@ -58,11 +59,13 @@ class Links {
 
  private:
   Task<> keep_choosing();
-  std::vector<const pb::NodeView*> ranked_nodes() const;
+  const std::vector<const pb::NodeView*>& ranked_nodes();
   void choose();
 
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
+  std::vector<const pb::NodeView*> ranked_;
+  uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;
   std::vector<std::shared_ptr<NodeLink>> candidates_;
   LogSet log_set_;

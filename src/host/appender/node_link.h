@@ -8,6 +8,7 @@
 #include <string>
 
 #include "host/appender/tenant.h"
+#include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
 #include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
@@ -34,6 +35,7 @@ class NodeLink {
     SessionId session;
     admission::Credits credits{network.env()};
     Tenants tenants;
+    Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     Condition news;           // a node has been heard from after a silence, or under a new boot id
   };
@@ -59,8 +61,8 @@ class NodeLink {
   // It has made a copy of a record, whose first copy took `rival`.
   void note_copy(Time now, Duration took, Duration rival);
 
-  // `preamble` is the boot id and the record's header.
-  void append(const Bytes& preamble, const Bytes& data);
+  // `preamble` is the boot id and the record's header. `packed` may be empty.
+  void append(const Bytes& preamble, const Bytes& data, const Bytes& packed);
   void release(const pb::Release& release);
   void renew_now();
 
@@ -83,6 +85,7 @@ class NodeLink {
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
+  bool unpacks_ = false;
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;

@@ -28,7 +28,6 @@ class Host {
         exports_(network, uplink_, context_, attachments_, holds_),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
-    context_.pool.pace_writes(options_.destage_pace);
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
@@ -64,8 +63,10 @@ class Host {
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);
+    record.set_takes_detours(true);
     co_await uplink_.register_host(record);
     tasks_.spawn(uplink_.stay_registered(std::move(record)));
+    if (options_.commit_memory) context_.pool.cache().commit_memory();
     context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));

@@ -78,6 +78,7 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
     unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
     reserved_blocks_ += reserved;
   }
+  feed_.note_added({entry.segment, entry.group, entry.blocks});
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -149,10 +150,11 @@ Task<> Store::put(NewSegment segment) {
   check_writable();
   const Name name = segment.name;
   note_version(name.group, segment.group_version);
-  if (const auto found = writing_.find(name); found != writing_.end()) {
+  // A replacement that it waits for stores nothing if the segment is erased meanwhile.
+  for (auto found = writing_.find(name); found != writing_.end(); found = writing_.find(name)) {
     probe("poolstore.write_repeated");
     co_await found->second.get();
-    co_return;
+    if (segment.replace) co_return;
   }
   if (!segment.replace && catalog_.contains(name)) co_return;
   const uint64_t needed = segment.stored();
@@ -252,7 +254,10 @@ Task<> Store::erase(std::vector<Name> names) {
   }
   std::vector<Slots> segments;
   for (const Name& name : names) {
-    if (Slots slots = take_from_catalog(name); !slots.empty()) segments.push_back(std::move(slots));
+    const uint32_t blocks = blocks_in(name);
+    if (blocks == 0) continue;
+    feed_.note_erased({name.segment, name.group, blocks});
+    segments.push_back(take_from_catalog(name));
   }
   if (!segments.empty()) co_await remove(segments).get();
 }

@@ -26,6 +26,7 @@ struct DriveOptions {
   uint64_t pool_bytes = 16 * kGiB;
   std::string log_address{};  // if empty, one of the process's ports
   std::string pool_address{};
+  std::string unmet{};  // for `status`: a setting that cannot take effect
 
   bool operator==(const DriveOptions&) const = default;
 };
@@ -39,6 +40,7 @@ struct Options {
   uint32_t shards = 1;
   uint32_t thread_pairs = 1;  // further drives share the threads of these
   uint64_t cache_bytes = kGiB;
+  bool commit_memory = false;  // at the start, and not as the cache fills
   uint64_t destage_limit = 0;  // bytes a second written to each pool; zero for no limit
 };
 

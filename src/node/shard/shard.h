@@ -27,9 +27,11 @@ struct Source {
 
 class Shard {
  public:
-  Shard(Env& env, uint64_t cache_bytes, std::string address);
+  // `reads_at_once` is for each drive. Others wait their turn here.
+  Shard(Env& env, uint64_t cache_bytes, uint64_t reads_at_once, std::string address);
 
   const std::string& address() const { return address_; }
+  void commit_memory() { cached_.cache().commit_memory(); }
   void route(rpc::Router& router);
 
   void attach(Source source);
@@ -53,6 +55,7 @@ class Shard {
   Task<> report_requests();
 
   Env& env_;
+  uint64_t reads_at_once_;
   std::string address_;
   Locations locations_;
   pool::CachedReader cached_;

@@ -41,13 +41,14 @@ class Lookout {
   Task<> run();
   void choose();
   void judge();
-  Task<> keep_calling(NodeId node, Watch& watch);
+  Task<> keep_calling(NodeId id, Watch& watch);
   Task<> call(std::string address);
 
   rpc::Network& network_;
   Env& env_;
   Directory& directory_;
   uint64_t rank_seed_;
+  uint64_t edition_ = 0;  // of the directory, when the nodes were chosen
   std::map<NodeId, Watch> watches_;
   TaskGroup tasks_;
 };

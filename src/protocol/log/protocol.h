@@ -17,6 +17,8 @@ inline constexpr uint64_t kMaxFetchBytes = 4 * kMiB;
 // record. A record may arrive more than once, and out of order.
 inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301};
 inline constexpr size_t kBootIdBytes = 16;
+// The same, with the record's data packed: see packing.h. Only for a node that says it unpacks.
+inline constexpr rpc::Notice<rpc::Raw> kAppendPacked{0x0320};
 
 enum class Verdict : uint64_t {
   kDurable = 1,
@@ -53,6 +55,10 @@ inline constexpr rpc::Notice<pb::Release> kRelease{0x0306};
 
 // Node to host, on the connection of each disk's latest append: these hold its oldest records.
 inline constexpr rpc::Notice<pb::DestageWanted> kDestageWanted{0x0307};
+
+// Host to node, among its appends, which get through a congested link when renewals do not. It
+// keeps the host from being taken for dead, and grants nothing.
+inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0321};
 
 Bytes encode_acks(std::span<const Ack> acks);
 std::vector<Ack> decode_acks(const Bytes& message);

@@ -1,9 +1,12 @@
 // The heap of a process whose caches fill while guests wait.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 
+#include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/workers.h"
 
@@ -24,7 +27,6 @@ class Heap {
 
  private:
   Task<> touch_top();
-  void touch(uint8_t* from, const uint8_t* to) const;
 
   uint8_t* const small_until_;  // a heap that stays below this is left alone
   uint8_t* touched_until_;
@@ -33,5 +35,12 @@ class Heap {
   Workers workers_{"heap", 1, Workers::Priority::kBackground};
   TaskGroup tasks_;
 };
+
+// Grows the main thread's heap by `bytes` that are touched in the background and never given back,
+// for a process that has the memory to itself. Returns once they are touched.
+Task<> commit_heap(Env& env, uint64_t bytes);
+
+// Of any process, or zero once it has ended.
+uint64_t resident_bytes_of(pid_t pid);
 
 }  // namespace millpond::os

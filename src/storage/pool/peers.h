@@ -41,15 +41,15 @@ class Peers {
   Extras& extras() const { return network_.extras(); }
   cluster::Directory& directory() const { return directory_; }
 
-  void pace_background(uint64_t bytes_per_second) { background_pace_ = bytes_per_second; }
-
   bool is_up(NodeId node) const;
   bool is_sound(NodeId node) const;
   // Stays valid.
   Health& health(NodeId node) { return health_[node]; }
   // Throws kUnavailable if the directory has no such node.
   rpc::Caller& caller(NodeId node, Lane lane);
-  // For kRead: the shard that serves `address` if it is connected, or else as caller().
+  // The shard that serves `address` if it is connected, or else as caller().
+  rpc::Caller& shard(NodeId node, Address address, Lane lane);
+  // For kRead. Upkeep, in the background, must see what the drive holds, so it asks no shard.
   rpc::Caller& reader(NodeId node, Address address, Lane lane);
 
   Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);
@@ -58,7 +58,6 @@ class Peers {
  private:
   rpc::Network& network_;
   cluster::Directory& directory_;
-  uint64_t background_pace_ = 0;
   absl::node_hash_map<NodeId, Health> health_;
   ShardLinks shards_;
 };

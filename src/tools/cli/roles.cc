@@ -8,9 +8,11 @@
 #include "runtime/io/task_group.h"
 #include "tools/monitor/sites.h"
 
+#include "host/disk/budget.h"
 #include "host/role/host.h"
 #include "manager/role/manager.h"
 #include "runtime/os/files.h"
+#include "runtime/os/heap.h"
 #include "runtime/os/os.h"
 #include "tools/cli/node_role.h"
 #include "tools/cli/role_startup.h"
@@ -52,6 +54,9 @@ Task<> serve_host(rpc::Network& network, host::Options options) {
   const Promise<> stop;
   TaskGroup tasks(network.env());
   tasks.spawn(relay(stop_request(network.env()), stop));
+  if (options.commit_memory) {
+    tasks.spawn(os::commit_heap(network.env(), disk::Budget(options.memory_bytes).heap()));
+  }
   co_await host::serve(network, std::move(options), stop);
 }
 
@@ -59,6 +64,10 @@ Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Optio
   Env& env = network.env();
   const std::unique_ptr<meta::Store> store = etcd::open_store(env, std::move(access));
   co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
+}
+
+Task<std::vector<monitor::Member>> only(monitor::Member member, Env& /*env*/) {
+  co_return {std::move(member)};
 }
 
 // Runs a role with its metrics, and its page if it has one.
@@ -90,9 +99,7 @@ void run_host(Context& context, const std::string& name) {
   }
   make_parent(options.socket);
   config::prepare_cache(options);
-  const auto itself = [&](Env& /*env*/) -> Task<std::vector<monitor::Member>> {
-    co_return {{options.name, {options.address}}};
-  };
+  const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
 }

@@ -25,9 +25,9 @@ constexpr int kPagePort = 7410;
 constexpr int kManagerMetricsPort = 7411;
 constexpr int kNodeMetricsPort = 7412;
 constexpr int kHostMetricsPort = 7413;
-// Any slower, and a ping behind a full window of segments would be late enough to end the
-// connection.
-constexpr uint64_t kLeastDestagePace = 12 * kMiB;
+
+// Null unless systemd runs this process as a service.
+const char* service_folder() { return std::getenv("STATE_DIRECTORY"); }
 
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
@@ -37,9 +37,11 @@ class Loader {
     if (root.empty())
       root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
-    cluster.allow({"machine", "key_file", "copies", "encrypt", "repair_delay", "etcd_endpoints",
-                   "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token"});
+    cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
+                   "etcd_endpoints", "etcd_ca_file", "etcd_cert_file", "etcd_key_file",
+                   "etcd_token"});
     config_.file = file;
+    config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
@@ -47,9 +49,9 @@ class Loader {
     read_etcd(root, cluster);
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
-    share_cores(config_.nodes, os::usable_cores());
     const std::vector<Section> hosts = processes(root, "host");
     for (const Section& section : hosts) add_host(section, usual_host_memory(hosts.size()));
+    share_cores(config_, os::usable_cores());
     return std::move(config_);
   }
 
@@ -149,6 +151,7 @@ class Loader {
                 has_first_drive ? own_address(section, "pool_address") : "");
     node.shards = section.integer("shards", 0, 1, node::kMaxShards);
     node.cache_bytes = section.size("cache", node.cache_bytes);
+    node.commit_memory = config_.commit_memory;
     node.destage_limit = section.size("destage_limit", node.destage_limit);
     config_.nodes.push_back(std::move(node));
   }
@@ -157,7 +160,7 @@ class Loader {
   void read_cache(const Section& section, host::Options& host) const {
     host.cache_bytes = section.size("cache_size", 0, 2 * kMiB);
     if (!section.has("cache")) {
-      const char* folder = std::getenv("STATE_DIRECTORY");
+      const char* folder = service_folder();
       if (folder != nullptr) host.cache_path = fs::path(folder) / ("cache-" + host.name);
       return;
     }
@@ -177,7 +180,7 @@ class Loader {
 
   void add_host(const Section& section, uint64_t usual_memory) {
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
+                   "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");
@@ -193,11 +196,8 @@ class Loader {
       host.remote_key_file = section.path("remote_key_file");
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
+    host.commit_memory = config_.commit_memory;
     read_cache(section, host);
-    host.destage_pace = section.size("destage_pace", host.destage_pace);
-    if (host.destage_pace != 0 && host.destage_pace < kLeastDestagePace) {
-      section.refuse("destage_pace", "expected 0, or at least 12M");
-    }
     config_.hosts.push_back(std::move(host));
   }
 

@@ -62,7 +62,7 @@ TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
   const Node& other = *std::ranges::find_if(
       nodes, [&](Node& node) { return std::ranges::count(both, &node) == 0; });
   Env& env = holder->process.env();
-  shard::Shard shard(env, kMiB, "");
+  shard::Shard shard(env, kMiB, 8, "");
   for (const Node* node : {&other, static_cast<const Node*>(holder)}) {
     shard.attach({node->id, node->boot, "pool", "", node->options.reads});
   }
@@ -73,6 +73,28 @@ TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
   EXPECT_TRUE(runs[0].empty());
   ASSERT_EQ(runs[1].size(), 1);
   EXPECT_TRUE(runs[1][0].data == content_of(segment.seed, 0));
+}
+
+TEST_F(ShardTest, AnswersStepsWhicheverShardCachesThem) {
+  const Written whole = write(kMaxSegmentBlocks);
+  const Node& node = *holders(whole)[0];
+  std::vector<Step> steps;
+  for (uint32_t slot = 0; slot < whole.count; slot += 128)
+    steps.push_back({whole.address + slot, 2});
+  pb::ReadStepsRequest request;
+  request.set_node(node.id);
+  request.set_steps(encode_steps(steps));
+  std::vector<uint64_t> reads;
+  const pb::Node record = node_view(node)->node();
+  for (const std::string& address : record.shard_addresses()) {
+    const Bytes answer = world.run(host, network.peer(address).call(kReadSteps, request, 1s));
+    const SealedRun run = decode_run(answer, 2 * steps.size());
+    for (uint32_t i = 0; i < steps.size(); ++i) {
+      EXPECT_TRUE(is_intact(steps[i].address, part_of(run, 2 * i, 2)));
+    }
+    reads.push_back(node.drive().counts().reads);
+  }
+  EXPECT_EQ(reads[0], reads[1]);
 }
 
 TEST_F(ShardTest, NoReadWaitsForAShardBehindAFirewall) {
