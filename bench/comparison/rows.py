@@ -56,6 +56,7 @@ def report_of_storm(
     command = [*store.storm_command(), *flags, "--json"]
     if "--settle" in run(*store.storm_command(), "--help"):  # the earlier commits lack it
         command.append("--settle")
+    os.sync()  # or what a build left in the page cache may reach the disk during the storm
     ended = follow_storm(command, os.environ | store.env, on_progress)
     if not ended.stdout:
         raise Failure(f"the storm stopped: {ended.stderr}")

@@ -9,7 +9,6 @@ import signal
 import sys
 import tempfile
 import time
-import time
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
@@ -24,10 +23,17 @@ write, read: p50/p99 ms. lag: the client's p99. cpu: us a request, host/node/cli
 net: bytes a guest byte/sent a written. dev: written a written, in the storm/in all. rest: s.
 fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s."""
 # The hosts restart between them.
-MORNINGS = {"new": [], "restarted": ["--morning=2"], "patched": ["--morning=3", "--patched"]}
+MORNINGS: dict[str, list[str]] = {
+    "new": [],
+    "restarted": ["--morning=2"],
+    "patched": ["--morning=3", "--patched"],
+}
 DAY_SECONDS = 10  # of quiet before a restart, in which hosts fill their cache files
 NIGHT_SECONDS = 10  # hosts write their caches out only while they are idle
-FLOOR_LOADS = {"synthetic": [], "unordered": ["reads=100", "read_kib=16", "miss=0.8", "cold=0.2"]}
+FLOOR_LOADS: dict[str, list[str]] = {
+    "synthetic": [],
+    "unordered": ["reads=100", "read_kib=16", "miss=0.8", "cold=0.2"],
+}
 FLOOR_LINE = re.compile(
     r"write ([\d.]+)/([\d.]+)/\S+ read ([\d.]+)/([\d.]+)/.*node (\S+) host (\S+) client (\S+)"
 )
@@ -109,8 +115,7 @@ def nearest_load(report: Any, desktops: int) -> list[str]:
 
 def floor_row(floor: Path, seconds: int, report: Any) -> list[str]:
     desktops = max(1, report["desktops"] // DESKTOPS_PER_HOST) * DESKTOPS_PER_HOST
-    load = FLOOR_LOADS.get(report["workload"])
-    load = nearest_load(report, desktops) if load is None else load
+    load = FLOOR_LOADS.get(report["workload"], nearest_load(report, desktops))
     said = run(floor, floor.parent, desktops, seconds, *load)
     if not (found := FLOOR_LINE.search(said)):
         raise Failure(f"the floor said {said}")

@@ -26,6 +26,11 @@ Task<> report_when_overdue(Env& env, std::string snapshot) {
 
 }  // namespace
 
+void note_failure(Tally& tally, const Progress& progress, Duration took, const std::string& what) {
+  progress(fmt::format("failed after {:.1f} s: {}", in_seconds(took), what));
+  tally.failures.add(what);
+}
+
 Desktop::Desktop(std::string name, const Image& image, const Plan::Seat& seat, const Mix& mix)
     : name_(std::move(name)),
       mix_(mix),
@@ -159,7 +164,7 @@ Task<> Desktop::write(Drive& drive, Range range) {
   ledger_.acknowledge(version);
 }
 
-Task<> Desktop::take_snapshot(Env& env, DiskMaker& maker) {
+Task<> Desktop::take_snapshot(Env& env, DiskMaker& maker, const Progress& progress) {
   Snapshot snapshot{name_ + "@storm", ledger_.open_window()};
   const Time began = env.now();
   TaskGroup watch(env);
@@ -168,7 +173,8 @@ Task<> Desktop::take_snapshot(Env& env, DiskMaker& maker) {
       co_await attempt(with_timeout(env, kHopeless, maker.snapshot(snapshot.name)));
   if (!taken) {
     // Its host may just have been killed. That costs no guest anything, so the storm goes on.
-    tally_.failures.add(fmt::format("snapshot {}: {}", snapshot.name, taken.error().what()));
+    note_failure(tally_, progress, env.now() - began,
+                 fmt::format("snapshot {}: {}", snapshot.name, taken.error().what()));
     co_return;
   }
   tally_.snapshots.record(env.now() - began);

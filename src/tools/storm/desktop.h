@@ -9,6 +9,12 @@
 
 namespace millpond::bench {
 
+// Called on any thread.
+using Progress = std::function<void(const std::string& line)>;
+
+// Counts a command that has failed, and says so at once.
+void note_failure(Tally& tally, const Progress& progress, Duration took, const std::string& what);
+
 class Desktop {
  public:
   // What the desktops of one thread share while they boot.
@@ -42,7 +48,7 @@ class Desktop {
   // Issues each step of its recording a pause after the last was answered.
   Task<> replay(const Stage& stage, Drive& drive, Plan::Replay replay);
   // May overlap a boot.
-  Task<> take_snapshot(Env& env, DiskMaker& maker);
+  Task<> take_snapshot(Env& env, DiskMaker& maker, const Progress& progress);
 
   // Checks every block that the desktop has ever written, on its disk or on one of its snapshots.
   Task<> read_back(Env& env, Drive& drive, const Snapshot* snapshot = nullptr);

@@ -9,8 +9,6 @@
 
 namespace millpond::bench {
 
-using Progress = std::function<void(const std::string& line)>;
-
 class Fleet {
  public:
   // Works on the items from `begin` up to `end`.

@@ -144,7 +144,7 @@ Task<> Storm::boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive) 
 
 Task<> Storm::snapshot_at(Env& env, Site& site, Desktop& desktop, Time time) {
   co_await env.sleep_until(time);
-  co_await desktop.take_snapshot(env, *site.maker());
+  co_await desktop.take_snapshot(env, *site.maker(), progress_);
 }
 
 // Sets the start once every desktop is connected, and returns at the start.
@@ -175,7 +175,8 @@ Task<> Storm::clone_at(Time time) {
   co_await env_.sleep_until(time);
   const Result<Duration> took = co_await attempt(fleet_->stamp_clones());
   if (!took) {
-    report_.tally.failures.add(fmt::format("clone: {}", took.error().what()));
+    note_failure(report_.tally, progress_, env_.now() - time,
+                 fmt::format("clone: {}", took.error().what()));
     co_return;
   }
   report_.clones = plan_->clones;
