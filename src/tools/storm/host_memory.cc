@@ -1,6 +1,7 @@
 #include "tools/storm/host_memory.h"
 
 #include "host/disk/budget.h"
+#include "runtime/os/cores.h"
 
 namespace millpond::bench {
 namespace {
@@ -13,7 +14,7 @@ constexpr uint64_t kRecordedBootBytes = 768 * kMiB;
 
 uint64_t host_memory_for(const Options& options) {
   const uint64_t images = image_count(
-      options, options.desktops.value_or(default_desktops(usable_cores(), options.workload)));
+      options, options.desktops.value_or(default_desktops(os::usable_cores(), options.workload)));
   uint64_t blocks = images * kRecordedBootBytes;
   if (!options.recorded()) {
     const Mix& mix = options.mix();
