@@ -29,7 +29,6 @@ MORNINGS: dict[str, list[str]] = {
     "patched": ["--morning=3", "--patched"],
 }
 DAY_SECONDS = 10  # of quiet before a restart, in which hosts fill their cache files
-NIGHT_SECONDS = 10  # hosts write their caches out only while they are idle
 FLOOR_LOADS: dict[str, list[str]] = {
     "synthetic": [],
     "unordered": ["reads=100", "read_kib=16", "miss=0.8", "cold=0.2"],
@@ -137,7 +136,6 @@ def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, 
         for name, morning in MORNINGS.items():
             if morning:
                 time.sleep(DAY_SECONDS)
-                time.sleep(NIGHT_SECONDS)
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
             yield f" {name}" if morning else storm.name(), report_of_storm(store, flags)
