@@ -1,4 +1,4 @@
-"""Sector contents that name their write, and whose every byte depends on it and on their place."""
+"""Sector contents that name their write, and that depend on it and on their place throughout."""
 
 import hashlib
 import itertools
@@ -13,10 +13,11 @@ GARBAGE = -1
 _WORDS = SECTOR // 8
 _PERIOD = 8_388_593  # A prime, so that no two sectors of a disk start at one place in the noise.
 _NOISE = hashlib.shake_128(b"millpond").digest(_PERIOD)
+_THIN_NOISE = b"".join(_NOISE[at : at + 32].ljust(128, b"-") for at in range(0, _PERIOD, 128))
 
 
 def payload(stamp: int, first: int, last: int) -> bytearray:
-    """What the write `stamp` puts in these sectors. It does not compress."""
+    """What the write `stamp` puts in these sectors. Two writes in three compress."""
     data = bytearray((last - first) * SECTOR)
     if stamp != ZERO:
         data[:] = b"".join(_noise(stamp, first, last))
@@ -26,9 +27,10 @@ def payload(stamp: int, first: int, last: int) -> bytearray:
 
 def _noise(stamp: int, first: int, last: int) -> list[bytes]:
     position, left, pieces = stamp * 7919 + first * SECTOR, (last - first) * SECTOR, []
+    noise = _THIN_NOISE if stamp % 3 else _NOISE
     while left > 0:
         position %= _PERIOD
-        pieces.append(_NOISE[position : min(position + left, _PERIOD)])
+        pieces.append(noise[position : min(position + left, _PERIOD)])
         position += len(pieces[-1])
         left -= len(pieces[-1])
     return pieces
