@@ -141,6 +141,8 @@ class Storm:
     read_back: int = 0  # Bytes.
     wrong: list[str] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
+    # Each clone or snapshot that failed: when it began and ended, and the error.
+    lapses: list[tuple[float, float, str]] = field(default_factory=list)
     remarks: list[str] = field(default_factory=list)  # From its standard error.
 
 

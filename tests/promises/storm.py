@@ -17,6 +17,8 @@ from .record import CLEARED, STORM_NAME, STORMS, Recorder, Storm
 BOOT = 30.0
 BYTES_A_DESKTOP = 12 << 20  # One copy of what it writes in a boot, with room for the cleaner.
 OVERRUN = 600.0
+LAPSE = re.compile(r"storm: failed after ([\d.]+) s: (.*)")
+ROUNDING = 0.1
 
 
 class Storms(threading.Thread):
@@ -81,6 +83,8 @@ def _read_errors(storm: Storm, lines: list[tuple[float, str]], report: str) -> N
     storm.booted = when("storm: booting")
     storm.stopped = when("storm: detaching the desktops", "storm: removing", "millpond:")
     storm.stopped = storm.stopped or storm.end
+    storm.lapses = [(at - float(lapse[1]) - ROUNDING, at, lapse[2])
+                    for at, line in lines if (lapse := LAPSE.match(line))]
     storm.remarks = list({re.sub(r"[\d\s]+", "", line): line for _, line in lines}.values())
     storm.name = next(iter(re.findall(STORM_NAME, " ".join([report, *storm.remarks]))), "")
 
@@ -92,7 +96,9 @@ def _read_report(storm: Storm, text: str) -> None:
     storm.requests = (sum(kind["count"] for kind in tally["latencies"].values())
                       - tally["never_issued"])
     storm.snapshots, storm.read_back = tally["snapshots"]["count"], tally["read_back_bytes"]
-    storm.wrong, storm.failures = tally["wrong_reads"]["first"], tally["failures"]["first"]
+    storm.wrong = tally["wrong_reads"]["first"]
+    if tally["failures"]["count"] > len(storm.lapses):
+        storm.failures = [f"not all of these were timed: {tally['failures']}"]
 
 
 def main() -> None:

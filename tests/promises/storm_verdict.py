@@ -25,26 +25,36 @@ def check_storm(storm: Storm, outages: Outages, room: Room, findings: Findings) 
         if not _is_excused(storm, failure, outages, room):
             findings.broken(Promise.STORM, f"from {storm.start:.3f} to {storm.stopped:.3f}",
                             failure)
+    for start, end, error in storm.lapses:
+        if not _is_explained(storm, start, end, error, outages):
+            findings.broken(Promise.STORM, f"from {start:.3f} to {end:.3f}", error)
 
 
 def _is_excused(storm: Storm, failure: str, outages: Outages, room: Room) -> bool:
-    """A full pool may end it. An outage may keep it from booting, or fail clones and snapshots."""
+    """A full pool may end it, and an outage may keep it from booting."""
     def since(seconds: float) -> float:
         return max(storm.start, storm.stopped - seconds)
 
-    def blames_an_outage(start: float) -> bool:
-        return (NO_MANAGER in failure and outages.no_manager(start, storm.stopped)
-                or NO_ETCD in failure and outages.no_etcd(start, storm.stopped))
-
     if failure.endswith(NO_SPACE):
         return not room.was_ample(since(LOOKING), storm.stopped)
-    if storm.booted and (down := HOST_DOWN.match(failure)):
-        return down[1] in storm.hosts and outages.no_host(storm.hosts, storm.booted, storm.stopped)
     if storm.booted:
-        return failure.startswith(("clone", "snapshot ")) and blames_an_outage(storm.booted)
+        return False
     if NO_HOST in failure:
         return outages.no_host(storm.hosts, since(LOOKING), storm.stopped)
-    return blames_an_outage(since(TRYING))
+    return _blames_an_outage(failure, since(TRYING), storm.stopped, outages)
+
+
+def _is_explained(storm: Storm, start: float, end: float, error: str, outages: Outages) -> bool:
+    """A clone or a snapshot may fail only in an outage that it met."""
+    if down := HOST_DOWN.match(error):
+        return down[1] in storm.hosts and outages.no_host(storm.hosts, start - LOOKING, end)
+    return (_blames_an_outage(error, start, end, outages)
+            or (NO_MANAGER in error or NO_ETCD in error) and outages.recovering(start, end))
+
+
+def _blames_an_outage(error: str, start: float, end: float, outages: Outages) -> bool:
+    return (NO_MANAGER in error and outages.no_manager(start, end)
+            or NO_ETCD in error and outages.no_etcd(start, end))
 
 
 def check_storms_left(commands: list[Command], storms: list[Storm], outages: Outages,

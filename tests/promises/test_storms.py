@@ -22,6 +22,13 @@ def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
     return story, storm
 
 
+def lapsed(error: str, fault: Fault) -> Story:
+    """The storm boots from 101 to 130, and one of its commands runs from 110 to 112."""
+    story, storm = failed("", fault)
+    storm.booted, storm.failures, storm.lapses = 101, [], [(110, 112, error)]
+    return story
+
+
 def list_left(story: Story, *storms: tuple[str, int], prefix: str = "storm-") -> None:
     disks = [{"name": f"{name}-0-image0", "created": made} for name, made in storms]
     story.events.append(
@@ -85,13 +92,13 @@ def test_storm_blames_a_small_fault(planted: bool, words: str, enough: str, too_
 
 
 @both
-@pytest.mark.parametrize("flaw", ["other error", "other time"])
+@pytest.mark.parametrize("flaw", ["other error", "earlier", "later"])
 @pytest.mark.parametrize("what", ["clone", "snapshot b@storm"])
 def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str) -> None:
     flaw *= planted
-    story, storm = failed(f"{what}: {'exists' if flaw == 'other error' else NO_MANAGER}",
-                          Fault("kill", MANAGERS, 100, 105 if flaw == "other time" else 115))
-    storm.booted = 110
+    start, end = {"earlier": (100, 105), "later": (113, 125)}.get(flaw, (100, 115))
+    story = lapsed(f"{what}: {'exists' if flaw == 'other error' else NO_MANAGER}",
+                   Fault("kill", MANAGERS, start, end))
     story.expect(Promise.STORM, planted)
 
 
@@ -100,9 +107,8 @@ def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str
 def test_storms_snapshot_blames_a_host(planted: bool, flaw: str) -> None:
     flaw *= planted
     cut = [*MANAGERS[flaw == "one manager" :], "from", *["host0", "host1"][flaw == "one host" :]]
-    story, storm = failed(f"snapshot b@storm: host host{1 + (flaw == 'other host')} is down; start",
-                          Fault("cut out", cut, 100, 105 if flaw == "other time" else 115))
-    storm.booted = 110
+    story = lapsed(f"snapshot b@storm: host host{1 + (flaw == 'other host')} is down; start",
+                   Fault("cut out", cut, 100, 104 if flaw == "other time" else 115))
     story.expect(Promise.STORM, planted)
 
 
