@@ -10,6 +10,16 @@ from cluster import MIB, Cluster, assert_same, wait_until
 Make = Callable[..., Cluster]
 
 
+def wait_until_settled(cluster: Cluster, size: int) -> None:
+    """Until both copies of that much data are in the pools' own files, and not in the logs."""
+
+    def settled() -> bool:
+        pool = cluster.status()["pool"]
+        return pool["used_bytes"] >= 2 * size and pool["unsettled_bytes"] == 0
+
+    wait_until(settled, "settling")
+
+
 def fill(cluster: Cluster, disk: str, mebibytes: int) -> bytes:
     """Makes a disk of random data, all of it in the pool."""
     data = random.Random(disk).randbytes(mebibytes * MIB)
@@ -96,6 +106,7 @@ def test_an_old_disk_and_an_empty_one_catch_up(cluster: Cluster) -> None:
 def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> None:
     data = fill(cluster, "read", 48)
     fill(cluster, "unread", 48)
+    wait_until_settled(cluster, 96 * MIB)
     with open(cluster.dir / "node0" / "pool", "r+b") as pool:
         start = pool.seek(16 * MIB, os.SEEK_DATA)
         for offset in range(start + 1000, pool.seek(start, os.SEEK_HOLE), MIB):
@@ -115,6 +126,7 @@ def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> 
 def test_check_reports_a_block_that_is_damaged_in_every_copy(make_cluster: Make) -> None:
     cluster = make_cluster(pool_size="64M")
     block = fill(cluster, "d", 1)[8192:12288]
+    wait_until_settled(cluster, MIB)
     copies = 0
     for name in cluster.processes("node"):
         with open(cluster.dir / name / "pool", "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:

@@ -232,11 +232,13 @@ Task<Batch> Destager::build(const Flight& flight) {
 }
 
 // Only a clone's data stays where it was logged. Any other disk may become an image, which all
-// hosts read, and so is spread over all nodes.
+// hosts read, and so is spread over all nodes: only the copies that happen to fall on its logs are
+// named.
 Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
   const pb::Disk& disk = tenure_.record();
-  pool::Origin origin{.disk = disk.id(), .records = std::move(batch.records)};
-  if (!disk.origin().empty() && !disk.epochs().empty()) {
+  pool::Origin origin{
+      .disk = disk.id(), .records = std::move(batch.records), .stays = !disk.origin().empty()};
+  if (!disk.epochs().empty()) {
     for (const pb::Member& member : disk.epochs().rbegin()->members()) {
       if (std::ssize(origin.logs) < context_.links.copies()) origin.logs.push_back(member.node());
     }
@@ -244,7 +246,7 @@ Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& wri
   std::vector<Task<pool::Address>> writes;
   for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
     const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
-    writes.push_back(writer.write({from, to}, origin.logs.empty() ? nullptr : &origin));
+    writes.push_back(writer.write({from, to}, &origin));
     from = to;
   }
   co_return co_await gather(context_.env, std::move(writes));

@@ -90,6 +90,9 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
                 const repair::Reports& reports) {
   const repair::Assessment assessment = repair::assess(view, reports);
   status.set_degraded_bytes(assessment.degraded_bytes);
+  for (const auto& [node, report] : reports) {
+    status.set_unsettled_bytes(status.unsettled_bytes() + report.unsettled_bytes());
+  }
   Problem::Severity severity = assessment.whole ? Problem::WARNING : Problem::DEGRADED;
   if (!assessment.available) severity = Problem::UNAVAILABLE;
   for (const std::string& problem : assessment.problems) add(status, severity, problem, "", "");

@@ -75,6 +75,7 @@ Task<> Store::recover() {
     if (!adopt(slots)) abandoned.insert(abandoned.end(), slots.begin(), slots.end());
   }
   std::vector<Task<>> tables;
+  tables.reserve(unsettled_.size());
   for (const auto& [name, segment] : unsettled_) tables.push_back(load_pins(name, abandoned));
   co_await run_all(env_, std::move(tables), kTablesAtOnce);
   if (!failure_.empty()) co_return;

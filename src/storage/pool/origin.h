@@ -10,6 +10,7 @@ struct Origin {
   DiskId disk = 0;
   Nodes logs;                         // those that most of its records went to
   std::vector<LoggedRecord> records;  // by Block::record
+  bool stays = false;                 // its segments should go to a group of those nodes
 };
 
 // A group of just these nodes, or zero: if there is none, if one takes no references for now, or if

@@ -46,7 +46,8 @@ Task<Placement> Writer::place(uint32_t blocks, const Origin* origin) {
       current_ = 0;
       blocks_in_current_ = 0;
     }
-    const GroupId home = origin == nullptr ? 0 : group_at(state.peers, origin->logs);
+    const GroupId home =
+        origin != nullptr && origin->stays ? group_at(state.peers, origin->logs) : 0;
     std::optional<Placement> placement = choose_group(
         state.peers, state.groups, home != 0 ? home : current_, blocks * kBlockBytes, purpose_);
     if (placement) {

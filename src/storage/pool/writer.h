@@ -22,7 +22,7 @@ class Writer : public SegmentSink {
   Task<Address> write(std::vector<Block> blocks) override {
     return write(std::move(blocks), nullptr);
   }
-  // With an origin it goes, if it can, to the nodes that have logged it, and is not sent again.
+  // With an origin, blocks are not sent again to a node that has logged them.
   Task<Address> write(std::vector<Block> blocks, const Origin* origin);
 
   // Makes `transaction` expect each group's record as it was when a segment was written there, and

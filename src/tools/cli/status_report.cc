@@ -98,7 +98,11 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Hosts", fmt::format("{}, with {} attached", up_text(status.hosts()),
                                   count_text(attached, "disk"))});
   table.add({"Managers", up_text(status.managers())});
-  table.add({"Log", space_text(status.log())});
+  const std::string unsettled = status.unsettled_bytes() == 0
+                                    ? ""
+                                    : fmt::format("; {} more moves to the pool when it is quiet",
+                                                  human_size(status.unsettled_bytes()));
+  table.add({"Log", space_text(status.log()) + unsettled});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
   table.add({"Caches", caches_text(status)});
@@ -161,6 +165,7 @@ Json status_json(const pb::ClusterStatus& status) {
                {"images", monitor::images_json(status)},
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
+  json["pool"]["unsettled_bytes"] = status.unsettled_bytes();
   for (const pb::NodeStatus& node : status.nodes()) json["nodes"].push_back(node_json(node));
   for (const pb::HostStatus& host : status.hosts()) {
     json["hosts"].push_back({{"name", host.name()},

@@ -87,7 +87,7 @@ TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
     world.run_for(1s);
   }
   wrap_logs();
-  ASSERT_EQ(scattered(), 2);
+  ASSERT_GE(scattered(), 2);
   ASSERT_EQ(settled(), 0);
   expect_written(2);
 }
