@@ -90,6 +90,8 @@ cancelled. What has been numbered still lands, and the next connection waits for
 - The commit that changes the writer looked for a rival only before it began. After a forced detach the writer and a reader
   reconnected together, the reader's commit demoted the writer, and later the writer wrote again. The first 750 seeds
   passed; the checker's new rule found it once other changes had moved the seeds.
+- A migration's source that hung up was at first forgotten. One with two connections closed the one that we had left open,
+  and came back on the other. A process is now remembered until it exits.
 - The first plan had a migration's leave end when its visitor left. A client that opens the disk twice would have lost it, so the
   leave belongs to that client until it lapses.
 - A clone of a snapshot that is stuck in the log was claimed, and then waited. It could not be removed until the wait was over.

@@ -65,7 +65,8 @@ pb::Whereabouts::Answer Holds::whereabouts(DiskId disk, const pb::Client& client
   return is_gone(context_.env, client) ? pb::Whereabouts::GONE : pb::Whereabouts::AWAY;
 }
 
-// A client whose hold was taken may have hung up only because its host had stopped answering.
+// A client whose hold was taken may have hung up only because its host had stopped answering. A
+// migration's source had answers, and its hanging up stands for its exit where that cannot be seen.
 void Holds::tidy(pb::Disk& disk) const {
   meta::erase_holds(disk, [&](const pb::Hold& hold) {
     const pb::Client& client = hold.client();
@@ -73,7 +74,7 @@ void Holds::tidy(pb::Disk& disk) const {
     if (client.host() != context_.host) return false;
     const Presence* presence = find(disk.id(), client);
     const bool let_go = presence != nullptr && presence->has_let_go() &&
-                        (meta::is_live(disk, hold) || presence->yielded);
+                        (meta::is_live(disk, hold) || (presence->yielded && !client.has_process()));
     return let_go || whereabouts(disk.id(), client) == pb::Whereabouts::GONE;
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {

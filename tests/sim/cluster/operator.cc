@@ -212,8 +212,10 @@ Task<> Operator::reset() {
   request.set_snapshot(stage_.history.snapshots[snapshot].name);
   request.set_force(random_.chance(0.7));
   const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
-  record_restore(restore, co_await command(admin::kReset, request,
-                                           {Code::kNotFound, Code::kBusy, Code::kInvalid}));
+  std::vector refusals{Code::kNotFound, Code::kBusy};
+  // It may not be a clone, or may be larger than the snapshot.
+  if (!request.force()) refusals.push_back(Code::kInvalid);
+  record_restore(restore, co_await command(admin::kReset, request, refusals));
 }
 
 Task<> Operator::resize() {
@@ -240,7 +242,10 @@ Task<> Operator::detach() {
   pb::DetachRequest request;
   request.add_names(stage_.history.disks[disk].name);
   request.set_force(random_.chance(0.5));
-  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy, Code::kNoSpace});
+  std::vector refusals{Code::kNotFound, Code::kBusy};
+  const bool may_be_full = stage_.plan.pool_may_fill || !stage_.history.full_file_systems.empty();
+  if (!request.force() && may_be_full) refusals.push_back(Code::kNoSpace);
+  co_await command(admin::kDetach, request, refusals);
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }

@@ -238,9 +238,10 @@ TEST_P(Holding, SoItIsByARollback) {
   vm = start();
   client = open(0, "d", vm->name());
   host(0).kill();
-  wires.heal_all();
   world.run_for(5s);
   ASSERT_EQ(reset(), "");
+  ASSERT_THAT(record().holds(), testing::IsEmpty());
+  wires.heal_all();
   restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
@@ -407,6 +408,14 @@ TEST_P(Holding, AMigrationsSourceTakesAVmAgainOnceTheOldOneHasExited) {
   EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
 }
 
+TEST_P(Holding, ASourceThatHangsUpAndLivesOnStaysOut) {
+  ASSERT_EQ(migrate(1), "");
+  open(1, "d", newcomer())->write(0, 3);
+  client.reset();
+  world.run_for(1s);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
 TEST_P(Holding, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
   restart_host(0, 10s);
   const size_t owner = record().owner() == host(1).name() ? 1 : 2;
@@ -441,6 +450,7 @@ TEST_P(Holding, AResetNeitherWipesNorShrinksUnasked) {
   EXPECT_THAT(run(admin::kReset, request, "home"), HasSubstr("is not a clone"));
   request.set_force(true);
   EXPECT_EQ(run(admin::kReset, request, "home"), "");
+  EXPECT_EQ(run(admin::kReset, {}, "home"), "");
   pb::ResizeRequest grow;
   grow.set_name("home");
   grow.set_size(2 * kDiskBlocks * kBlockBytes);
