@@ -22,6 +22,12 @@ Task<Reply> as_owner(Task<Reply> work) {
   }
 }
 
+Task<> catch_up_one(Attachments& attachments, DiskId disk,
+                    const std::map<LayerId, Revision>& layers) {
+  const std::shared_ptr<Attachment> attachment = attachments.find(disk);
+  if (attachment) co_await attempt(attachment->disk->catch_up(layers));
+}
+
 }  // namespace
 
 Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, Exports& exports)
@@ -112,12 +118,10 @@ Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
 
 Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
   const std::map<LayerId, Revision> layers(news.revisions().begin(), news.revisions().end());
-  const auto catch_up_one = [&](DiskId disk) -> Task<> {
-    const std::shared_ptr<Attachment> attachment = attachments_.find(disk);
-    if (attachment) co_await attempt(attachment->disk->catch_up(layers));
-  };
   std::vector<Task<>> disks;
-  for (const auto& [disk, tenant] : context_.links.tenants()) disks.push_back(catch_up_one(disk));
+  for (const auto& [disk, tenant] : context_.links.tenants()) {
+    disks.push_back(catch_up_one(attachments_, disk, layers));
+  }
   co_await run_all(context_.env, std::move(disks));
   co_return {};
 }
