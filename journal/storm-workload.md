@@ -62,3 +62,23 @@ program saw it twice in 837,000 polls. Two instrumented storms did not meet it.
 
 The client now confirms each wake-up with `poll`, at the price of one more system call, and names any
 request that waits 10 s. The CPU figures above are from before that.
+
+## Our own client after all
+
+That choice was made for 600 desktops. At 2,400, libnbd's 45 µs a request would be 11 of the machine's 32 cores. Now libnbd makes the
+handshake, and the storm speaks the transmission phase itself. It keeps the two things that libnbd was kept for as far as it can: its
+constants come from the specification and not from the server's headers, and it takes structured replies, as QEMU does. Other servers, and TLS, still get libnbd.
+
+One run each, of 900 synthetic desktops for 8 s, against `before-redesign`:
+
+| CPU for each request, µs | Client | Hosts | The client's lag, p99 in ms |
+|---|---|---|---|
+| libnbd, 100 desktops a thread | 46 | 93 | 0.71 |
+| Our own, 150 a thread | 34 | 81 | 0.43 |
+| The floor, which makes and checks no data | 29 | 45 | |
+
+The aim was the floor's 29, and it is missed. In a profile 63% is the kernel, and half of that is waking and being woken. Ours is 30%, with no entry
+above 3%. Hosts look cheaper again, though these two runs also differ in `--settle`. So compare commits with one client: `bench/storms --client`.
+
+Busier threads find more to do at each wake-up: 23 µs at 900 unordered desktops, and 19 at 2,400 synthetic ones. In both the cluster
+was behind and the machine short of cores, and the client's lag was 9 and 110 ms at p99. That it keeps time at those sizes is not shown.
