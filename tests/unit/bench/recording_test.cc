@@ -21,6 +21,7 @@ TEST(Recording, RequestsShareAStepOnlyIfTheGuestSentThemTogether) {
       "1000,D,0,0\n"
       "2000,T,64,64\n");
   std::vector<std::pair<Duration, size_t>> steps;
+  steps.reserve(recording.steps.size());
   for (const auto& step : recording.steps) steps.emplace_back(step.pause, step.requests.size());
   EXPECT_EQ(steps, (decltype(steps){{0s, 1}, {2s, 2}, {10us, 1}, {10us, 1}, {3ms, 1}}));
   EXPECT_EQ(recording.steps.back().requests[0].kind, Kind::kTrim);
@@ -65,8 +66,9 @@ Compression compress_blocks(Texture texture) {
       ++zeros;
       continue;
     }
-    packed += std::min<int>(kBlockBytes, LZ4_compress_default(block.text().data(), room.data(),
-                                                              kBlockBytes, room.size()));
+    packed +=
+        std::min<int>(kBlockBytes, LZ4_compress_default(reinterpret_cast<const char*>(block.data()),
+                                                        room.data(), kBlockBytes, room.size()));
   }
   return {(kBlocks - zeros) * kBlockBytes / packed, zeros / kBlocks};
 }
