@@ -1,0 +1,85 @@
+# Destage by reference
+
+## The problem
+
+Every guest byte crossed the network four times and reached the drives 4.3 times, at the peak of the storm. The floor
+showed that this, and not tuning, kept 1,800 desktops out of reach: with the second write even it had a p99 of 7 to
+30 ms there, and without it 3 to 5. The nodes that logged a record already hold its bytes durably.
+
+## What was built, and where it left the first design
+
+The first design had a log format with a checksum for each block, tables kept in memory, places that name a log and a
+generation, and reads that hold on to their source. None of the four turned out to be needed.
+
+**No checksum for each block in the log.** A CRC is linear. The host sends a checksum for each block that a record
+touches, and the node joins them and compares the result with the record's one checksum, which the log already had. A
+seal is a CRC of an identity and then the data, so it too can be made from the block's checksum. The node therefore
+seals blocks that it never reads, and the seals vouch for the bytes as they left the guest. The write path gained
+nothing to do. A join costs one CRC of 4 KiB of zeros.
+
+I first meant to send running checksums, of which the last is the record's. That proves nothing: any values pass,
+as long as the last is right.
+
+**The host takes block checksums at destage, not on arrival.** Joined, they must give the checksum that was taken on
+arrival, which is as strong, needs no memory in the tail, and works for a tail that a takeover inherited. It also
+closed a real hole. A bit that flipped in the tail used to get a valid seal on both copies. It is now noticed, by
+destage and by reads, and the record is fetched from the log.
+
+**A scattered segment is an ordinary segment of the store**, whose stored bytes are a table and the blocks that were
+attached. Settling is then the store's existing way of mending: add it again with a higher serial, then drop the old
+one. Crashes in the middle of that were already tested. Tables are read like any segment's seals, when needed, so only
+the pins are in memory.
+
+**A pin is a hash, not a place.** With a log's id and a chunk's generation, one case stayed open: an old log is put
+back and runs on, so its generations are used again with other contents, and then a pool from the abandoned future is
+put back. A pin is now a hash of the secret, the generation, and the name and place of the last record that the segment
+needs in the chunk. A start finds it only by reading that very record. Wiped, old, cut short and reused logs are all one
+case, and dropping a hollow table need not even be durable, since the next start would miss the same pin.
+
+**Reads hold nothing.** A shard may read from a chunk that has just been reused. The seal then fails, and it asks the
+store again.
+
+**Pinned chunks are not part of the log.** My first plan counted them as fill, and settled under pressure. That gave a
+cycle: a stuck disk's records in pinned chunks cannot be copied forward to any gain, a full log needs settling, and
+settling needs a healthy pool. Taking pinned chunks out of both the fill and the room removed all of it. The reclaimer,
+the compactor and the governor see a smaller log, and are unchanged. The log lends only while at most two thirds of it
+is in use, so that smaller log is never under a third.
+
+## When to settle
+
+The design said: when the drive has time to spare, or the log is filling. The second half is wrong. A disk's blocks lie
+among those of 1,800 others, so settling is random reads of about 5 KB, and then the same write that a destage by value
+makes. A full log that settles does more work than one that never lent. So a log that is filling stops lending, hosts
+send values, and the cluster does what it did before. Settling waits until the log takes under 4 MiB/s, or the segment is
+15 minutes old. This was decided by that arithmetic; settling under pressure was not built.
+
+Reading the log in order would not help. The oldest 64 MiB of segments cover a few percent of a stretch of gigabytes.
+
+## Where the data goes
+
+At 132 nodes only one pair in eight was a group. The deal of logs now picks a host's second log among the first one's
+partners, which keeps the busiest log within one host of its share, as before.
+
+An image must be spread, so at first only clones went by reference. Then I saw that the two questions are separate: where
+a segment goes, and whether a node that gets it has logged it. Any disk now names the copies that fall on its logs. On three
+nodes that is two in three, and on a hundred almost none, where the pools are not the limit anyway.
+
+## Figures
+
+[performance.md](../docs/performance.md) has the present ones.
+
+## Not built
+
+- **Extents of sectors in the map.** Partial blocks are still completed at destage, sent, and written twice. They are why
+  the synthetic storm writes more bytes in all than it did. A partial block that does not hide its parent changes what
+  merging layers and the cleaner's liveness mean, which is where a mistake loses data.
+- **Large writes straight to segments, with a pointer in the log.** A segment of a term that has ended is garbage
+  unless a map names it, so a takeover would race the sweep for acknowledged data.
+
+## A block with no good copy
+
+A guest that wrote 512 bytes of such a block wedged its disk: destage could never complete the block. Storing zeros for
+the rest would be a wrong answer, and storing nothing would lose the write. The block's tag has spare bits, and eight now
+mark lost sectors. Every ordinary reader compares the tag with the map's, and so refuses the block, older programs included.
+Only a read that has failed, and covers part of a block, takes the slow way that understands them. Destage tries for five
+seconds before it gives a block up, since two drives that fail reads for a moment look the same.
