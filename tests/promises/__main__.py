@@ -7,6 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .faults import ROUNDS
 from .network import enter_namespace
 from .pond import PROGRAM
 from .record import load
@@ -25,6 +26,10 @@ def main() -> int:
                         help="remove everything at the end, and wait for the space")
     parser.add_argument("--timed", action="store_true",
                         help="judge the promises about time instead, on an idle machine")
+    parser.add_argument("--upgrade-from", type=lambda name: Path(name).resolve(), metavar="PROGRAM",
+                        help="begin with that release, and upgrade a few processes at a time")
+    parser.add_argument("--rounds", nargs="+", choices=ROUNDS, default=list(ROUNDS),
+                        help="play only these kinds of fault")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     parser.add_argument("--dir", type=Path, help="a new folder, in which the record and logs stay")
     parser.add_argument("--judge", type=Path, nargs="+", metavar="RECORD",
@@ -46,7 +51,7 @@ def main() -> int:
         print("Skipping failed drives and the loss of unsynced writes: they need /dev/fuse.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     run(options.program.resolve(), folder, options.seed, options.seconds, cuts,
-        options.storm, options.empty, options.timed)
+        options.storm, options.empty, options.timed, options.upgrade_from, options.rounds)
     verdict = judge([load(folder / "record.jsonl")])
     print(verdict.report())
     if verdict.violations:

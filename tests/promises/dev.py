@@ -29,6 +29,8 @@ class DevPond(Pond):
         super().__init__(program, folder / "millpond.toml", recorder)
         self.folder, self.marked, self.volatile = folder, marked, volatile
         self.caches: dict[str, WriteCache] = {}
+        self.release: Path | None = None  # An earlier program, which makes the cluster.
+        self.outdated: set[str] = set()  # The processes that still run that one.
         self.ports: dict[str, list[int]] = {}
         self.retired: str | None = None  # A node that is not part of the cluster now.
         self._options: list[str] = []
@@ -38,9 +40,10 @@ class DevPond(Pond):
 
     def make(self, nodes: int, options: list[str]) -> None:
         """Leaves it stopped. The last host is reached over TLS."""
-        self._dev("up", *options, "--nodes", str(nodes))
+        self._dev("up", *options, "--nodes", str(nodes), program=self.release)
         self._options = options
         self._note_ports()
+        self.outdated = set(self.names() if self.release else [])
         self.down()
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
         self._offer_tls(self.names("host")[-1])
@@ -93,8 +96,9 @@ class DevPond(Pond):
         for name in names:
             if self.volatile and name.startswith(("node", "host")) and name not in self.caches:
                 self.caches[name] = WriteCache(self.folder / name)
+            program = self.release if self.release and name in self.outdated else self.program
             starter = subprocess.Popen(
-                [self.program, "dev", "start", self.folder, name], stdout=subprocess.DEVNULL,
+                [program, "dev", "start", self.folder, name], stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL, group=self.group(name) if self.marked else None)
             self._starters.append(starter)
             while name not in self._pids:
@@ -158,7 +162,7 @@ class DevPond(Pond):
             for name, table in self.tables(role).items():
                 addresses = [value for key, value in table.items() if key.endswith("address")]
                 self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
-                if self.marked and role == "node":
+                if self.marked and role == "node" and not self.release:  # It lacks the key.
                     first = FIRST_RUN + RUN * int(name.removeprefix("node"))
                     self.ports[name] = sorted({*self.ports[name], *range(first, first + RUN)})
                     if "address" not in table:
@@ -185,6 +189,6 @@ class DevPond(Pond):
             if process["name"] in names and process["pid"]:
                 self._pids[process["name"]] = process["pid"]
 
-    def _dev(self, verb: str, *words: str) -> str:
-        line = [str(self.program), "dev", verb, str(self.folder), *words]
+    def _dev(self, verb: str, *words: str, program: Path | None = None) -> str:
+        line = [str(program or self.program), "dev", verb, str(self.folder), *words]
         return subprocess.run(line, capture_output=True, text=True, check=True).stdout

@@ -13,7 +13,7 @@ from .site import Site
 from .stamp import SECTOR
 
 EDGES = list(range(0, 129, 8))
-OPTIONS = "--hosts 3 --managers 2 --etcd 3 --log-size 256M --pool-size 1G --host-cache 32M".split()
+OPTIONS = "--hosts 3 --managers 2 --etcd 3 --log-size 256M --pool-size 1G".split()
 WARMING, LASTING = 2.0, 5.0
 
 

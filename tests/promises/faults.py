@@ -12,7 +12,7 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from . import damage
@@ -25,6 +25,10 @@ from .sightings import note_cache_reads, note_state
 from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
+# The methods of `Faults` that play a round, and how often each is in the deck.
+ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late_orders": 2,
+          "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
+          "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3}
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
                "flip bits live"]
 
@@ -37,26 +41,23 @@ class Faults:
         self._free: list[str] = []  # The processes that this round has not yet touched.
         self._absent_since = 0.0
 
-    def play(self) -> None:
+    def play(self, rounds: list[str]) -> None:
         """Heals each round before the next. They are dealt from a deck, so short runs vary too.
 
         The second is always a loss of power.
         """
-        deck: list[Callable[[], None]] = [self._power_cut, self._passing]
+        deck = ["power_cut", "passing"]
         try:
             demand_health(self._pond)
             while time.monotonic() < self._site.end:
                 if not deck:
-                    deck = [*[self._passing] * 8, *[self._node_damage] * 9, *[self._blackout] * 2,
-                            *[self._etcd_damage] * 2, *[self._late_orders] * 2, self._drain,
-                            *[self._long_outage] * 2, self._hosts_apart, self._full_pool,
-                            self._replace_node, *[self._staggered] * 2,
-                            *[self._manager_lost] * 2, *[self._power_cut] * 4,
-                            *[self._drive_failure] * 3, *[self._cache_damage] * 3]
+                    deck = [name for name in rounds for _ in range(ROUNDS[name])]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
-                deck.pop()()
+                getattr(self, f"_{deck.pop()}")()
+                self._upgrade(self._rng.randint(0, 3) if self._pond.outdated else 0)
                 time.sleep(self._rng.uniform(0.5, 3))
+            self._upgrade(len(self._pond.outdated))
         finally:
             self._note_absence()
 
@@ -66,6 +67,14 @@ class Faults:
         if self._network:
             harms.append(self._cut("cut", [name], sorted(set(self._pond.names()) - {name})))
         return self._rng.choice(harms)
+
+    def _upgrade(self, count: int) -> None:
+        """In any order."""
+        pond = self._pond
+        names = sorted(pond.outdated.intersection(pond.names()))
+        for name in self._rng.sample(names, min(count, len(names))):
+            with self._down(self._rng.choice(["stop", "kill"]), [name]), self._noted("upgrade", []):
+                pond.outdated.remove(name)
 
     def _passing(self) -> None:
         with contextlib.ExitStack() as stack:

@@ -36,17 +36,20 @@ DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS = 5, 6, 2, 3, 2
 
 
 def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
-        empty: bool, timed: bool) -> None:
+        empty: bool, timed: bool, release: Path | None, rounds: list[str]) -> None:
     """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
     rng = random.Random(seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
     pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
                    volatile=can_mount() and not timed)
+    pond.release = release
     # With the node that is absent.
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
-        pond.make(shape.nodes, ["--copies", str(shape.copies),
-                                *(OPTIONS if timed else _options(shape, desktops, rng))])
+        options = OPTIONS if timed else _options(shape, desktops, rng)
+        if not release:
+            options = [*options, "--drives", str(rng.choice([1, 2, 2])), "--host-cache", "32M"]
+        pond.make(shape.nodes, ["--copies", str(shape.copies), *options])
         network = Network(pond) if cuts else None
         pond.start(pond.names())
         site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
@@ -56,8 +59,8 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
             if timed:
                 play_drills(site, pond, faults, rng)
             else:
-                with _working(site, rng, True, *storms):
-                    faults.play()
+                with _working(site, rng, True, *storms, holds=not release):
+                    faults.play(rounds)
             demand(pond, "all scattered segments settle", lambda: is_settled(pond))
             if empty:
                 demand_empty(pond, [site.prefix, IMPORTING, STORMS])
@@ -90,7 +93,7 @@ def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hogs: list[floa
 
 @contextlib.contextmanager
 def _working(site: Site, rng: random.Random, imports: bool,
-             *storms: Storms) -> Iterator[None]:
+             *storms: Storms, holds: bool = True) -> Iterator[None]:
     """Operators work meanwhile. Faults must have been healed by the end."""
     threading.excepthook = lambda failure: site.pond.recorder.add(Demand(
         "the test's own threads run", 0, 0, False,
@@ -106,7 +109,8 @@ def _working(site: Site, rng: random.Random, imports: bool,
     operators += [Archivist(site, f"{site.prefix}restored{n}", rng.random())
                   for n in range(ARCHIVISTS if imports else 0)]
     operators += [Watcher(site, rng.random())] * imports
-    operators += [Sleeper(site, f"{site.prefix}nap{n}", rng.random()) for n in range(SLEEPERS)]
+    operators += [Sleeper(site, f"{site.prefix}nap{n}", rng.random())
+                  for n in range(SLEEPERS if holds else 0)]
     operators += [Classroom(site, f"{site.prefix}class{n}", rng.random())
                   for n in range(CLASSROOMS)]
     for operator in operators:
@@ -135,7 +139,7 @@ def _options(shape: Shape, desktops: int, rng: random.Random) -> list[str]:
     """Logs that wrap in seconds, and pools that need the cleaner within a minute."""
     pool = shape.copies * (64 + desktops * BYTES_A_DESKTOP // shape.nodes // 2**20)
     scale = 1 + desktops // 50
-    return f"""--hosts 3 --managers 2 --etcd 3 --drives {rng.choice([1, 2, 2])} --host-cache 32M
+    return f"""--hosts 3 --managers 2 --etcd 3
         --log-size {scale * rng.choice([4, 8, 16])}M --pool-size {pool}M
         --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
         --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}

@@ -6,7 +6,7 @@
 // that began after it has returned. Names, sizes and holes are durable at once.
 //
 // It takes orders on its standard input, answers each with a line, and unmounts at the input's end:
-//   cut           no write or sync returns from now on
+//   cut           no write or sync returns after the answer
 //   restore       those fail, as do all files that are open; answers how many sectors were harmed
 //   fail /PATH    the same harm to a file, or those in a folder, and then I/O errors; `fail` mends
 #define FUSE_USE_VERSION 31
@@ -39,6 +39,9 @@ namespace {
 constexpr off_t kSectorBytes = 512;
 // Long enough for a cut to find writes and syncs under way.
 constexpr std::chrono::microseconds kTimeToLand(500);
+// A cut aims at one of the next writes.
+constexpr uint64_t kMostWritesBeforeCut = 8;
+constexpr std::chrono::milliseconds kLongestAim(100);
 
 using Sector = std::array<char, kSectorBytes>;
 
@@ -110,6 +113,7 @@ class Drive {
     if (!works(lock, handle)) return -EIO;
     Cached& file = *handle.file;
     const uint64_t number = ++writes_;
+    changed_.notify_all();
     const off_t from = offset / kSectorBytes * kSectorBytes;
     const off_t to = offset + static_cast<off_t>(size);
     std::vector<Sector> old((to - from + kSectorBytes - 1) / kSectorBytes);
@@ -134,7 +138,11 @@ class Drive {
   }
 
   size_t obey(const std::string& order) {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
+    if (order == "cut") {
+      const uint64_t last_write = writes_ + 1 + random_() % kMostWritesBeforeCut;
+      changed_.wait_for(lock, kLongestAim, [&] { return writes_ >= last_write; });
+    }
     powered_ = order != "cut";
     changed_.notify_all();
     if (order == "restore") ++era_;
