@@ -42,6 +42,7 @@ class Link:
         try:
             self._socket = self._pond.connect(self._record.host)
             if self._socket.family != socket.AF_UNIX:
+                self._record.remote = True
                 self._handle.set_tls(nbd.TLS_REQUIRE)
                 self._handle.set_tls_username(self._pond.remote_key.read_text().partition(":")[0])
                 self._handle.set_tls_psk_file(str(self._pond.remote_key))

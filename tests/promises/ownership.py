@@ -95,8 +95,9 @@ class Ownership:
             host, ousted = claim.link.host, self._ousted[claim.link.id]
             lifted = min((leave.start for leave in self._leaves
                           if leave.host == host and leave.end > claim.start), default=math.inf)
-            if not claim.link.dropped and self._may_have_migrated(claim.link, claim.link.end):
-                lifted = min(lifted, claim.link.end)  # A migration's source has ended.
+            old = claim.link
+            if old.remote and not old.dropped and self._may_have_migrated(old, old.end):
+                lifted = min(lifted, old.end)  # Its hanging up stands for its exit.
             for new in self._links:
                 if new.host == host and ousted < new.start and (new.opened or new.end) < lifted:
                     findings.check(Promise.BARRED, new.opened is None, claim.link,

@@ -64,6 +64,7 @@ class Connection:
     dropped: bool = False  # Whether it was the host that ended it.
     sectors: int = 0  # The size that it was told.
     vanished: bool = False  # Whether the client fell silent at `end`, and closed nothing.
+    remote: bool = False  # Whether its host cannot see the client's process.
 
 
 @dataclass

@@ -411,12 +411,14 @@ def test_restore_misses_a_trim(planted: bool, export: str) -> None:
 
 
 @both
-def test_a_migrations_source_is_followed_on_its_host(planted: bool) -> None:
-    """The host refuses new clients until the source has ended."""
+@pytest.mark.parametrize("flaw", ["connected", "local"])
+def test_a_migrations_source_is_followed_on_its_host(planted: bool, flaw: str) -> None:
+    """The host refuses new clients until the source has exited, or a remote one has hung up."""
     story = Story()
     story.command("disk migrate a --to host1")
     story.write(destination := story.open("a", "host1"), 1)
     destination.end = story.now()
-    story.vm.end = story.vm.end if planted else story.now()
+    story.vm.end = story.vm.end if flaw * planted == "connected" else story.now()
+    story.vm.remote = flaw * planted != "local"
     story.open("a", "host0")
     story.expect(Promise.BARRED, planted)
