@@ -5,6 +5,7 @@ depth   Read latency and the time to a cold first read, at depths from 1 to 1,00
 size    Opening and snapshotting a disk of 1 GiB, and one of 16 TiB.
 clones  What an idle clone costs its host.
 aged    A host's memory while it serves 30 disks whose maps do not fit.
+removal A running disk's longest waits while 10,000 of its snapshots are removed.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ import argparse
 import random
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
@@ -53,6 +55,32 @@ def restart_host(cluster: Cluster) -> None:
     cluster.kill("host0")
     cluster.start("host0")
     cluster.wait_for_member("host0", up=True)
+
+
+def removal(cluster: Cluster) -> None:
+    """Each snapshot holds one block, and the guest reads those and writes others."""
+    count = 10000
+    cluster.up(hosts=1, log_size="256M")
+    cluster.create("disk", "4G")
+    client = cluster.open("disk")
+
+    def snapshot(index: int) -> None:
+        client.pwrite(DATA, index * BLOCK)
+        cluster.cli("snapshot", "create", f"disk@{index}")
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(snapshot, range(count)))
+        removed = pool.submit(cluster.cli, "snapshot", "rm", *(f"disk@{i}" for i in range(count)))
+        longest = [0.0] * 60
+        start = time.monotonic()
+        while (second := int(time.monotonic() - start)) < len(longest):
+            offset = random.randrange(count) * BLOCK
+            longest[second] = max(longest[second], timed(lambda: client.pread(BLOCK, offset)),
+                                  timed(lambda: client.pwrite(DATA, count * BLOCK + offset)))
+            time.sleep(0.005)
+        removed.result()
+    print(cluster.cli("slow", "--count=5").stdout)
+    print("each second's longest wait in ms:", *(f"{1000 * wait:.0f}" for wait in longest))
 
 
 def depth(cluster: Cluster) -> None:
@@ -160,7 +188,7 @@ def aged(cluster: Cluster) -> None:
 
 
 def main() -> None:
-    tests = {test.__name__: test for test in (depth, size, clones, aged)}
+    tests = {test.__name__: test for test in (depth, size, clones, aged, removal)}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )

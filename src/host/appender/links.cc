@@ -13,13 +13,16 @@
 namespace millpond::appender {
 namespace {
 
+constexpr Duration kHedgeDelayIfCongested = 250ms;
+// Leaving a log costs every disk an epoch and a destage by value, and so does coming back.
+constexpr Duration kAilingBelievedAfter = 4s;
+constexpr Duration kAilingRememberedFor = 30s;
+
 // It serves only to keep writes going, never as the spare. A log may answer though its node's pool
 // has failed, and that node is about to be stopped.
 bool is_last_resort(const pb::NodeView& view) {
   return view.node().draining() || view.ailment() == pb::STALLED;
 }
-
-bool is_ailing(const pb::NodeView& view) { return view.ailment() != pb::SOUND; }
 
 }  // namespace
 
@@ -60,8 +63,41 @@ void Links::release(const pb::Disk& before, const pb::Disk& after) {
   }
 }
 
+// If the queue is on this host's own link, a third copy only lengthens it.
+Duration Links::hedge_delay() const {
+  return std::max(appending_.patience(),
+                  shared_.window.is_congested() ? kHedgeDelayIfCongested : 0ns);
+}
+
+bool Links::is_ailing(NodeId node) const {
+  const auto found = ailing_.find(node);
+  return found != ailing_.end() && found->second.is_believed;
+}
+
+// Returns whether is_ailing has changed for any node.
+bool Links::note_ailments() {
+  const Time now = env().now();
+  bool changed = false;
+  for (const pb::Member& member : log_set_) ailing_.try_emplace(member.node(), Ailing{now, now});
+  for (auto at = ailing_.begin(); at != ailing_.end();) {
+    Ailing& ailing = at->second;
+    const pb::NodeView* view = directory().node(at->first);
+    const bool ails = view != nullptr && view->ailment() != pb::SOUND;
+    if (ails) ailing.until = now + kAilingRememberedFor;
+    // A congested link makes sound nodes look lossy.
+    const bool is_doubtful = ails && view->ailment() == pb::LOSSY && shared_.window.is_congested();
+    if (is_doubtful) ailing.since = now;
+    const bool believed = ailing.is_believed ? now < ailing.until
+                                             : ails && now - ailing.since >= kAilingBelievedAfter;
+    changed |= std::exchange(ailing.is_believed, believed) != believed;
+    at = ails || believed ? std::next(at) : ailing_.erase(at);
+  }
+  return changed;
+}
+
 Task<> Links::keep_choosing() {
   for (;;) {
+    shared_.window.note_time(env().now());
     choose();
     std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
     co_await shared_.news.wait_until(next_renewal(env().now()));
@@ -72,14 +108,18 @@ Task<> Links::keep_choosing() {
 // scatters the hosts of a failed node. A slow node comes after all the sound ones.
 const std::vector<const pb::NodeView*>& Links::ranked_nodes() {
   std::vector<const pb::NodeView*>& nodes = ranked_;
-  if (std::exchange(ranked_edition_, directory().edition()) == directory().edition()) return nodes;
+  const bool changed = note_ailments();
+  if (std::exchange(ranked_edition_, directory().edition()) == directory().edition() && !changed) {
+    return nodes;
+  }
   nodes.clear();
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
   std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
     const pb::Node& node = view->node();
     const auto& dealt = directory().view().logs();
     const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
-    return std::tuple(is_last_resort(*view), is_ailing(*view), place, mix(rank_seed_, node.id()));
+    return std::tuple(is_last_resort(*view), is_ailing(node.id()), place,
+                      mix(rank_seed_, node.id()));
   });
   return nodes;
 }
@@ -108,7 +148,7 @@ void Links::choose() {
     domains.insert(node.domain());
   }
   const NodeId spare = chosen.size() > copies() ? chosen.rbegin()->node() : 0;
-  shared_.ailing_spare = spare != 0 && is_ailing(*directory().node(spare)) ? spare : 0;
+  shared_.ailing_spare = spare != 0 && is_ailing(spare) ? spare : 0;
   candidates_ = std::move(candidates);
   if (settled && !same_members(chosen, log_set_)) {
     if (!shared_.tenants.empty()) {

@@ -53,13 +53,15 @@ class Links {
   void release(const pb::Disk& before, const pb::Disk& after);
 
   // How long a record waits for its first choices before it also goes to the spare.
-  Duration hedge_delay() const { return appending_.patience(); }
+  Duration hedge_delay() const;
   Hedging& appending() { return appending_; }
   Hedging& fetching() { return fetching_; }
 
  private:
   Task<> keep_choosing();
   const std::vector<const pb::NodeView*>& ranked_nodes();
+  bool note_ailments();
+  bool is_ailing(NodeId node) const;
   void choose();
 
   NodeLink::Shared shared_;
@@ -68,6 +70,12 @@ class Links {
   uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;
   std::vector<std::shared_ptr<NodeLink>> candidates_;
+  struct Ailing {
+    Time since;
+    Time until;
+    bool is_believed = false;
+  };
+  std::map<NodeId, Ailing> ailing_;
   LogSet log_set_;
   Condition log_set_changed_;
   Hedging appending_{shared_.network.extras()};

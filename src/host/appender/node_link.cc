@@ -45,7 +45,7 @@ NodeLink::~NodeLink() {
 bool NodeLink::alive() const {
   const Time now = env().now();
   const pb::NodeView* view = shared_.directory.node(node_);
-  const bool is_excused = shared_.window.is_congested(now) && view != nullptr && view->up();
+  const bool is_excused = shared_.window.is_congested() && view != nullptr && view->up();
   return accepting_ && now < heard_ + (is_excused ? kSilenceIfCongested : kSilenceIsFailure);
 }
 
@@ -61,6 +61,7 @@ void NodeLink::mark_late() {
 }
 
 void NodeLink::note_copy(Time now, Duration took, Duration rival) {
+  if (shared_.window.is_congested()) return;
   if (standing_.answered(now, took, rival)) probe("appender.node_slow");
 }
 

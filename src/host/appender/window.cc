@@ -8,8 +8,9 @@
 namespace millpond::appender {
 namespace {
 
-// Enough to keep a link or a drive busy, and more than any burst leaves for a whole round.
-constexpr Duration kTolerableQueue = 25ms;
+// Far less than a lease. A lower bound would starve busy disks of a host whose link merely has a
+// bad spell: see journal/congestion.md.
+constexpr Duration kTolerableQueue = 100ms;
 constexpr Duration kShortestRound = 50ms;
 constexpr Duration kCongestionRemembered = 5s;
 // If the way to the logs has become longer, that is believed at 1 ms in 10 s.
@@ -27,13 +28,16 @@ void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   const uint64_t used = std::min(bytes_, std::exchange(most_pending_, 0));
   unqueued_ = std::min(quickest, unqueued_ + round / kUnqueuedRisesSlowerBy);
   if (quickest - unqueued_ <= kTolerableQueue) {
+    has_shrunk_ = false;
     bytes_ = std::min(bytes_ + bytes_ / 4 + kBlockBytes, kMostBytes);
     return;
   }
   probe("appender.window_shrunk");
   const bool is_far_over = quickest - unqueued_ > 2 * kTolerableQueue;
   bytes_ = std::max<uint64_t>(is_far_over ? used / 2 : used * 3 / 4, 1);
+  if (!std::exchange(has_shrunk_, true)) return;
   congested_until_ = now + kCongestionRemembered;
+  is_congested_ = true;
 }
 
 }  // namespace millpond::appender

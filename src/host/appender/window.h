@@ -15,8 +15,10 @@ class Window {
   static constexpr uint64_t kMostBytes = 8 * kMiB;
 
   uint64_t bytes() const { return bytes_; }
-  // Whether it has had to shrink in the last few seconds.
-  bool is_congested(Time now) const { return now < congested_until_; }
+  // Whether it has had to shrink twice running in the last few seconds.
+  bool is_congested() const { return is_congested_; }
+  // Call it a few times a second.
+  void note_time(Time now) { is_congested_ = now < congested_until_; }
 
   // The first copy of a record, from a disk that had `pending_bytes` unacknowledged.
   void note_answer(Time now, Duration took, uint64_t pending_bytes);
@@ -24,8 +26,10 @@ class Window {
  private:
   uint64_t bytes_ = kMostBytes;
   Duration unqueued_ = 1h;  // what an answer takes with no queue
+  bool is_congested_ = false;
   Time congested_until_ = Time::min();
 
+  bool has_shrunk_ = false;  // in the last round
   Time round_began_;
   Duration quickest_ = Duration::max();  // both in this round
   uint64_t most_pending_ = 0;

@@ -6,7 +6,8 @@
 namespace millpond {
 
 // A peer is avoided for a while after it has failed, and once most of its answers have been far
-// slower than another's. The first answer after that decides whether it is avoided again.
+// slower than another's for a second. The first answer after that decides whether it is avoided
+// again.
 class Standing {
  public:
   Standing(Duration least_penalty, Duration most_penalty) : penalty_(least_penalty, most_penalty) {}
@@ -19,7 +20,9 @@ class Standing {
   bool answered(Time now, Duration took, Duration rival) {
     const bool is_slow = took > rival * 5 / 2 + 300us;
     slow_share_ += ((is_slow ? 1 : 0) - slow_share_) / 32;
-    if (is_slow && slow_share_ > 0.5) return penalty_.impose(now);
+    slow_since_ = slow_share_ > 0.5 ? std::min(slow_since_, now) : kNever;
+    // One stall makes many answers slow together.
+    if (is_slow && slow_since_ <= now - 1s) return penalty_.impose(now);
     succeeded(now);
     return false;
   }
@@ -28,6 +31,7 @@ class Standing {
  private:
   Penalty penalty_;
   double slow_share_ = 0;
+  Time slow_since_ = kNever;
 };
 
 }  // namespace millpond

@@ -51,14 +51,14 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());
-  const bool was_sound = peers.is_sound(transfer.node);
+  const bool was_sound = peers.takes_segments_well(transfer.node);
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
       co_await is_backlogged(peers, transfer.node);
       // It could hold the disk's records in every log for minutes. One that was known to be slow
       // has been chosen for want of a better, and is waited for.
-      if (!result && was_sound && !peers.is_sound(transfer.node)) {
+      if (!result && was_sound && !peers.takes_segments_well(transfer.node)) {
         probe("pool.slow_write_given_up");
         throw Error(Code::kUnavailable, "the node has been found to be slow");
       }

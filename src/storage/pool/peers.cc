@@ -15,6 +15,11 @@ bool Peers::is_sound(NodeId node) const {
   return view != nullptr && cluster::is_sound(*view);
 }
 
+bool Peers::takes_segments_well(NodeId node) const {
+  const pb::NodeView* view = directory_.node(node);
+  return view != nullptr && view->up() && view->ailment() <= pb::LOSSY;
+}
+
 rpc::Caller& Peers::caller(NodeId node, Lane lane) {
   const pb::NodeView* view = directory_.node(node);
   if (view == nullptr) throw Error(Code::kUnavailable, "node {:016x} is not registered", node);

@@ -43,6 +43,8 @@ class Peers {
 
   bool is_up(NodeId node) const;
   bool is_sound(NodeId node) const;
+  // Lost packets cost a read dearly, and a segment little.
+  bool takes_segments_well(NodeId node) const;
   // Stays valid.
   Health& health(NodeId node) { return health_[node]; }
   // Throws kUnavailable if the directory has no such node.

@@ -14,7 +14,7 @@ constexpr size_t kMaxCandidates = 128;
 constexpr double kQueueAversion = 4;
 // Differences in nodes' times well below this say nothing about their speed.
 constexpr Duration kNoticeableWait = 200ms;
-constexpr Duration kLongestWaitIfPreferred = 500ms;
+constexpr Duration kLongestWaitIfPreferred = 2s;
 
 // A group is as fit as its worst node.
 enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kSlow, kGood };
@@ -35,7 +35,7 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
       worst = std::min(worst, Fitness::kDoubtful);
     } else if (node->node().draining()) {
       worst = std::min(worst, Fitness::kDraining);
-    } else if (!cluster::is_sound(*node)) {
+    } else if (!peers.takes_segments_well(id)) {
       worst = std::min(worst, cluster::is_usable(*node) ? Fitness::kSlow : Fitness::kDoubtful);
     }
   }

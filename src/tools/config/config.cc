@@ -179,8 +179,9 @@ class Loader {
   }
 
   void add_host(const Section& section, uint64_t usual_memory) {
+    // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "remote_address", "remote_key_file", "metrics_address"});
+                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.address = own_address(section, "address");

@@ -31,7 +31,11 @@ std::string Crowd::disk_name(std::string_view habit, size_t index) {
 
 Task<> Crowd::make_image() {
   data_ = Bytes::allocate(kMiB);
-  std::memset(data_.mutable_data(), 1, data_.size());
+  // One block, which does not compress, again and again.
+  stage_.random.fill({data_.mutable_data(), kBlockBytes});
+  for (uint64_t at = kBlockBytes; at < data_.size(); at += kBlockBytes) {
+    std::memcpy(data_.mutable_data() + at, data_.data(), kBlockBytes);
+  }
   pb::CreateDiskRequest disk;
   disk.set_name("image");
   disk.set_size(kImageBytes);

@@ -39,6 +39,7 @@ log_size = "4G"
 [host.a]
 address = "10.0.0.1:7403"
 memory = 1073741824
+destage_pace = "20M"
 )";
 
 // The complaint about the sample with one change.
