@@ -76,7 +76,7 @@ node down throughout, on a machine that was running other work:
 
 The aim is that repair at most doubles the p99. The quietest run meets it, at 1.75 times, and the
 third does not. Before and after differ by as much with no repair at all, so this neither shows the
-aim met nor missed. A quiet machine later [met it](../docs/repair.md#what-it-costs-guests) three times in three.
+aim met nor missed. A quiet machine later [met it](#what-repair-cost-guests-in-020) three times in three.
 
 ## A blank pool beside a good log
 
@@ -148,3 +148,17 @@ hold every committed segment), and any move under way.
 Segments never change and names are never reused, so copying one twice, or late, makes garbage at
 worst, which the cleaner's sweep removes. A manager keeps nothing but a position in a list. Another
 can take over at any step, or work at the same time, and skips what has been copied.
+
+## What repair cost guests in 0.2.0
+
+Repair should at most double a storm's p99. It raised that of writes 1.1 to 1.5 times, and that of reads 1.2 to 1.4
+times.
+
+`bench/repair.py` boots 300 desktops on four nodes, and kills one. These are three runs on an idle 32-core virtual
+machine, which rebuilt about 820 MiB in 7 or 8 s. Each figure is the median of each second's p99, in ms.
+
+| The node is down | Writes | Reads |
+|---|---|---|
+| Before repair | 3.1, 2.5, 3.3 | 1.8, 1.7, 1.9 |
+| During | 3.4, 3.7, 3.7 | 2.1, 2.3, 2.4 |
+| After | 4.5, 3.7, 3.6 | 3.0, 2.2, 2.5 |

@@ -155,7 +155,7 @@ void add_migrate(CLI::App& family, Context& context) {
       command.add_option("--to", *request.mutable_host(),
                          "Its next client may read them, and takes each by writing to it");
   auto& cancel = context.make<bool>();
-  command.add_flag("--cancel", cancel, "Withdraw that leave")->excludes(to->type_name("HOST"));
+  command.add_flag("--cancel", cancel, "Call the move off")->excludes(to->type_name("HOST"));
   command.callback([&] {
     if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
     call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
