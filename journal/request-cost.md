@@ -60,8 +60,18 @@ These were kept for their counts. They landed together, among other changes to t
 |---|---|
 | `Bytes` has one count, in the buffer, and comes from the lists that frames use | A `malloc` for each buffer; two for an aligned one |
 | Headers are parsed where they lie | A frame and a buffer for each header, and a frame for each body |
-| Small pieces of output are gathered, and one piece goes by `send` | A buffer for each frame's header |
+| Small pieces of output are gathered, and one piece goes by `send` | A buffer for each frame's header, and for each record's preamble |
 | Timers in a heap whose entries know their places | A search of a B-tree for each wait that ends early |
+
+## A node's weight
+
+Where Linux shares cores out by session or by unit, all of a node's threads together count for as much as a host's one. On
+one core, a process alone in its session got 0.46 s of a second, and each of five in another got 0.11. `dev up` gives
+each process a session, while the floor's all share one. So when cores are short, the log's thread is the one that waits.
+
+Raising its nice value cannot help, since that counts only within the session. I raised the session's instead, for one second in
+three of storms confined to four cores. The machine was busy, and the seconds' p99s ranged from 13 to 81 ms either way, with
+medians of 25 to 33. That decides nothing.
 
 ## Not built
 

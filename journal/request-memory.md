@@ -12,9 +12,11 @@ Real processes, a host with 512 MiB, one run on a busy machine:
 |---|---|---|
 | 4 MiB read, while 16 clients take no replies | 8,681; 10,075; 9,926 | 5.6; 3.5; 1.1 |
 | 4 MiB write, beside 60 disks capped at 100 KiB/s with 64 writes queued each | 5,582 | 76 |
-| 128 KiB write, beside those | 3.0; 6.4; 3.6 | 2.5; 2.2; 1.4 |
+| 128 KiB writes, beside 60 such disks with 48 writes of 1 MiB queued each | 26,582; 3.0; 1.5 | 1.9; 1.1; 1.7 |
+| 128 KiB writes, beside 60 such hogs with no cap, and pools that take 20 MiB/s | 2,923; 2,645; 2,547 | 1.5; 93; 267 |
 
-The last row was reported at 32 s. This load did not reproduce that. `tests/unit/nbd/scarcity_test.cc` covers it.
+The three requests of a row follow each other at once. In the last row that is more than a fair share, which would allow one
+such write in about 260 ms.
 
 ## Options
 

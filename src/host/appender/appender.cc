@@ -1,6 +1,7 @@
 #include "host/appender/appender.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
@@ -13,10 +14,9 @@ constexpr size_t kMostPendingRecords = 512;
 constexpr Duration kResendEvery = 50ms;
 constexpr Duration kWedgedAfter = 5s;
 
-Bytes preamble(const BootId& boot, const log::RecordHeader& header) {
-  Bytes bytes = Bytes::allocate(log::kBootIdBytes + sizeof header);
-  std::copy_n(boot.data(), log::kBootIdBytes, bytes.mutable_data());
-  std::memcpy(bytes.mutable_data() + log::kBootIdBytes, &header, sizeof header);
+auto preamble(const BootId& boot, const log::RecordHeader& header) {
+  std::array<uint8_t, log::kBootIdBytes + sizeof header> bytes;
+  std::ranges::copy(bytes_of(header), std::copy_n(boot.data(), log::kBootIdBytes, bytes.begin()));
   return bytes;
 }
 

@@ -65,11 +65,11 @@ void NodeLink::note_copy(Time now, Duration took, Duration rival) {
   if (standing_.answered(now, took, rival)) probe("appender.node_slow");
 }
 
-void NodeLink::append(const Bytes& preamble, const Bytes& data, const Bytes& packed) {
+void NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed) {
   if (unanswered_++ == 0) progress_ = env().now();
-  if (unpacks_ && !packed.empty())
-    return connection_->notify(log::kAppendPacked, {preamble, packed});
-  connection_->notify(log::kAppend, data.empty() ? Rope{preamble} : Rope{preamble, data});
+  const bool packs = unpacks_ && !packed.empty();
+  connection_->notify_bytes((packs ? log::kAppendPacked : log::kAppend).id, preamble,
+                            {packs ? packed : data});
 }
 
 void NodeLink::release(const pb::Release& release) {

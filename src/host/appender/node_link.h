@@ -62,7 +62,7 @@ class NodeLink {
   void note_copy(Time now, Duration took, Duration rival);
 
   // `preamble` is the boot id and the record's header. `packed` may be empty.
-  void append(const Bytes& preamble, const Bytes& data, const Bytes& packed);
+  void append(ByteSpan preamble, const Bytes& data, const Bytes& packed);
   void release(const pb::Release& release);
   void renew_now();
 

@@ -14,6 +14,7 @@
 
 #include "runtime/os/descriptor.h"
 #include "runtime/os/heap.h"
+#include "runtime/os/strain.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {
@@ -162,8 +163,28 @@ LOOP_TEST(Heaps, OnceCommittedAreFilledWithoutPageFaults) {
 }
 #endif
 
-// With many wake-ups in between, a loop leaves its timer set for a deadline that has been
-// withdrawn.
+// The clock is made up, so that other work on the machine does not count.
+TEST(Strains, BeginWithMostOfACoreAndEndWithLittle) {
+  Strain strain;
+  Time now = Time() + 1h;
+  const auto helped_after = [&](Duration work, Duration span) {
+    const auto worked = [] {
+      timespec time{};
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return time.tv_sec * 1s + time.tv_nsec * 1ns;
+    };
+    for (const Duration end = worked() + work; worked() < end;) continue;
+    strain.watch(now += span);
+    return strain.wants_help_with(kMiB);
+  };
+  EXPECT_FALSE(helped_after(0ms, 1h));
+  EXPECT_FALSE(helped_after(60ms, 200ms));
+  EXPECT_TRUE(helped_after(20ms, 20ms));
+  EXPECT_FALSE(strain.wants_help_with(kBlockBytes));
+  EXPECT_TRUE(helped_after(20ms, 50ms));
+  EXPECT_FALSE(helped_after(0ms, 1s));
+}
+
 LOOP_TEST(Timers, FireAfterOthersWereWithdrawn) {
   const auto [client, server] = co_await connect_pair(env);
   for (int round = 0; round < 200; ++round) {
