@@ -1,5 +1,6 @@
 #include "manager/membership/overview.h"
 
+#include <google/protobuf/unknown_field_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -38,6 +39,13 @@ Duration rest_among(ptrdiff_t hosts, bool relied_on) {
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
   const std::string bytes = part.SerializeAsString();
   return uint64_t{bytes.size() + 1} << 32 | checksum(bytes_in(bytes), informed ? 1 : 0);
+}
+
+// A parser merges the parts of a message, so a long list that thousands of processes ask for at
+// once is encoded one time, and added to each reply as bytes.
+void add_to_view(pb::PulseReply& reply, const std::string& encoded_view) {
+  pb::PulseReply::GetReflection()->MutableUnknownFields(&reply)->AddLengthDelimited(
+      pb::PulseReply::kViewFieldNumber, encoded_view);
 }
 
 uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
@@ -108,38 +116,44 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
   pb::ClusterView& view = *reply.mutable_view() = head_;
   view.set_revision(revision_);
   if (!pulse.takes_changed_nodes() || !nodes_.add_changes(pulse.nodes_tag(), reply)) {
-    *view.mutable_nodes() = nodes_.nodes();
+    add_to_view(reply, encoded_nodes_);
   }
   for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
   if (pulse.groups_tag() == groups_tag_) return reply;
-  reply.set_changed_groups_only(pulse.takes_changed_groups() &&
-                                add_changed_groups(view, pulse.groups_tag()));
-  if (!reply.changed_groups_only()) *view.mutable_groups() = groups_.groups();
+  const std::string* changes =
+      pulse.takes_changed_groups() ? groups_since(pulse.groups_tag()) : nullptr;
+  reply.set_changed_groups_only(changes != nullptr);
+  add_to_view(reply, changes != nullptr ? *changes : encoded_groups_);
   return reply;
 }
 
 void Overview::note_edition() {
+  encoded_groups_ = groups_.SerializeAsString();
+  for (Edition& earlier : editions_) earlier.changes.reset();
   Edition& edition = editions_.emplace_front(groups_tag_);
   for (const pb::GroupView& each : groups_.groups())
     edition.groups.emplace_back(each.group().id(), each.revision());
   if (editions_.size() > kEditionsKept) editions_.pop_back();
 }
 
-// False if changes cannot make the present list out of that one.
-bool Overview::add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const {
-  const auto edition = std::ranges::find(editions_, since_tag, &Edition::tag);
-  if (edition == editions_.end()) return false;
+// An encoded view with those that have changed. Null if changes cannot make the present list out of
+// that one.
+const std::string* Overview::groups_since(uint64_t tag) {
+  const auto edition = std::ranges::find(editions_, tag, &Edition::tag);
+  if (edition == editions_.end()) return nullptr;
+  if (edition->changes) return &*edition->changes;
   const auto& then = edition->groups;
   const auto& now = editions_.front().groups;
   // A store that went back in time may have fewer.
   if (!std::ranges::equal(then | std::views::keys,
                           now | std::views::keys | std::views::take(then.size())))
-    return false;
+    return nullptr;
+  pb::ClusterView view;
   for (size_t i = 0; i < now.size(); ++i) {
     if (i >= then.size() || then[i] != now[i])
       *view.add_groups() = groups_.groups(static_cast<int>(i));
   }
-  return true;
+  return &edition->changes.emplace(view.SerializeAsString());
 }
 
 Task<> Overview::keep_current() {
@@ -206,7 +220,10 @@ void Overview::publish(pb::ClusterView next) {
   published_ = env_.now();
   nodes_tag_ = tag_of_nodes(next);
   head_ = next;
-  nodes_.publish(nodes_tag_, std::exchange(*head_.mutable_nodes(), {}));
+  pb::ClusterView list;
+  list.mutable_nodes()->Swap(head_.mutable_nodes());
+  encoded_nodes_ = list.SerializeAsString();
+  nodes_.publish(nodes_tag_, std::move(*list.mutable_nodes()));
   log_changes(directory_, next, informed_);
   next.set_revision(revision_);
   // The directory ignores a view from before a restore's, and so may have missed those groups.

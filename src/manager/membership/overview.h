@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <optional>
+#include <string>
 
 #include "manager/membership/diagnosis.h"
 #include "manager/membership/liveness.h"
@@ -30,6 +32,7 @@ class Overview {
   pb::ClusterView plain_view() const { return plain_view(diagnose(roster_.records(), liveness_)); }
   pb::ClusterView plain_view(const Diagnoses& diagnoses) const;
 
+  // The long lists in it are encoded already, so it is only fit to be sent.
   pb::PulseReply answer(const pb::Pulse& pulse);
 
  private:
@@ -37,11 +40,12 @@ class Overview {
   struct Edition {
     uint64_t tag = 0;
     std::vector<std::pair<GroupId, Revision>> groups;
+    std::optional<std::string> changes;  // from it to the newest, once somebody has asked
   };
 
   Task<> keep_current();
   void note_edition();
-  bool add_changed_groups(pb::ClusterView& view, uint64_t since_tag) const;
+  const std::string* groups_since(uint64_t tag);
   void update();
   bool follow_records();
   void publish(pb::ClusterView next);
@@ -67,6 +71,8 @@ class Overview {
   pb::ClusterView head_;  // the nodes' part, but for the nodes
   cluster::NodeEditions nodes_;
   pb::ClusterView groups_;
+  std::string encoded_nodes_;
+  std::string encoded_groups_;
   std::deque<Edition> editions_;  // the newest first
   LogDeal deal_;
   Time deal_due_ = kNever;
