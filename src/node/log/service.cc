@@ -174,8 +174,12 @@ admission::Grant Service::State::grant(Time now) {
   if (!writer_.failure().empty()) return {};
   if (governor_.is_due(now)) {
     const Space& space = storage_->space;
+    // Credits are guests' bytes, and the log may hold them compressed.
+    const double credits_per_byte = static_cast<double>(space.live_credits() + kMiB) /
+                                    static_cast<double>(space.live_bytes() + kMiB);
+    const double room = static_cast<double>(space.ordinary_bytes()) * credits_per_byte;
     governor_.update(now, {.fill = space.fill(),
-                           .room_bytes = space.ordinary_bytes(),
+                           .room_bytes = static_cast<uint64_t>(room),
                            .live_credits = space.live_credits(),
                            .weight = sessions_.weight(now)});
   }

@@ -16,8 +16,8 @@
 namespace millpond::admission {
 
 struct LogState {
-  double fill = 0;  // of `room_bytes`, what cannot be written over; 1 is full
-  uint64_t room_bytes = 0;
+  double fill = 0;            // of `room_bytes`, what cannot be written over; 1 is full
+  uint64_t room_bytes = 0;    // in credits, as guests wrote them
   uint64_t live_credits = 0;  // of the records that it holds
   uint64_t weight = 0;        // of all the disks that may append
 };

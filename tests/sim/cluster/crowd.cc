@@ -10,6 +10,7 @@ namespace {
 // Guests read the image's data, and write beyond it.
 constexpr uint64_t kImageDataBytes = 32 * kMiB;
 constexpr uint64_t kImageBytes = 4 * kGiB;
+constexpr uint64_t kVariedBytes = 32 * kKiB;
 constexpr size_t kOpenedAtOnce = 64;
 
 }  // namespace
@@ -31,10 +32,14 @@ std::string Crowd::disk_name(std::string_view habit, size_t index) {
 
 Task<> Crowd::make_image() {
   data_ = Bytes::allocate(kMiB);
-  // One block, which does not compress, again and again.
-  stage_.random.fill({data_.mutable_data(), kBlockBytes});
-  for (uint64_t at = kBlockBytes; at < data_.size(); at += kBlockBytes) {
-    std::memcpy(data_.mutable_data() + at, data_.data(), kBlockBytes);
+  // It starts with blocks that differ, and the rest repeats the first.
+  stage_.random.fill({data_.mutable_data(), kVariedBytes});
+  for (uint64_t at = 0; at < data_.size(); at += kBlockBytes) {
+    if (at < kVariedBytes) {
+      data_.mutable_data()[at] = 1 + at / kBlockBytes;
+    } else {
+      std::memcpy(data_.mutable_data() + at, data_.data(), kBlockBytes);
+    }
   }
   pb::CreateDiskRequest disk;
   disk.set_name("image");
@@ -93,11 +98,12 @@ Task<> Crowd::send(Desktop& desktop, Kind kind, double rate) {
     while (desktop.in_flight[kind] >= desktop.habit.depth) co_await desktop.answered.wait();
     ++desktop.in_flight[kind];
     desktop.due[++desktop.cookies] = {due, kind};
-    desktop.client->send({.command = kind == kReads ? nbd::kCmdRead : nbd::kCmdWrite,
-                          .cookie = desktop.cookies,
-                          .offset = stage_.random.between(first, end - 1) * bytes,
-                          .length = bytes},
-                         kind == kReads ? Bytes() : data_.slice(0, bytes));
+    desktop.client->send(
+        {.command = kind == kReads ? nbd::kCmdRead : nbd::kCmdWrite,
+         .cookie = desktop.cookies,
+         .offset = stage_.random.between(first, end - 1) * bytes,
+         .length = bytes},
+        kind == kReads ? Bytes() : data_.slice(desktop.habit.compresses ? kVariedBytes : 0, bytes));
   }
 }
 

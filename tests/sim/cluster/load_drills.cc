@@ -4,9 +4,9 @@
 
 #include "protocol/admin/methods.h"
 #include "protocol/meta/keys.h"
+#include "runtime/base/probe.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/crowd.h"
-#include "runtime/base/probe.h"
 
 namespace millpond::sim {
 namespace {
@@ -213,10 +213,12 @@ double worst_swing(const Trial& trial, std::string_view habit, Duration from, Du
   return worst;
 }
 
-void drill_overload(Score& score, double load) {
+void drill_overload(Score& score, double load, bool compresses = false) {
   constexpr int kNodes = 4;
-  Trial trial(score, busy_plan(kNodes, 6, kLogBytes),
-              {asking("hog", 60, load, kNodes), asking("light", 30, 0.1, kNodes, 10)});
+  Habit hogs = asking("hog", 60, load, kNodes);
+  hogs.compresses = compresses;
+  Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes),
+              {hogs, asking("light", 30, 0.1, kNodes, 10)});
   trial.run_until(100s);
   score.at_least(
       "writes a second, as a part of what the pools can take",
@@ -313,6 +315,7 @@ Drills all_drills() {
   return {
       {"overload-1.5", [](Score& score) { drill_overload(score, 1.5); }},
       {"overload-3", [](Score& score) { drill_overload(score, 3); }},
+      {"overload-packed", [](Score& score) { drill_overload(score, 3, true); }},
       {"crowd", [](Score& score) { drill_crowd(score, 8); }},
       {"narrow-uplinks", drill_narrow_uplinks},
       {"takeover", drill_takeover},

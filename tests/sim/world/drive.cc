@@ -155,10 +155,11 @@ uint64_t Drive::apply(const Write& write) {
   for (size_t at = 0; at < write.bytes.size(); at += kBlockBytes) {
     const uint64_t index = (write.offset + at) / kBlockBytes;
     durable_.blocks.try_emplace(index);
-    // A crowd writes gigabytes of one block, which are kept once.
+    // A crowd writes gigabytes of a few blocks, which are each kept once.
     const Bytes block = write.bytes.slice(at, kBlockBytes);
-    if (block != full_form(last_stored_)) last_stored_ = stored_form(block);
-    unsynced_[index].push_back({applied_, last_stored_});
+    Bytes& alike = last_stored_[*block.data()];
+    if (block != full_form(alike)) alike = stored_form(block);
+    unsynced_[index].push_back({applied_, alike});
   }
   return applied_;
 }

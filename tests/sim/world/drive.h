@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -97,7 +98,7 @@ class Drive {
   uint64_t applied_ = 0;
   const Handle* holder_ = nullptr;
   uint64_t closings_ = 0;
-  Bytes last_stored_;
+  std::array<Bytes, 256> last_stored_;  // by their first byte
   Duration busy_until_{};
   Counts counts_;
 };
