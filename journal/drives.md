@@ -48,7 +48,7 @@ found whole under a new label, so dividing zeroes the ends of both parts first.
 
 A node could notice that its file had changed. A file that is half saved would then stop drives, so it waits for SIGHUP.
 
-## A larger `pool_size`
+## A larger `pool_size` or `log_size`
 
 Raising the size in the superblock is one line. But the index lies before the data and cannot grow, and it is sized so that
 no fragmentation can exhaust it. A grown pool could refuse writes while it reported room. `status` names the setting instead,

@@ -128,8 +128,10 @@ def test_mistakes_stop_no_drive_that_runs(cluster: Cluster, tmp_path: Path) -> N
     assert "stopping drive node0\n" not in cluster.log("node0")
 
 
-def test_a_pool_size_that_cannot_be_had_is_named(cluster: Cluster) -> None:
-    cluster.config.write_text(cluster.config.read_text().replace('_size = "2G"', '_size = "3G"', 1))
+def test_sizes_that_cannot_be_had_are_named(cluster: Cluster) -> None:
+    text = cluster.config.read_text().replace('pool_size = "2G"', 'pool_size = "3G"', 1)
+    cluster.config.write_text(text.replace('log_size = "128M"', 'log_size = "1G"', 1))
     cluster.signal(signal.SIGHUP, "node0")
     wait_until(lambda: "its pool_size is 3 GiB, but" in problems(cluster), "the warning")
+    assert "its log_size is 1 GiB, but" in problems(cluster)
     assert "node node0 is not as configured" in problems(cluster)

@@ -141,7 +141,8 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     judge_running(status, node, diagnosis);
     if (!record.unmet().empty()) {
       add(status, pb::Problem::WARNING, fmt::format("node {} is not as configured", record.name()),
-          record.unmet(), "change the setting back, and add a drive for more room");
+          record.unmet(),
+          "change the setting back, or drain and remove the node and start it on blank files");
     }
     const pb::LogReport& log = context.liveness.log(record.boot())->report;
     if (log.share() != 0) share = std::min(share, log.share());

@@ -99,7 +99,7 @@ Task<Division> divide(File& device, std::string path, uint64_t log_bytes) {
     co_await device.write(home, block, File::Durability::kOnReturn);
   }
   const auto [log, pool] = label.parts();
-  co_return Division{path_of_part(path, log), path_of_part(path, pool)};
+  co_return Division{path_of_part(path, log), path_of_part(path, pool), log.size};
 }
 
 }  // namespace millpond::node

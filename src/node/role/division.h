@@ -15,6 +15,7 @@ uint64_t usual_log_bytes(uint64_t drive_bytes);
 struct Division {
   std::string log_path;
   std::string pool_path;
+  uint64_t log_bytes;
 };
 
 // Reads the device's label, or writes one if it is blank. A `log_bytes` of zero stands for the

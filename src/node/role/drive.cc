@@ -60,7 +60,6 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
   record_.set_boot(draw_boot(env_));
   record_.set_domain(surroundings.options.domain);
   record_.set_drive(options_.pool_path);
-  record_.set_unmet(options_.unmet);
   for (const std::string& address : surroundings.shard_addresses) {
     record_.add_shard_addresses(address);
   }
@@ -122,7 +121,10 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
     const Division division = co_await divide(*whole, options_.pool_path, options_.log_bytes);
     plan.options.log_path = division.log_path;
     plan.options.pool_path = division.pool_path;
+    options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);
   }
+  if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
+  record_.set_unmet(options_.unmet);
   std::vector<Task<>> tasks;
   tasks.push_back(pool_thread.run(std::bind_front(serve_pool, plan)));
   tasks.push_back(follow_pool(plan, log_thread));

@@ -8,6 +8,7 @@
 #include "node/role/bay.h"
 #include "node/role/ports.h"
 #include "protocol/cluster/methods.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::node {
 namespace {
@@ -145,6 +146,13 @@ class Process final : public Controls {
 };
 
 }  // namespace
+
+void DriveOptions::note_size(std::string_view key, const std::string& path, uint64_t wanted,
+                             uint64_t size) {
+  if (size >= round_down(wanted, kMiB)) return;
+  unmet += fmt::format("{}its {} is {}, but {} was made with {} and cannot grow",
+                       unmet.empty() ? "" : "; ", key, human_size(wanted), path, human_size(size));
+}
 
 Task<> serve(rpc::Network& network, Options options, Remote<Controls> controls) {
   Process process(network, std::move(options));

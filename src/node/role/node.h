@@ -26,7 +26,10 @@ struct DriveOptions {
   uint64_t pool_bytes = 16 * kGiB;
   std::string log_address{};  // if empty, one of the process's ports
   std::string pool_address{};
-  std::string unmet{};  // for `status`: a setting that cannot take effect
+  std::string unmet{};  // for `status`: the settings that cannot take effect
+
+  // Adds to `unmet` if `path` has less than the setting `key` wants.
+  void note_size(std::string_view key, const std::string& path, uint64_t wanted, uint64_t size);
 
   bool operator==(const DriveOptions&) const = default;
 };

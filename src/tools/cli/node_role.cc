@@ -2,23 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
-#include "runtime/base/wording.h"
 #include "runtime/os/os.h"
 #include "tools/cli/role_startup.h"
 
 namespace millpond::cli {
 namespace {
 
-void note_unmet_size(node::DriveOptions& drive) {
-  std::error_code not_a_file;
-  const uint64_t size = std::filesystem::file_size(drive.pool_path, not_a_file);
-  if (not_a_file || drive.pool_path == drive.log_path ||
-      size >= round_down(drive.pool_bytes, kMiB)) {
-    return;
-  }
-  drive.unmet = fmt::format("its pool_size is {}, but {} was made with {} and cannot grow",
-                            human_size(drive.pool_bytes), drive.pool_path, human_size(size));
-  spdlog::warn("drive {}: {}", drive.name, drive.unmet);
+// A device has no size to set. The node itself reads the label of a drive that is divided.
+void note_unmet_sizes(node::DriveOptions& drive) {
+  if (drive.pool_path == drive.log_path) return;
+  const auto check = [&](std::string_view key, const std::string& path, uint64_t wanted) {
+    std::error_code not_a_file;
+    const uint64_t size = std::filesystem::file_size(path, not_a_file);
+    if (!not_a_file) drive.note_size(key, path, wanted, size);
+  };
+  check("log_size", drive.log_path, drive.log_bytes);
+  check("pool_size", drive.pool_path, drive.pool_bytes);
 }
 
 // What fails here fails again when the drive is opened, and then stops only that drive.
@@ -33,7 +32,7 @@ void prepare(std::vector<node::DriveOptions>& drives) {
       if (drives.size() == 1) throw;
       spdlog::warn("{}", error.what());
     }
-    note_unmet_size(drive);
+    note_unmet_sizes(drive);
   }
 }
 
