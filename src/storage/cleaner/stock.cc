@@ -9,9 +9,10 @@ namespace {
 
 constexpr Duration kChangesTimeout = 3s;
 constexpr size_t kNodesAskedAtOnce = 32;
-// A deletion that was lost on its way to one copy leaves no word.
+// A deletion that missed one copy leaves no word. Listings are spaced by their length and not by
+// their time, which one dead node can make seconds.
 constexpr Duration kLeastBetweenListings = 40s;
-constexpr int kListingRestFactor = 200;
+constexpr Duration kRestPerSegment = 100us;
 
 }  // namespace
 
@@ -45,17 +46,15 @@ Task<> Stock::follow(NodeId node) {
 }
 
 Task<> Stock::list_all() {
-  Env& env = peers_.env();
-  const Time began = env.now();
+  const Time began = peers_.env().now();
   const size_t groups = peers_.directory().view().groups().size();
   Inventory inventory = co_await take_inventory(tools_, peers_.directory());
   probe("cleaner.listed_all");
+  const Duration rest = kRestPerSegment * std::ssize(inventory.segments);
   shelves_.clear();
   co_await apply(std::move(inventory.segments), true);
-  // One listing that waited for a dead node says nothing about the next.
-  listing_ = std::min(env.now() - began, 2 * listing_ + 100ms);
   if (inventory.answered.size() < groups) co_return;
-  list_at_ = began + std::max(kLeastBetweenListings, listing_ * kListingRestFactor);
+  list_at_ = began + std::max(kLeastBetweenListings, rest);
 }
 
 Task<> Stock::apply(std::vector<pool::StoredSegment> segments, bool added) {

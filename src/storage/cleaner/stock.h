@@ -43,7 +43,6 @@ class Stock {
   uint64_t edition_ = 0;
   std::map<NodeId, pb::ChangesRequest> followed_;  // the nodes that answered last time
   Time list_at_ = Time::min();
-  Duration listing_{};  // what the last one took
 };
 
 }  // namespace millpond::cleaner

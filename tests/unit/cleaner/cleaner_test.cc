@@ -180,6 +180,22 @@ TEST(Cleaner, FollowsWhatChangesWithoutListingThePoolAgain) {
   site.expect_contents();
 }
 
+TEST(Cleaner, ListsThePoolAgainAsSoonAfterListingsThatWereSlow) {
+  Site site;
+  site.start_cleaner();
+  const sim::Latency usual = std::exchange(site.world.wires().latency, {300ms, 300ms});
+  for (int i = 0; i < 5; ++i) {
+    site.nodes[0].process.kill();
+    site.start(site.nodes[0]);
+    site.create(fmt::format("early{}", i));
+    site.world.run_for(1min);
+  }
+  site.world.wires().latency = usual;
+  const ProbeCount listings("cleaner.listed_all");
+  for (int i = 0; i < 14; ++i, site.world.run_for(10s)) site.create(fmt::format("late{}", i));
+  EXPECT_GE(listings(), 2);
+}
+
 TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
   Site site;
   site.create("a");
