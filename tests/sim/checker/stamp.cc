@@ -55,7 +55,8 @@ std::vector<Stamp> find_stamps(ByteSpan stored) {
     const auto word = load<uint64_t>(stored, packed ? at + 2 : at);
     if (word >> 32 != kMark >> 32) continue;
     stamps.push_back(static_cast<Stamp>(word));
-    at += kSectorBytes - sizeof(uint64_t);
+    // A packed record may show a mark anywhere, and the next record begins with the next sector.
+    at = round_down(at, kSectorBytes) + kSectorBytes - sizeof(uint64_t);
   }
   return stamps;
 }

@@ -103,6 +103,8 @@ class CheckerTest : public testing::Test, public Story {
 TEST(Stamps, TellARightSectorFromAMovedOrDamagedOne) {
   Bytes data = stamped_sectors(7, 100, 2);
   EXPECT_THAT(find_stamps(flatten({Bytes::zeros(64), data})), testing::ElementsAre(7, 7));
+  const Bytes cut_short = flatten({Bytes::zeros(64), data.slice(0, kSectorBytes - 64), data});
+  EXPECT_THAT(find_stamps(cut_short), testing::ElementsAre(7, 7, 7));
   EXPECT_THAT(read_stamps(data, 101), testing::Each(kGarbage));
   data.mutable_data()[2 * kSectorBytes - 1] ^= 1;
   EXPECT_THAT(read_stamps(data, 100), testing::ElementsAre(7, kGarbage));
