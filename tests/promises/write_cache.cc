@@ -255,6 +255,7 @@ int main(int count, char** words) {
   for (std::string order; std::getline(std::cin, order);) {
     std::cout << drive.obey(order) << '\n' << std::flush;
   }
+  fuse_set_log_func([](fuse_log_level, const char*, va_list) {});  // the loop still reads
   fuse_unmount(system);
   _exit(0);
 }
