@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/admin/admin.pb.h"
+#include "runtime/base/error.h"
 #include "tools/cli/output.h"
 
 namespace millpond::cli {

@@ -3,6 +3,8 @@
 #include "host/disk/budget.h"
 #include "runtime/os/cores.h"
 
+#include "tools/storm/workload.h"
+
 namespace millpond::bench {
 namespace {
 
