@@ -34,7 +34,7 @@ It also removed the queue and the disconnection.
 
 - A piece is 256 KiB, because a write of that size is promised to be whole or nothing. So each connection may hold
   260 KiB where it was 68. A waiting socket's read-ahead went from 256 KiB to 64, which leaves the worst case as it was.
-- Pieces go one after another, and each counts against a limit on operations.
+- Pieces go one after another, and each counts as a request in the metrics, though not against a limit.
 - A read's data stays in one chunk, so `DF` holds. Its outcome follows in a second. A simple reply has already said
   "success" when a later piece proves damaged, and the protocol then leaves only closing the connection.
 - A stalled client now keeps its loan for good. Others are then less deep, but never stopped.

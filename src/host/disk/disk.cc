@@ -44,10 +44,10 @@ Task<> Disk::open(bool accept_loss, meta::Era era) {
   tasks_.spawn(keep_epoch_current());
 }
 
-Task<Rope> Disk::read(uint64_t offset, uint64_t length) {
+Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position position) {
   Meter::Request request = meter_.begin_read();
   if (!turnstile_.reads_are_free()) {
-    co_await turnstile_.admit_read(length);
+    co_await turnstile_.admit_read(length, position);
     request.note_admitted();
   }
   if (!appender_->has_lease()) {
@@ -64,13 +64,14 @@ Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
   co_return co_await reading_.allocation(offset, length);
 }
 
-Task<> Disk::write(uint64_t offset, Bytes data) {
+Task<> Disk::write(uint64_t offset, Bytes data, admission::Position position) {
   Meter::Request request = meter_.begin_write();
   Seq last = 0;
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
     last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
-                           request, {done, data.size() - done - length});
+                           request,
+                           {position.before + done, data.size() - done - length + position.after});
   }
   co_await appender_->wait_for(last);
   request.finish(data.size());

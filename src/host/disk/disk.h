@@ -32,9 +32,10 @@ class Disk {
   pb::DiskFigures figures() const { return meter_.figures(); }
   Task<Error> ended() { return tenure_.ended(); }
 
-  Task<Rope> read(uint64_t offset, uint64_t length);
+  // `position` is for a piece of a longer request.
+  Task<Rope> read(uint64_t offset, uint64_t length, admission::Position position = {});
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
-  Task<> write(uint64_t offset, Bytes data);
+  Task<> write(uint64_t offset, Bytes data, admission::Position position = {});
   Task<> zero(uint64_t offset, uint64_t length);
   // What a cancelled write has had numbered still takes effect: by the time of
   // wait_for(numbered()).

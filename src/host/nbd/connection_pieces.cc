@@ -10,13 +10,15 @@ namespace millpond::nbd {
 namespace {
 
 // An export may throw before it has made a task.
-Task<> write_piece(Export& to, uint64_t offset, Bytes piece) {
-  co_await to.write(offset, std::move(piece));
+Task<> write_piece(Export& to, Request request, uint32_t done, Bytes piece) {
+  const Place place{done, request.length - done - piece.size()};
+  co_await to.write_piece(request.offset + done, std::move(piece), place);
 }
 
 Task<Rope> read_piece(Export& from, Request request, uint32_t done) {
-  co_return co_await from.read(request.offset + done,
-                               std::min<uint32_t>(kPieceBytes, request.length - done));
+  const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
+  co_return co_await from.read_piece(request.offset + done, length,
+                                     {done, request.length - done - length});
 }
 
 }  // namespace
@@ -36,7 +38,7 @@ Task<> Connection::write_in_pieces(Request request) {
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
     const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
     Bytes piece = co_await stream_->read(length);
-    const Result<> written = co_await attempt(write_piece(*export_, request.offset + done, piece));
+    const Result<> written = co_await attempt(write_piece(*export_, request, done, piece));
     if (written) continue;
     // EPERM would say that nothing has changed.
     if (done > 0 && written.error().code() == Code::kDenied) co_return cut_off();

@@ -18,6 +18,12 @@ struct ExportInfo {
   uint64_t id = 0;  // of one that may be written: it stays when the name changes
 };
 
+// Where a piece lies in its request, by the bytes of the other pieces.
+struct Place {
+  uint64_t before = 0;
+  uint64_t after = 0;
+};
+
 // A run of bytes that is either stored data, or a hole that reads as zeros.
 struct Run {
   uint64_t length = 0;
@@ -45,6 +51,13 @@ class Export {
   virtual Task<Rope> read(uint64_t offset, uint32_t length) = 0;
   // Durable on return, so flush and FUA need nothing more. `data` may be a slice of a large buffer.
   virtual Task<> write(uint64_t offset, Bytes data) = 0;
+  // For a request that is served in pieces, which limits should count as one operation.
+  virtual Task<Rope> read_piece(uint64_t offset, uint32_t length, Place /*place*/) {
+    return read(offset, length);
+  }
+  virtual Task<> write_piece(uint64_t offset, Bytes data, Place /*place*/) {
+    return write(offset, std::move(data));
+  }
   // Serves both zeroing and trimming.
   virtual Task<> zero(uint64_t offset, uint64_t length) = 0;
   // Runs from `offset` on: at least one, and covering at most `length`.

@@ -99,6 +99,11 @@ Task<> Visit::write(uint64_t offset, Bytes data) {
   co_await client_->write(offset, std::move(data));
 }
 
+Task<> Visit::write_piece(uint64_t offset, Bytes data, nbd::Place place) {
+  if (!client_) co_await arrive();
+  co_await client_->write_piece(offset, std::move(data), place);
+}
+
 Task<> Visit::zero(uint64_t offset, uint64_t length) {
   if (!client_) co_await arrive();
   co_await client_->zero(offset, length);

@@ -23,6 +23,10 @@ class Visit : public nbd::Export {
   nbd::ExportInfo info() const override { return {.size = size_, .id = disk_}; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
   Task<> write(uint64_t offset, Bytes data) override;
+  Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
+    return client_ ? client_->read_piece(offset, length, place) : read(offset, length);
+  }
+  Task<> write_piece(uint64_t offset, Bytes data, nbd::Place place) override;
   Task<> zero(uint64_t offset, uint64_t length) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
   Task<> revoked() override;

@@ -34,9 +34,9 @@ bool Turnstile::try_admit_write(const log::RecordHeader& header) {
   return true;
 }
 
-Task<> Turnstile::admit_read(uint64_t bytes) {
+Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
   const TimedWait wait = timed(Queue::kLimit);
-  co_await limiter_.pass(Limiter::kRead, 1, bytes);
+  co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
 }
 
 Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {

@@ -29,7 +29,7 @@ class Turnstile {
   void close();
 
   bool reads_are_free() const { return limiter_.is_free(); }
-  Task<> admit_read(uint64_t bytes);
+  Task<> admit_read(uint64_t bytes, Position position = {});
 
   // One of these for each record, before it is numbered. The first is the usual way, and fails
   // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a

@@ -29,6 +29,7 @@ struct MemoryDisk {
   Parting parting{};  // the last of them
   uint64_t waiting_write_bytes = 0;
   uint64_t read_bytes = 0;
+  int first_pieces = 0;  // of reads
 };
 
 class MemoryExport final : public Export {
@@ -63,6 +64,11 @@ class MemoryExport final : public Export {
     for (size_t at = 0; at < data.size(); at += kSectorBytes) {
       disk_.sectors[offset + at] = data.slice(at, kSectorBytes);
     }
+  }
+
+  Task<Rope> read_piece(uint64_t offset, uint32_t length, Place place) override {
+    disk_.first_pieces += place.before == 0 ? 1 : 0;
+    return read(offset, length);
   }
 
   Task<> zero(uint64_t offset, uint64_t length) override {

@@ -75,6 +75,7 @@ TEST_F(ScarcityTest, NoOtherReplyComesInTheMiddleOfOneInPieces) {
   world.run_for(1s);
   EXPECT_TRUE(client.reply().payload == std::string(16 * kMiB, '\0'));
   EXPECT_THAT(client.reply(), testing::FieldsAre(0, 0, false, ""));
+  EXPECT_EQ(other.first_pieces, 1);
 }
 
 TEST_F(ScarcityTest, AFaultInALaterPieceIsNeverTakenForSuccess) {
