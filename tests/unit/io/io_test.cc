@@ -78,12 +78,12 @@ TEST_F(IoTest, TimersKeepTheirOrderWhileOthersAreWithdrawn) {
     group.spawn(note_wake(conditions[id % 3], deadline, id));
     if (id % 3 == 0) due.emplace(deadline, -id);
   }
-  run(chore(0, 1ms));
+  ASSERT_TRUE(run(chore(0, 1ms)));
   conditions[1].notify_all();
   conditions[2].notify_all();
-  run(chore(0, 1ms));
+  ASSERT_TRUE(run(chore(0, 1ms)));
   events.clear();
-  run(group.join());
+  ASSERT_TRUE(run(group.join()));
   EXPECT_TRUE(std::ranges::equal(events, due, {}, {}, [](const auto& one) { return one.second; }));
 }
 
