@@ -3,7 +3,9 @@
 ## The roofline
 
 The floor is a whole storm with nothing but its messages, copies, checksums and device writes. At 900 desktops a request
-costs it 42 µs on hosts and 21 on nodes, on a 32-core virtual machine. The aim was 1.25 times that.
+costs it 42 µs on hosts and 21 on nodes, on a 32-core virtual machine. The aim was 1.25 times that, and the work on this
+page did not reach it. At its end, 240 desktops on a machine with twice as much work as cores cost hosts 75 µs and nodes 55,
+while the floor, running beside them, had 28 and 18.
 
 Almost none of it is work on data. A request averages 7.6 KB, which takes under a microsecond to copy and checksum. The rest
 is being woken, waking others and TCP. A host is woken about 0.6 times for each request, and finds its caches cold.
