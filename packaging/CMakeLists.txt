@@ -37,7 +37,7 @@ endfunction()
 
 install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes" "ReadWritePaths=/etc/millpond/certs")
 install_unit(manager "manager" "PrivateDevices=yes")
-install_unit(node "storage node" "ExecReload=kill -HUP $MAINPID")
+install_unit(node "storage node" "ExecReload=kill -HUP $MAINPID" "CPUWeight=900")
 install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"
              "RuntimeDirectoryPreserve=yes" "OOMScoreAdjust=-500")
 install(FILES systemd/millpond-libvirt.service DESTINATION lib/systemd/system)
