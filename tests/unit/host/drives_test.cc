@@ -106,6 +106,27 @@ TEST_P(Drives, OneThatDiesIsNamedAndReplacedWhileTheOthersServe) {
   for (int block = 0; block < 8; ++block) EXPECT_EQ(reader->read(block), block + 1);
 }
 
+TEST_P(Drives, OneIsDrainedAndTakenOutWhileTheOthersServe) {
+  add_drives(1);
+  store_blocks(8);
+  auto others = boots();
+  pb::MemberRequest request;
+  request.set_name(first->drives[1].name);
+  others.erase(request.name());
+  command(admin::kDrainNode, request);
+  ASSERT_TRUE(becomes([&] { return status().DebugString().contains("is drained"); }));
+
+  const sim::Drive& pool = first->pool(1);
+  first->drives.pop_back();
+  ASSERT_TRUE(becomes([&] { return !is_up(request.name()); }));
+  EXPECT_FALSE(pool.is_open());
+  command(admin::kRemoveNode, request);
+  EXPECT_TRUE(becomes_ok());
+  EXPECT_EQ(boots(), others);
+  const auto reader = open(1, "d@7");
+  for (int block = 0; block < 8; ++block) EXPECT_EQ(reader->read(block), block + 1);
+}
+
 TEST_P(Drives, OneThatCannotOpenKeepsNoOtherFromStarting) {
   add_drives(1);
   first->damaged = true;
