@@ -3,17 +3,32 @@
 #include "host/appender/fetch.h"
 #include "host/appender/survey.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::disk {
 namespace {
 
 constexpr Duration kRereadPause = 50ms;
+constexpr Duration kLookAgainAfter = 20ms;
 
 void check_in_log(const Tenure& tenure, Seq seq) {
   tenure.check();
   if (seq > tenure.record().destaged()) return;
   probe("disk.log_read_overtaken");
   throw Error(Code::kStale, "the record has been destaged");
+}
+
+// Once the logs that answer have dropped a record, only a silent one is left to wait for.
+Task<appender::Fetched> fetch_while_in_log(Context& context, const Tenure& tenure,
+                                           const std::map<Seq, uint64_t>& missing) {
+  std::optional<Result<appender::Fetched>> fetched;
+  Condition done;
+  TaskGroup fetching(context.env);
+  fetching.spawn(deliver(appender::fetch(context.links, tenure.record(), missing), fetched, done));
+  while (!co_await done.wait_until(context.env.now() + kLookAgainAfter) && !fetched) {
+    check_in_log(tenure, missing.begin()->first);
+  }
+  co_return unwrap(std::move(*fetched));
 }
 
 Task<bool> all_gone(Context& context, const std::set<NodeId>& nodes) {
@@ -34,7 +49,7 @@ Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
     check_in_log(tenure, missing.begin()->first);
     probe("disk.read_from_log");
     const Revision asked_at = tenure.revision();
-    appender::Fetched fetched = co_await appender::fetch(context.links, tenure.record(), missing);
+    appender::Fetched fetched = co_await fetch_while_in_log(context, tenure, missing);
     for (auto& [seq, data] : fetched.data) {
       records.at(seq).data = std::move(data);
       missing.erase(seq);

@@ -236,7 +236,7 @@ void drill_crowd(Score& score, size_t scale) {
   constexpr int kNodes = 3;
   const uint64_t speed = 32 * kMiB / scale;
   const size_t disks = 9000 / scale;
-  const double rate = 3.0 * static_cast<double>(speed * kNodes / 2 / kBlockBytes);
+  const double rate = 3.0 * static_cast<double>(speed) * kNodes / 2 / kBlockBytes;
   Trial trial(score, busy_plan(kNodes, static_cast<int>(48 / scale), 512 * kMiB / scale),
               {{"desktop", disks, rate / static_cast<double>(disks), 0.2}});
   for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = speed;
@@ -306,10 +306,10 @@ void drill_takeover(Score& score) {
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
 
 Drills all_drills() {
-  const auto slow = [](Fault fault) {
+  const auto slow = [](const Fault& fault) {
     return [=](Score& score) { drill_slow_node(score, fault); };
   };
-  const auto stopped = [](Fault fault) {
+  const auto stopped = [](const Fault& fault) {
     return [=](Score& score) { drill_stopped_node(score, fault); };
   };
   return {

@@ -25,5 +25,18 @@ TEST_P(Hedging, PassesAFrozenNodeOnceItsSlowPartnerHasAnswered) {
   EXPECT_TRUE(client->succeeds(client->send_write(1, 2), 300ms));
 }
 
+TEST_P(Hedging, AReadStopsWaitingForTheLogsOnceItsBlockIsInThePool) {
+  client->write(0, 1);
+  client->write(1, 2);
+  delay_destage(200ms);
+  attach(1, true);
+  const std::unique_ptr<Client> successor = open(1);
+  world.run_for(50ms);
+  for (const sim::Member* node : nodes()) node->log().read_latency = {2500ms, 2500ms};
+  const ProbeCount overtaken("disk.log_read_overtaken");
+  EXPECT_TRUE(successor->succeeds(successor->send_read(0), 2s));
+  EXPECT_GT(overtaken(), 0U);
+}
+
 }  // namespace
 }  // namespace millpond::host
