@@ -147,3 +147,15 @@ I broke each of these in turn, and `cleaner_test` failed every time.
 | a snapshot with children does not count as a reader | `DropsWhatEveryCloneHides…`, `ForetellsWhatEachRemovalFrees` |
 | a block is moved without comparing its address | an assertion in the map |
 | `deletion_stopped` is ignored when planning | `DeletesNothingOnceDeletionIsStopped` |
+
+## Telling hosts of moved blocks
+
+A host learnt that an image's blocks had moved only by missing them, and then read etcd. With etcd down, its guest
+waited, though the move might be hours old. Hosts could poll their chains while the cleaner delays deletion, which is a
+steady load on etcd and a delay when the pool is fullest. Or nodes could keep forwarding addresses, which teaches them about maps.
+Instead the cleaner tells the hosts under a frozen layer before it deletes anything, and once a round about merges. A host reloads
+only the disks whose chains are older. One that does not answer in 2 s is passed over, and is no worse off than before.
+
+Removing 10,000 snapshots of a running disk had stopped it for 0.5 s in every 10. It now waits 70 to 110 ms about every five
+seconds (`bench/chains.py removal`, one run on a busy machine). `millpond slow` puts that time in the host, in steps of under 1 ms. My reading is that each merge
+changes the chain's oldest layer, so the views are built again from 10,000 layers by the next read. Building them before the switch was not tried.

@@ -139,3 +139,51 @@ With 9,000 disks on 6 hosts, batches are small and spend their time waiting for 
 Running 32 at once on a host, instead of 8, took the pools from 80% of their cap to 99%. The same limit
 held up the removal of attached disks, each of which is destaged first: `bench/cleaning.py removal
 --clones 2830` went from 9.3 s to 5.0 s, in one run each.
+
+## Rising by degrees
+
+Destage by reference made the waves worse, since pinned chunks leave the log and come back by the dozen. The `crowd` drill
+is the 9,000 disks at an eighth of the scale. Its trace showed the room going from 36 to 61 MB in one step, the
+target doubling, and the held disks all leaping with it. Each figure is a seed's worst second, from the mean.
+
+| The target | Seeds 1, 2, 3 | |
+|---|---|---|
+| follows the fill at once | 101% (seed 1) | |
+| is smoothed both ways between fills of 0.35 and 0.96 | Stopped early; one seed was 90% over | It fell too slowly for a rush, which the log then refused, and rose too slowly after one: seconds of 26 writes, then 19,266 when a grant was lifted |
+| falls at once, and rises 4% a second at a fill of 0.55, faster below | about 15%, 25%, 21% | A healthy log is half full, so a pool that had become 100 times quicker was still throttled after 15 s |
+| rises faster the longer that far more is wanted | about 55% in all three | Room that has just come free looks the same as a quicker pool |
+| rises faster the longer that the log keeps up | 44%, 52%, 60% | Likewise |
+| **rises faster once releases are 30% above what they were under strain** | 21%, 26%, 20% | One seed still misses 25% |
+
+Seed 1 gave 32% once the host's window and compression had been added. All but the last were temporary patches. With the third came the rule that no grant is lifted while any host
+reports a waiting disk. Low intake had been taken for low demand, when the disks were merely in debt.
+
+## Credits and compressed records
+
+Once the log held records compressed, the overload drill fell from 98% of the pools' speed to 80%. The governor divided live
+credits, which are guests' bytes, by the log's room in stored bytes, and so saw a log several times full. The room is now
+scaled by the live records' own ratio. Data that compresses eightfold then gave 91%, on a log a quarter the size, so the two
+are not the same run. I have not found the rest.
+
+## Runs before these changes
+
+Single runs of `bench/overload/run` at ee50c2d, with pools capped at 32 MiB/s and their files in memory.
+
+| Scenario | Result |
+|---|---|
+| `crowd --hosts 24 --log-mib 512 --settle 30 --seconds 170` | Seconds from −30% to +56%, in waves of about 13 s; pools at 102% of their cap; Jain index 1.0000 |
+| `crowd --hosts 6 --log-mib 512 --settle 30 --seconds 40` | −16% to +19% |
+| `mixed` | Jain index 0.9999; p99 of light writers 5.2 ms, of readers 3.0 ms; slowest snapshot 53 ms and takeover 1.03 s, as without load |
+| `limits --hosts 4 --settle 30 --seconds 30` | Weight 3 got 3.00 times weight 1; limits of 80 and 100 KiB/s gave 80.0 and 100.0 |
+| `few --hosts 2 --destage-mib 16 --settle 30 --seconds 35` | −10% to +12%; pools at 97% |
+
+## Zeroing parts of blocks
+
+Zeroings passed the pool's line uncharged, so that a full pool could be emptied. But one that covers part of a block
+stores the rest anew, and 3,000 of them left a disk that could never destage. Such a record needs room, so it must wait, fail or
+be dropped. Dropping is allowed for a trim, but ours read back as zeros. Waiting has no end in a full pool. So it gets ENOSPC as a
+write does. A guest with misaligned partitions makes no other kind of trim, so a long one first zeroes its whole blocks. A
+reserve for zeroings would only have put the same choice off.
+
+Zeroings of whole blocks are counted and never refused. Each can add a few bytes to a map, so millions of scattered
+ones in a full pool could still pass its margin.

@@ -60,3 +60,20 @@ hypervisor, against 2 to 4 in the old rule's runs, and the one that fell behind 
 for 20 s, the old rule (a4e999f) gave 9,437, 12, 9.0 and 11 ms, and the new one 4,653, 9.2, 2,015 and 9.9. So it removes
 a feedback, and does not raise the load that the device carries. It fell behind in three runs of seven, against one
 for the old rule. That is too few to tell from chance, and I keep it for the freezes.
+
+## One budget
+
+There were three hedges, each with its own timer, and nine loops that doubled a pause. Reads had a budget of a
+tenth, but one that had waited 30 ms was hedged regardless. Past capacity every read takes that long: on real
+machines hedged reads went from 2.5% at 600 desktops to 28% at 720.
+
+`Hedging` now holds the one rule. Patience is four times a quantile of first answers, with no cap short of a second.
+A quantile, because a mean is lifted for long by the few answers that a freeze holds, and the next freeze would
+then be waited out. With the budget spent, patience is three times longer and never endless, since the source may be dead.
+The budget earns a tenth of a hedge for each answer, halved at 10 ms of queueing.
+
+In a storm that overfilled one machine's link, its ten hosts hedged 7,947 reads, and those of the machines that kept up
+2,270 and 2,660. There is no run of the old rule on the same machines.
+
+Cancelling a hedge's loser on the node was not built. A node's queue is mostly its socket, where the cancellation
+would wait behind the request. The host drops the call, and the node still answers it.
