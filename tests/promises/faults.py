@@ -21,7 +21,7 @@ from .dev import DevPond
 from .hog import Hog
 from .network import Network
 from .record import AWAY, Fault
-from .sightings import note_cache_reads, note_state
+from .sightings import note_caches, note_state
 from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
@@ -296,7 +296,7 @@ class Faults:
 
     @contextlib.contextmanager
     def _down(self, kind: str, names: list[str]) -> Iterator[None]:
-        note_cache_reads(self._pond, names)
+        note_caches(self._pond, names)
         if kind == "power loss":
             note_state(self._pond, kind, names)
             self._pond.cut_power(names)

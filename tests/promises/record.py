@@ -161,6 +161,14 @@ class Nap:
 
 
 @dataclass
+class Cached:
+    """The writes whose bytes were found in a host's cache file."""
+
+    host: str
+    stamps: list[int]
+
+
+@dataclass
 class Sighting:
     """Evidence that the run reached a path. It is added up, and not judged."""
 
@@ -177,7 +185,7 @@ class Shape:
     epoch: float = 0.0
 
 
-Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Sighting | Shape
+Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Cached | Sighting | Shape
 E = TypeVar("E", bound=Event)
 KINDS = {kind.__name__: kind for kind in get_args(Event)}
 

@@ -25,7 +25,7 @@ from .link import can_vanish
 from .network import Network
 from .pond import Pond
 from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
-from .sightings import is_settled, note_cache_reads, note_logs
+from .sightings import CACHE_BYTES, is_settled, note_caches, note_logs
 from .site import Site
 from .sleeper import Sleeper
 from .storm import BYTES_A_DESKTOP, Storms
@@ -48,7 +48,8 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
     try:
         options = OPTIONS if timed else _options(shape, desktops, rng)
         if not release:
-            options = [*options, "--drives", str(rng.choice([1, 2, 2])), "--host-cache", "32M"]
+            options = [*options, "--drives", str(rng.choice([1, 2, 2])),
+                       "--host-cache", str(CACHE_BYTES)]
         pond.make(shape.nodes, ["--copies", str(shape.copies), *options])
         network = Network(pond) if cuts else None
         pond.start(pond.names())
@@ -66,7 +67,7 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
                 demand_empty(pond, [site.prefix, IMPORTING, STORMS])
     finally:
         pond.demand_alive(pond.names())
-        note_cache_reads(pond, pond.names())
+        note_caches(pond, pond.names())
         pond.down()
         note_logs(pond)
 

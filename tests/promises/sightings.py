@@ -5,13 +5,15 @@ import re
 import urllib.request
 
 from .dev import DevPond
-from .record import Sighting
+from .record import Cached, Sighting
+from .stamp import stamps_in
 
 LINES = {"no longer holds the blocks of": "drives that dropped hollow segments",
          "is blank: keeping the log": "pools replaced beside their logs",
          "stopping drive": "drives restarted in a running node"}
 GAUGES = {"node": ("millpond_pool_unsettled_bytes", "bytes in scattered segments"),
           "host": ("millpond_host_cache_file_bytes", "bytes in hosts' cache files")}
+CACHE_BYTES = 32 << 20
 PINNED = "millpond_log_pinned_bytes"
 FILE_READS = "millpond_host_cache_file_read_bytes_total"
 
@@ -24,9 +26,14 @@ def note_state(pond: DevPond, fault: str, names: list[str]) -> None:
             pond.recorder.add(Sighting(f"{what} at a fault: {fault}", held))
 
 
-def note_cache_reads(pond: DevPond, names: list[str]) -> None:
-    """Of hosts that are about to stop, and to forget the count."""
-    read = sum(_metric(pond, "host", name, FILE_READS) for name in names if name.startswith("host"))
+def note_caches(pond: DevPond, names: list[str]) -> None:
+    """Of hosts that are about to stop, and to forget what they have read."""
+    hosts = [name for name in names if name.startswith("host")]
+    for host in hosts:
+        if (path := pond.files(host) / "cache").exists():
+            with path.open("rb") as file:
+                pond.recorder.add(Cached(host, stamps_in(file.read(CACHE_BYTES))))
+    read = sum(_metric(pond, "host", host, FILE_READS) for host in hosts)
     pond.recorder.add(Sighting("bytes that guests read from hosts' cache files", read))
 
 

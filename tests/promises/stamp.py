@@ -25,6 +25,11 @@ def payload(stamp: int, first: int, last: int) -> bytearray:
     return data
 
 
+def stamps_in(data: bytes) -> list[int]:
+    """The first words of its sectors that could be stamps."""
+    return [word for word in set(memoryview(data).cast("Q")[::_WORDS]) if 0 < word < 2**52]
+
+
 def _noise(stamp: int, first: int, last: int) -> list[bytes]:
     position, left, pieces = stamp * 7919 + first * SECTOR, (last - first) * SECTOR, []
     noise = _THIN_NOISE if stamp % 3 else _NOISE

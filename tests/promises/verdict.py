@@ -11,8 +11,9 @@ from .ledger import Ledger
 from .outages import Outages
 from .ownership import Ownership
 from .presence import Presence
-from .record import (AWAY, CLEARED, DRILL, EMPTY, TIDY, Command, Demand, Event, Fault, Nap, Shape,
-                     Sighting, Storm, only)
+from .privacy import check_cache_files
+from .record import (AWAY, CLEARED, DRILL, EMPTY, TIDY, Cached, Command, Demand, Event, Fault, Nap,
+                     Shape, Sighting, Storm, only)
 from .room import Room
 from .storm_verdict import check_storm, check_storms_left
 from .timing import check_drills
@@ -38,6 +39,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
             for life in lives:
                 contents.check(life, fences)
         check_errors(history, findings)
+        check_cache_files(history, only(Cached, events), findings)
         check_drills(history, findings)
         check_copies(history, shape, findings)
         Presence(history.spoken, history.faults, shape.copies).check(findings)

@@ -1,0 +1,16 @@
+"""The checker finds a desktop's own write in a host's cache file."""
+
+from .findings import Promise
+from .record import Cached
+from .stamp import payload, stamps_in
+from .story import Story, both
+
+
+@both
+def test_a_write_after_the_last_snapshot_is_cached(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.snapshot("a@image", 1)
+    story.write(story.vm, 2)
+    story.events.append(Cached("host0", stamps_in(bytes(payload(1 + planted, 0, 8)))))
+    story.expect(Promise.PRIVATE, planted)
