@@ -1,14 +1,19 @@
 #!/usr/bin/python3
 """Three mornings of recorded boots on hosts with no cache file. During the second, clones of every
-image are read from end to end on every host. Prints what each morning fetched from the nodes."""
+image are read twice from end to end on every host. They have data of their own, which together is
+more than the cache. Prints what each morning fetched from the nodes."""
 
 import argparse
 import json
+import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster
+
+OWN_DATA_AT = 16384 * MIB
+OWN_BYTES = 200 * MIB
 
 
 def morning(cluster: Cluster, flags: list[str], number: int) -> Any:
@@ -18,7 +23,22 @@ def morning(cluster: Cluster, flags: list[str], number: int) -> Any:
 
 
 def scan(cluster: Cluster, disk: str, host: str) -> None:
-    subprocess.run(["nbdcopy", "--requests=4", cluster.uri(disk, host), "null:"], check=True)
+    for _ in range(2):
+        command = ["nbdcopy", "--requests=4", "--request-size=65536", cluster.uri(disk, host)]
+        subprocess.run([*command, "null:"], check=True)
+
+
+def make_scanned(cluster: Cluster) -> list[tuple[str, str]]:
+    disks = [
+        (disk, host)
+        for index, image in enumerate(cluster.json("image", "ls"))
+        for host in cluster.processes("host")
+        for disk in cluster.json("clone", image["name"], f"{host}-{index}", "--count", 3)
+    ]
+    for disk, host in disks:
+        cluster.write(disk, OWN_DATA_AT, os.urandom(OWN_BYTES), host)
+        cluster.cli("disk", "detach", disk)
+    return disks
 
 
 def read_bytes(cluster: Cluster) -> int:
@@ -43,13 +63,9 @@ def main() -> None:
             host_cache=0,
         )
         for number in (1, 2, 3):
-            scans = [
-                pool.submit(scan, cluster, disk, host)
-                for index, image in enumerate(cluster.json("image", "ls") if number == 2 else [])
-                for host in cluster.processes("host")
-                for disk in cluster.json("clone", image["name"], f"{host}-{index}", "--count", 3)
-            ]
+            disks = make_scanned(cluster) if number == 2 else []
             before = read_bytes(cluster)
+            scans = [pool.submit(scan, cluster, disk, host) for disk, host in disks]
             report = morning(cluster, flags, number)
             for each in scans:
                 each.result()
