@@ -84,6 +84,19 @@ one machine with 60 hosts, it keeps gigabytes of writes off the disk that holds 
 A full file keeps what it has. With sets of twice its size, all in use every morning, any rule of recency would evict each set just
 before it is needed.
 
+## Results
+
+[The figures](../docs/boot-cache.md#measured) are single runs, and the commit before also lacks destage by reference and shards, so
+the waits do not show what this gained alone. The bytes do.
+
+- A restarted morning's read p99 is 1.1 ms, against a target of 1. Almost nothing comes from nodes then, so it is the host's
+  own path. I did not profile it. The largest reads are over 1 MiB, and the storm attaches and boots at once, while sets are still
+  moving from the file to memory.
+- On a first morning the median boot waits 0.41 as long as before, but the slowest wait to the desktop is 0.65. The likely cause is the
+  first clone of an image, for which nothing can be fetched ahead.
+- My first benchmark of scans proved nothing: the storm's images hold little but what boots read, so scanning them was all hits.
+  The scanned clones now have data of their own.
+
 ## Hosts fetching from each other: not built, and not measured
 
 By arithmetic, 400 hosts that want one new boot set take 188 GB. Twenty nodes on 10 Gbit/s give that in 8 s, from their caches, and a
