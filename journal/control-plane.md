@@ -6,8 +6,8 @@ At 400 hosts each manager was half busy, and by reading several costs grew with 
 without 4,000 machines, `bench/crowd.py` puts real managers and etcd among stand-ins with real connections. The simulator would
 have given counts, but not the kernel's and TLS's share, which proved to be a third.
 
-All runs were on one machine with a load average of 30 to 90. "Before" is af9f80e's managers, or as near as makes no difference to
-them, and "after" is 10b2744. [scale.md](../docs/scale.md#what-managers-carry) has all the figures after.
+All runs were on one machine with a load average of 30 to 90. "Before" is 2bab3c2, and "after" is
+10b2744. [scale.md](../docs/scale.md#what-managers-carry) has all the figures after.
 
 | Cores for three idle managers | Before | After | Target |
 |---|---|---|---|
