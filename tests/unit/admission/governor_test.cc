@@ -57,6 +57,14 @@ TEST_F(GovernorTest, WhileDisksWaitItRaisesTheShareByDegreesAndNeverLetsGo) {
     ASSERT_TRUE(step(0.45, 0.4));
     if (i == 10) EXPECT_LT(governor_.grant().share, share * 5 / 4);
   }
+  // They are all in debt, so nothing comes in, and the log drains.
+  for (int i = 0; i < 100; ++i) {
+    const Time now = Time() + ++steps_ * 50ms;
+    governor_.note_waiting(now);
+    governor_.update(now,
+                     {.fill = 0.1, .room_bytes = static_cast<uint64_t>(kRoom), .weight = kDisks});
+    ASSERT_NE(governor_.grant().share, 0);
+  }
 }
 
 }  // namespace
