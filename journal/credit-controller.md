@@ -158,6 +158,12 @@ target doubling, and the held disks all leaping with it. Each figure is a seed's
 Seed 1 gave 32% once the host's window and compression had been added. All but the last were temporary patches. With the third came the rule that no grant is lifted while any host
 reports a waiting disk. Low intake had been taken for low demand, when the disks were merely in debt.
 
+## A shortage that was one burst
+
+In the `frozen` drill, one seed of four had a second with a write p99 of 245 ms, half a minute after the fault. The log was 57% full and
+keeping up. One 50 ms sample of the intake had passed the target, which began a shortage, and accounts open nearly empty. A shortage now
+needs an average over 0.3 s to pass it too.
+
 ## Credits and compressed records
 
 Once the log held records compressed, the overload drill fell from 98% of the pools' speed to 80%. The governor divided live

@@ -35,6 +35,7 @@ constexpr double kQuickerBy = 1.3;
 constexpr Duration kWaitingRemembered = 1s;
 
 constexpr Duration kUpdateEvery = 50ms;
+constexpr double kIntakeSmoothingSeconds = 0.3;
 constexpr Duration kTally = 1s;
 // The share answers a large and lasting error in a few times the delay with which a grant reaches
 // the hosts, and a small one slowly, since the log can absorb it.
@@ -153,7 +154,10 @@ void Governor::update(Time now, const LogState& log) {
   // Disks that wait, for this log or another, would spend a whole log in a moment if let go.
   const bool is_needless = now > waited_at_ + kWaitingRemembered &&
                            (intake < wanted / 4 || (fraction_ >= most && intake < wanted));
-  if (fraction_ == 0 ? intake <= target : log.fill < kLiftedBelow && is_needless) {
+  // One burst is no shortage. A real rush lifts the average within an update or two.
+  usual_intake_ += (intake - usual_intake_) * std::min(elapsed / kIntakeSmoothingSeconds, 1.0);
+  if (fraction_ == 0 ? std::min(intake, usual_intake_) <= target
+                     : log.fill < kLiftedBelow && is_needless) {
     fraction_ = 0;
     grant_ = {};
     return;

@@ -63,6 +63,7 @@ class Governor {
   Time waited_at_ = Time::min();
   double strained_release_ = 0;  // its speed when the pool was last behind
   double kept_up_seconds_ = 0;
+  double usual_intake_ = 0;
   double target_ = 0;     // of the intake
   double dead_part_ = 0;  // of the log: pinned, and not live
   double error_ = 0;      // of the intake, as a part of the target

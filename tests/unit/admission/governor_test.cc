@@ -36,6 +36,12 @@ TEST_F(GovernorTest, ATrickleOfEarlyReleasesIsNotTakenForThePoolsSpeed) {
   }
 }
 
+TEST_F(GovernorTest, OneBurstIntoALogThatKeepsUpHoldsNobodyBack) {
+  for (int i = 1; i <= 200; ++i) step(std::min(i * kStep, 0.58), std::min(i * kStep, 0.25));
+  governor_.note_stored(0, static_cast<uint64_t>(3 * kStep * kRoom));
+  EXPECT_FALSE(step(0.58, 0.25));
+}
+
 TEST_F(GovernorTest, LetsGoOfALoadThatGoesOnOnceThePoolHasCaughtUp) {
   for (int i = 1; i <= 200; ++i) step(std::min(i * kStep, 0.5), std::min(i * kStep, 0.25));
   bool throttled = false;
