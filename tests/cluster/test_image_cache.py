@@ -2,11 +2,14 @@
 
 import os
 import random
+from pathlib import Path
 from typing import Any, Callable
 
 import pytest
 
 from cluster import KIB, MIB, Cluster, assert_same, run, wait_until
+from test_drives import device_with_4k_sectors
+from test_health import move_onto, volume  # noqa: F401
 
 IMAGE = random.Random(1).randbytes(32 * MIB)
 READ = 32 * KIB
@@ -105,3 +108,36 @@ def test_harm_to_the_file_in_the_middle_of_a_boot_changes_no_answer(learnt: Clus
     boot(learnt, "desk-0003", "host0")
     wait_until(lambda: "is no cache" in str(learnt.status()["problems"]), "a warning")
     assert file.read_bytes() == IMAGE
+
+
+def test_a_file_system_that_is_frozen_or_full_costs_only_time(
+    volume: Path, learnt: Cluster  # noqa: F811
+) -> None:
+    move_onto(learnt, "host0", volume)
+    learnt.start("host0")
+    wait_until(lambda: cache_of(learnt, "host0")["file_capacity_bytes"], "the file being open")
+    run("dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M", "conv=fsync", status=1)
+    boot(learnt, "desk-0003", "host0")
+    wait_until(lambda: "cannot use its cache file" in str(learnt.status()["problems"]), "a warning")
+    (volume / "filler").unlink()
+
+    run("fsfreeze", "--freeze", volume)
+    try:
+        boot(learnt, "desk-0003", "host0")
+    finally:
+        run("fsfreeze", "--unfreeze", volume)
+    wait_until(lambda: cache_of(learnt, "host0")["file_bytes"] >= SET_BYTES, "the file filling")
+    wait_until(lambda: not learnt.status()["problems"], "the warning going")
+
+
+def test_a_device_serves_as_the_cache(learnt: Cluster, tmp_path: Path) -> None:
+    with device_with_4k_sectors(tmp_path / "backing") as device:
+        learnt.config.write_text(learnt.config.read_text().replace("host0/cache", device))
+        for _ in range(2):
+            learnt.kill("host0")
+            learnt.start("host0")
+            learnt.cli("image", "warm", "golden@v1", "--host", "host0")
+        boot(learnt, "desk-0003", "host0")
+        wait_until(lambda: cache_of(learnt, "host0")["read_bytes"] == SET_BYTES, "its report")
+        assert cache_of(learnt, "host0")["fetched_ahead_bytes"] == 0
+        learnt.down()
