@@ -86,7 +86,9 @@ before it is needed.
 
 ## Results
 
-[The figures](../docs/boot-cache.md#measured) are single runs, and the commit before also lacks destage by reference and shards, so
+[The figures](../docs/boot-cache.md#measured) are single runs of fc76a1c. A first morning at 86c1b63, with no boot sets, took 28% of
+images' bytes from nodes and fetched each distinct byte 2.51 times. Its read p99 was 3.8 ms, the median boot waited 2.7 s for I/O, and
+the p99 of the wait to the desktop was 4.3 s. That commit also lacks destage by reference and shards, so
 the waits do not show what this gained alone. The bytes do.
 
 - A restarted morning's read p99 is 1.1 ms, against a target of 1. Almost nothing comes from nodes then, so it is the host's

@@ -159,3 +159,47 @@ only the disks whose chains are older. One that does not answer in 2 s is passed
 Removing 10,000 snapshots of a running disk had stopped it for 0.5 s in every 10. It now waits 70 to 110 ms about every five
 seconds (`bench/chains.py removal`, one run on a busy machine). `millpond slow` puts that time in the host, in steps of under 1 ms. My reading is that each merge
 changes the chain's oldest layer, so the views are built again from 10,000 layers by the next read. Building them before the switch was not tried.
+
+## Measured in 0.2.0
+
+On one 32-core virtual machine, while other work overloaded it: trust the counts and the ratios, and
+take the times as upper bounds.
+
+### Space and copying
+
+`bench/cleaning.py churn`: clones of one image overwrite and trim, with 90% of writes on 10% of blocks,
+while snapshots come and go. Every read was right, and no write was refused.
+
+| Options | Live data | Pool writes a copy, for each byte destaged | Used ÷ live, after 30 s idle | Empty after the last removal |
+|---|---|---|---|---|
+| `--workers 16`: 2,000 clones, 50 snapshots, ten times the capacity, in 23 minutes | 78% | 2.45 | 1.08 | 5.0 s |
+| `--turns 2 --clones 200 --snapshots 16` | 77% | 2.50 | 1.05 | 2.0 s |
+| `--turns 10 --clones 100 --pool-mib 320 --log-mib 32 --fill 55` | 48% | 1.60 | 1.02 | 1.6 s |
+
+The first two rows miss the target of 2. The last two ran on six cores, with the nodes' files in memory.
+
+Afterwards etcd holds only the cluster's own record and those of its nodes, hosts and groups. Removing
+2,830 attached clones that have just been written to takes 5 s (`bench/cleaning.py removal --clones 2830`).
+
+`bench/cleaning.py latency` compares storms of 120 desktops with and without cleaning, in turns. On an idle machine,
+with 345 to 491 MiB moved in each 10 s storm, write p99 was 2.8, 3.0 and 3.1 ms, against 2.5, 3.3 and 2.7 without.
+Read p99 was 1.3 to 1.5 ms, against 1.3. The target is 1.5 times.
+
+### Chains
+
+`bench/chains.py depth`: 4 KiB reads over NBD, one at a time, of the same blocks dealt out among the
+layers.
+
+| Depth | Read from a node, p50 | Read from the host's cache, p50 | Cold open and first read |
+|---|---|---|---|
+| 1 | 367 µs | 166 µs | 54 ms |
+| 10 | 368 µs | 172 µs | 43 ms |
+| 100 | 368 µs | 170 µs | 56 ms |
+| 1,000 | 369 µs | 170 µs | 180 ms |
+
+`bench/chains.py size`: a disk's size does not matter either.
+
+| Size | Open and first read | `snapshot create` |
+|---|---|---|
+| 1 GiB | 39 ms | 86 ms |
+| 16 TiB | 32 ms | 88 ms |

@@ -53,3 +53,17 @@ to two copies. Spreading that out would trade the guests' latency against the ti
 `destage_pace` had gained 17 to 43% by hand ([scale.md](scale.md)), and was off because it capped sequential writes. A bulk
 connection now sends at 12 MiB/s, plus twice its last second's bytes, plus its backlog in a quarter of a second. For a storm's batches
 that is about the 20 MiB/s that was set by hand, and a stream passes 1 GiB/s within five seconds. Its gain was not measured apart.
+
+## Runs on real processes
+
+Each figure is from one run.
+
+| Run | Result |
+|---|---|
+| `bench/overload/run slow_node --nodes 4 --hosts 3 --log-mib 128 --destage-mib 12 --memory-mib 256 --settle 25 --seconds 30`, and `dead_node`, on a busy 32-core machine | 16.4 MiB/s with one pool at 1 MiB/s, and 17.8 without that node |
+| `bench/chains.py removal` on that machine: 10,000 snapshots of a running disk are removed | A request waits **70 to 110 ms** every few seconds |
+| `bench/site/drive`, 1,500 desktops on four storage and four host machines, one of whose links carries two thirds of its load | That machine writes a level 8,400 to 11,300 times a second and falls behind. No disk is moved. The others' worst seconds have a write p99 of 0.4, 0.4 and 1.8 s |
+| The same with 720 desktops, and a node killed | The longest write takes **0.12 to 0.31 s**, and 1.3 s on that one machine. In the seconds before, it took 0.02 to 0.1 s |
+
+`bench/overload/run` also has `crowd`, `mixed`, `limits` and `few`. Their last figures are in
+[credit-controller.md](credit-controller.md#runs-before-these-changes).

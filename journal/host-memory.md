@@ -24,3 +24,31 @@ I first divided the connections' own memory evenly among them, and dropped that 
 By arithmetic, 110 connections on a host of 512 MiB would have had 290 KiB each, so a throttled
 disk with 1 MiB in flight would have blocked its socket, and its reads, while memory lay unused. Now
 each has 2 MiB until the total runs out.
+
+## Measured in 0.2.0
+
+Resident size of the largest host, from single runs on a busy 32-core virtual machine. `aged` reports
+the peak, and the others the largest of three samples.
+
+| Load | Setting | Resident | Command |
+|---|---|---|---|
+| A new host with no disks | 32 MiB | 24 MiB | `bench/chains.py aged` |
+| 30 aged disks with 36 MiB of maps, of which 3 MiB are cached: trims, reads and cleaning | 32 MiB | 46 MiB | the same |
+| Over 100 disks under overload, with scanners | 64 MiB | 107 MiB | `bench/overload/run mixed --memory-mib 64` |
+| The same | 512 MiB | 386 MiB | `bench/overload/run mixed` |
+| The same | 1 GiB | 645 MiB | `bench/overload/run mixed --memory-mib 1024` |
+| 1,500 disks under overload | 512 MiB | 226 MiB | `bench/overload/run crowd --log-mib 512` |
+
+Maps larger than the 128 MiB that a setting of 1 GiB gives them have not been measured.
+
+Too little memory costs speed. At 64 MiB in the run above, the pools reached 83% of their cap, and
+throttled writes filled their sockets, so reads on the same connections waited behind them.
+
+### Maps and clones
+
+| | Takes | Command |
+|---|---|---|
+| A scattered 4 KiB block, in a map | 7.4 to 9.4 bytes | `build/bench/chains_map/chains_map` |
+| Map pages written | 1.6% to 4.8% of the data | the same |
+| The map of 10 GiB written in sequence | under 32 KiB | `build/tests/map_test` |
+| An idle clone, with its client | 12.5 KiB, and no thread | `bench/chains.py clones` |
