@@ -24,6 +24,51 @@ tell others. So a cut has three steps: the file system stops answering, the proc
 
 The first run started no node: FUSE admits only the mounter's user *and group*, and each process runs under a group of its own for the firewall.
 
+### What it catches
+
+Each break was made in a scratch copy, and run once.
+
+| Break | Losses of power | Found |
+|---|--:|---|
+| The pool never syncs | 2 | 177 reads gave EIO, and health never returned. The same seed passed without the break |
+| The log's writes are not `O_DSYNC` | 1 | Disks stayed down for lost writes |
+| A segment is answered before its index entry is synced | 8 | 43 requests gave EIO |
+| A segment's data and its entry share one sync | 9 | **Nothing.** Such a segment has not been answered, so harm needs a cut within one that is being settled or mended |
+
+Unbroken code has little unsynced at any instant: the first cuts harmed 0 to 344 sectors in a run. So a cut now waits for
+one of the next eight writes.
+
+## Where the judge was tightened
+
+| Before | Now |
+|---|---|
+| Any ENOSPC was allowed | Only if `status` showed a pool at least 60% full around then. A filled pool refused at 84% |
+| An outage anywhere in a boot excused all its failed snapshots, and only the first few were seen | The storm names each with its time, and that command must have met the outage |
+| Any node's fault, or any cut, excused the loss of an idle VM's disk | Only a fault of its host, or of two nodes |
+| No write compressed, so packed records were never made | Two in three do |
+
+## Where the judge was wrong
+
+The first runs with holds reported three kinds of violation in which the product kept its rules.
+
+- **A vanished remote client kept its disk for over 77 s.** Its host had restarted, or lost the disk, before TCP gave up. A
+  connection that we end does not end a hold, and nobody can tell later that this client is dead. Promise 3b now says so.
+- **A migration's source host served a new client with no attach.** The source was remote and had hung up, which stands for
+  its exit. The judge allows that for remote clients only.
+- **A restarted node was not listed as up.** Three members of etcd took 7 s to obey SIGTERM, and the judge counted the outage from their exit.
+
+The simulator once reported a write with one durable copy (seed 940824). Its search for stamps skipped a sector after a mark inside a packed record.
+
+## What it found in the product
+
+| Found by | Fault |
+|---|---|
+| Reading | `Store::put` joined the settling of a segment that had been dropped meanwhile, and reported a copy that was not stored. Mended |
+| Seed 940695 | A read waited 2 s for a dead node's log, although its block had just been destaged. Mended |
+| Seed 911530 | A migration's source came back on its second connection. Mended |
+| Reading, then a trial | Deleting every log of a stopped cluster with no disk attached was safe in 0.2.0. It now loses what is not settled, and `status` stays `ok` |
+| Seed 325 with a storm of 20 | With logs of 4 MiB, 3 copies and no fault for two minutes, shares fell to nothing again and again, writes waited up to 15 s, and a storm outlasted the 120 s that it is given. The cause is not known. Pins that leave a tiny log one ordinary chunk are the guess |
+
 ## What the check had stopped covering
 
 Shards and further drives listen on ports that `dev up` does not write down, so network cuts left them open: a node
