@@ -35,6 +35,10 @@ Task<bool> falls_silent(Env& env, const Stream& stream, Duration within) {
       with_timeout(env, within, until_silent(env, Socket::fd_of(stream), kShortSilence)));
 }
 
+Task<> until_resent(Env& env, const Stream& stream, int times) {
+  while (info_of(stream).tcpi_retransmits < times) co_await env.sleep(10ms);
+}
+
 LOOP_TEST(Silence, IsNoticedWithDataInFlight) {
   const auto [client, server] = co_await connect_pair(env);
   if (!vanish(*client)) co_return;
@@ -54,6 +58,8 @@ LOOP_TEST(Silence, IsNotThatOfAPeerWhichOnlyStopsReading) {
 // The server resends in vain, and is then answered by a peer that has no room for the data.
 LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
   const auto [client, server] = co_await connect_pair(env);
+  // Left to size its own buffer, the kernel may close the window, and nothing would be resent.
+  set_option(Socket::fd_of(*client), SOL_SOCKET, SO_RCVBUF, kMiB);
   // More than a stream reads ahead, so that the kernel holds the rest.
   server->write(Bytes::zeros(256 * kKiB));
   co_await env.sleep(200ms);
@@ -61,7 +67,7 @@ LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
   co_await env.sleep(200ms);
   if (!vanish(*client)) co_return;
   server->write(Bytes::zeros(8 * kKiB));
-  while (info_of(*server).tcpi_retransmits < 3) co_await env.sleep(10ms);
+  co_await with_timeout(env, 60s, until_resent(env, *server, 3));
   const int resent = info_of(*server).tcpi_retransmits;
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_RCVBUF, 0);
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_DETACH_FILTER, 0);
