@@ -10,7 +10,7 @@ while the floor, running beside them, had 28 and 18.
 Almost none of it is work on data. A request averages 7.6 KB, which takes under a microsecond to copy and checksum. The rest
 is being woken, waking others and TCP. A host is woken about 0.6 times for each request, and finds its caches cold.
 
-One 4 KiB request at a time, from `bench/request_cost/run counts`. Copies are those in user space, and the nodes' figures
+One 4 KiB request at a time, from `bench/request_cost.py counts`. Copies are those in user space, and the nodes' figures
 are their sum. Nothing is shared between requests here, so a storm has fewer wake-ups for each.
 
 | | Copies | From the heap | Frames and buffers | Calls to io_uring | Page faults | Wake-ups | Device operations |

@@ -18,7 +18,7 @@ This goes against preferring a library, so it is narrow: one cipher, and after t
 closing alert. Nothing on the wire changed. The tests run it against OpenSSL's own record layer through padding and key
 updates in both directions, flip every bit of a record, and use GnuTLS through libnbd and QEMU.
 
-Copies of a 4 KiB block in user space, from `bench/request_cost/run counts`:
+Copies of a 4 KiB block in user space, from `bench/request_cost.py counts`:
 
 | | In the clear | With TLS |
 |---|---|---|
@@ -39,7 +39,7 @@ stay on one thread, and a loop that is *strained* hands over transfers of 32 KiB
 Strain is the thread's own CPU time over 20 ms: on above 70% of a core, off below 20%. A desktop host uses about 25%,
 and never pays the two wake-ups. A machine with no core to spare keeps the share low, and so gives no help.
 
-`bench/request_cost/run busy --disks 8 --seconds 2`, one run each on an idle 32-core virtual machine. MiB/s, and the host's cores:
+`bench/request_cost.py busy --disks 8 --seconds 2`, one run each on an idle 32-core virtual machine. MiB/s, and the host's cores:
 
 | | No help | **Help from 32 KiB** | Help with every send |
 |---|---|---|---|

@@ -223,7 +223,7 @@ class Faults:
             demand(pond, f"status names the failed drive {drive}",
                    lambda: f"node {drive} " in pond.command("status").output)
             self._passing()
-            for file in self._rng.choice([[], ["log", "pool"]]):
+            for file in ["log", "pool"] if self._rng.choice([False, True]) else []:
                 (pond.folder / node / folder / file).unlink()
             pond.caches[node].order("fail")
         pond.reload(node)

@@ -9,6 +9,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from .meddling import Meddling
 from .record import DONE, OPEN, REFUSED, UNANSWERED, Command, Demand, Recorder
@@ -29,7 +30,7 @@ class Pond:
         self.remote_key = Path()
         self.faults_end = 0.0  # Until then, faults that this process does not know of may go on.
 
-    def tables(self, role: str) -> dict[str, dict[str, str]]:
+    def tables(self, role: str) -> dict[str, dict[str, Any]]:
         """What the configuration says of each process of a role."""
         return dict(tomllib.loads(self.config.read_text()).get(role, {}))
 

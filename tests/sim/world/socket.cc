@@ -163,7 +163,8 @@ void Socket::flush() {
 }
 
 void Socket::send(Bytes bytes) {
-  const Duration delay = local_ ? 0ns : process_.time_to_send(bytes.size()) + wires_.delay(process_, remote_);
+  const Duration delay =
+      local_ ? 0ns : process_.time_to_send(bytes.size()) + wires_.delay(process_, remote_);
   packets_.push_back({world_.now() + delay, std::move(bytes)});
   deliver_after(delay);
 }

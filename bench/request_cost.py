@@ -13,16 +13,13 @@ import os
 import random
 import struct
 import subprocess
-import sys
 import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 from typing import Callable
 
-BENCH = Path(__file__).parents[1]
-sys.path.append(str(BENCH))
-os.environ.setdefault("MILLPOND", str(BENCH.parent / "build" / "bench" / "millpond_counted"))
+os.environ.setdefault("MILLPOND", str(Path(__file__).parents[1] / "build/bench/millpond_counted"))
 import procfs  # noqa: E402
 from scratch_cluster import KIB, MIB, Cluster, scratch_cluster  # noqa: E402
 
