@@ -159,7 +159,7 @@ const pb::Hold* Holds::find_rival(const pb::Disk& disk, const Presence& presence
     if (other == &presence || (other != nullptr && (other->untouched || other->has_let_go()))) {
       continue;
     }
-    if (whereabouts(disk.id(), hold.client()) != pb::Whereabouts::GONE) return &hold;
+    if (!is_gone(context_.env, hold.client())) return &hold;
   }
   return nullptr;
 }

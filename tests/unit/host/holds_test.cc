@@ -132,6 +132,16 @@ TEST_P(Holding, EndsWithAProcessThatExitsUnseen) {
   open(0, "d", newcomer())->write(0, 3);
 }
 
+// The host does not watch a connection while its opening waits for etcd.
+TEST_P(Holding, EndsWithAProcessWhoseConnectionSeemsOpen) {
+  restart_host(0);
+  client = open(0, "d", vm->name());
+  vm.reset();
+  const auto next = open(0, "d", newcomer());
+  next->write(0, 3);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+}
+
 TEST_P(Holding, EndsWhenItsClientHangsUp) {
   client.reset();
   EXPECT_EQ(reset(), "");
