@@ -50,8 +50,10 @@ struct Cleaner::State {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
     if (reader.revision() != revision) last_change = env.now();
+    // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
-        env.now() < last_round + kBetweenSweeps.after(survey)) {
+        env.now() < last_round + kBetweenSweeps.after(survey) &&
+        !stock.would_list_first_since(last_change)) {
       co_return false;
     }
 

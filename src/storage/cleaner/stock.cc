@@ -51,6 +51,7 @@ Task<> Stock::list_all() {
   Inventory inventory = co_await take_inventory(tools_, peers_.directory());
   probe("cleaner.listed_all");
   const Duration rest = kRestPerSegment * std::ssize(inventory.segments);
+  listed_at_ = began;
   shelves_.clear();
   co_await apply(std::move(inventory.segments), true);
   if (inventory.answered.size() < groups) co_return;

@@ -29,6 +29,10 @@ class Stock {
       : peers_(network, directory), tools_(tools) {}
 
   Task<> refresh();
+  // Whether a refresh now would be the first to list them all since `time`.
+  bool would_list_first_since(Time time) const {
+    return listed_at_ <= time && tools_.meta.env.now() >= list_at_;
+  }
   // By the layer in the segments' names. None is empty.
   const absl::btree_map<LayerId, Shelf>& shelves() const { return shelves_; }
 
@@ -42,6 +46,7 @@ class Stock {
   absl::btree_map<LayerId, Shelf> shelves_;
   uint64_t edition_ = 0;
   std::map<NodeId, pb::ChangesRequest> followed_;  // the nodes that answered last time
+  Time listed_at_ = Time::min();
   Time list_at_ = Time::min();
 };
 

@@ -196,6 +196,17 @@ TEST(Cleaner, ListsThePoolAgainAsSoonAfterListingsThatWereSlow) {
   EXPECT_GE(listings(), 2);
 }
 
+TEST(Cleaner, ListsThePoolOnceAfterTheLastChangeHoweverSlowItsSurveys) {
+  Site site;
+  site.store.latency = {10ms, 10ms};
+  site.start_cleaner();
+  site.world.run_for(1s);
+  site.create("a");
+  const ProbeCount listings("cleaner.listed_all");
+  site.world.run_for(2min);
+  EXPECT_EQ(listings(), 1);
+}
+
 TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
   Site site;
   site.create("a");
