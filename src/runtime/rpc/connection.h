@@ -13,13 +13,14 @@ namespace millpond::rpc {
 
 class Connection;
 
-// The handlers of one service. It outlives the connections that use it.
+// The handlers of one service, one for each id. It outlives the connections that use it.
 class Router {
  public:
   // `handler(Received<Request>) -> Task<Sent<Reply>>` runs as a task of its own. A thrown Error
   // becomes the caller's. The task outlives its connection, and is cancelled with the Server.
   template <class Request, class Reply, class Handler>
   void on(Method<Request, Reply> method, Handler handler) {
+    CHECK(!calls.contains(method.id));
     calls[method.id] = [handler](Bytes request) {
       return encode_reply(handler(decode<Request>(std::move(request))));
     };
@@ -29,6 +30,7 @@ class Router {
   // suspend. A thrown Error closes the connection.
   template <class Message, class Handler>
   void on(Notice<Message> notice, Handler handler) {
+    CHECK(!notices.contains(notice.id));
     notices[notice.id] = [handler](const std::shared_ptr<Connection>& from, Bytes message) {
       handler(from, decode<Message>(std::move(message)));
     };

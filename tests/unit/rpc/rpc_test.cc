@@ -270,5 +270,14 @@ TEST_F(RpcTest, StrangersThatFillEveryPlaceKeepNobodyOut) {
   EXPECT_GE(reached(), silent.size() - 512);
 }
 
+TEST(RouterDeathTest, TakesOneHandlerForEachId) {
+  const auto ignore = [](const std::shared_ptr<Connection>& /*from*/, const Bytes& /*note*/) {};
+  Router router;
+  router.on(kEcho, reply_with);
+  router.on(kNote, ignore);
+  EXPECT_DEATH(router.on(kEcho, reply_with), "check failed");
+  EXPECT_DEATH(router.on(kNote, ignore), "check failed");
+}
+
 }  // namespace
 }  // namespace millpond::rpc
