@@ -10,6 +10,7 @@
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/pool/protocol.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/pool_guard.h"
 
@@ -84,6 +85,20 @@ void warn_of_shortfalls(pb::ClusterStatus& status, const pb::ClusterView& view,
                   names.size() == 1 ? "" : "one of ", names_text("node", names)),
       fmt::format("the other nodes lack up to {} of room for them", human_size(most)),
       "add a node, or remove disks or snapshots");
+}
+
+// One node's word is not enough: the segment may have been deleted while that node was down.
+void judge_hollow(pb::ClusterStatus& status, const pb::ClusterView& view,
+                  const repair::Reports& reports) {
+  std::map<pool::StoredSegment, uint32_t> dropped;
+  for (const auto& [node, report] : reports) {
+    for (const pool::StoredSegment& each : pool::decode_segments(report.hollow())) ++dropped[each];
+  }
+  const auto by_all = [&](const auto& each) { return each.second >= view.copies(); };
+  if (std::ranges::none_of(dropped, by_all)) return;
+  add(status, Problem::DEGRADED, "some of the pool's data has no copy left",
+      "it was still in the logs, and all the logs that held it have been replaced or damaged",
+      "run `millpond check`, which names the disks that needed it");
 }
 
 void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
@@ -201,6 +216,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (view.copies() != 0) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());
+    judge_hollow(status, view, context_.liveness.last_pool_reports());
   }
   if (status.deletion_stopped()) {
     add(status, Problem::DEGRADED, "nothing is being deleted from the pool",

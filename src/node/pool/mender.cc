@@ -186,6 +186,8 @@ Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
     tasks.push_back(catch_up_on(request, segment, slice));
   }
   co_await run_all(env, std::move(tasks), kSegmentsInFlight);
+  // The check that asks for a scrub goes on to name the disks that have lost blocks.
+  if (request.scrub()) store_.forget_hollow(request.group());
   if (slice.next) *slice.reply.mutable_next() = name_of(*slice.next);
   co_return std::move(slice.reply);
 }

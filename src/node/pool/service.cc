@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
+constexpr size_t kMostHollowReported = 256;
 
 // The requests of one run of Service::serve.
 class Handlers {
@@ -186,6 +187,7 @@ struct Service::State {
   Options options;
   BootId boot;
   std::unique_ptr<Store> store;
+  Remote<Settler> settler{};
 };
 
 Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -201,6 +203,11 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 NodeId Service::id() const { return state_->store->id(); }
 logstore::Pins Service::pins() const { return state_->store->pins(); }
 
+Task<> Service::finish_settling() const {
+  return state_->settler.call(state_->network.env(),
+                              [](Settler& settler) { return settler.finish(); });
+}
+
 pb::PoolReport Service::report() const {
   const Store& store = *state_->store;
   pb::PoolReport report;
@@ -215,6 +222,12 @@ pb::PoolReport Service::report() const {
   for (const auto& [id, group] : store.groups()) {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
+  std::vector<pool::StoredSegment> hollow;
+  for (const auto& [name, blocks] : store.hollow()) {
+    if (hollow.size() == kMostHollowReported) break;
+    hollow.push_back({name.segment, name.group, blocks});
+  }
+  report.set_hollow(pool::encode_segments(hollow));
   return report;
 }
 
@@ -229,12 +242,14 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
                     state.boot);
   Settler settler(meta.env, *state.store, state.options.lender,
                   std::bind_front(&Mender::suspect, &handlers.mender()));
+  const Remote<Settler>::Home settler_home(state.settler, meta.env, settler);
   state.store->drive().watch();
   cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();
+    figures.mutable_pool()->clear_hollow();
     figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
     return cluster::stamped(meta.env, std::move(figures));
   });

@@ -37,6 +37,8 @@ class Service {
   NodeId id() const;
   logstore::Pins pins() const;
   pb::PoolReport report() const;
+  // See Settler::finish. Throws kUnavailable unless it serves.
+  Task<> finish_settling() const;
 
   // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.
   Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,

@@ -14,14 +14,19 @@ constexpr Duration kLeastAge = 3s;
 constexpr Duration kLongestWait = 15min;
 constexpr Duration kRound = 250ms;
 constexpr Duration kRetryAfter = 10s;
+constexpr Duration kStalledAfter = 3s;
 constexpr uint64_t kQuietWindowBytes = 32 * kMiB;
 constexpr uint64_t kBusyWindowBytes = 2 * kMiB;
 
 }  // namespace
 
+Task<uint64_t> Settler::logged_bytes() {
+  return lender_.call(env_, [](logstore::Lender& lender) { return lender.stored_bytes(); });
+}
+
 Task<bool> Settler::log_is_quiet() {
-  const Result<uint64_t> stored = co_await attempt(
-      lender_.call(env_, [](logstore::Lender& lender) { return lender.stored_bytes(); }));
+  if (finishing_) co_return true;
+  const Result<uint64_t> stored = co_await attempt(logged_bytes());
   co_return stored&& intake_.sample(env_.now(), *stored) < kMostQuietIntake;
 }
 
@@ -30,7 +35,8 @@ std::vector<Name> Settler::due(bool quiet) {
   std::erase_if(put_off_, [&](const auto& entry) { return entry.second <= now; });
   std::vector<std::pair<Time, Name>> by_age;
   for (const auto& [name, segment] : store_.unsettled()) {
-    if (now - segment.since >= (quiet ? kLeastAge : kLongestWait) && !put_off_.contains(name)) {
+    const bool is_ripe = finishing_ || now - segment.since >= (quiet ? kLeastAge : kLongestWait);
+    if (is_ripe && !put_off_.contains(name)) {
       by_age.emplace_back(segment.since, name);
     }
   }
@@ -56,7 +62,22 @@ Task<> Settler::settle(Name name) {
                        .blocks = std::move(*blocks),
                        .replace = true,
                        .is_upkeep = true});
+  ++settled_;
   probe("poolstore.settled");
+}
+
+// Only what the log takes from now on counts: the hosts may have stopped a moment ago.
+Task<> Settler::finish() {
+  finishing_ = true;
+  Time progressed = env_.now();
+  while (!store_.unsettled().empty() && env_.now() < progressed + kStalledAfter) {
+    const uint64_t settled = settled_;
+    const uint64_t logged = co_await with_timeout(env_, kStalledAfter, logged_bytes());
+    co_await env_.sleep(kRound);
+    const uint64_t taken = co_await with_timeout(env_, kStalledAfter, logged_bytes()) - logged;
+    if (static_cast<double>(taken) >= kMostQuietIntake * in_seconds(kRound)) break;
+    if (settled_ != settled) progressed = env_.now();
+  }
 }
 
 Task<> Settler::run() {

@@ -78,6 +78,7 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
     unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
     reserved_blocks_ += reserved;
   }
+  hollow_.erase(entry.name());
   feed_.note_added({entry.segment, entry.group, entry.blocks});
   catalog_.emplace(entry.name(), std::move(slots));
 }
@@ -254,6 +255,7 @@ Task<> Store::erase(std::vector<Name> names) {
   }
   std::vector<Slots> segments;
   for (const Name& name : names) {
+    hollow_.erase(name);
     const uint32_t blocks = blocks_in(name);
     if (blocks == 0) continue;
     feed_.note_erased({name.segment, name.group, blocks});

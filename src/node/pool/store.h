@@ -78,6 +78,9 @@ class Store {
   Pins pins() const;
   // Drops those with one of these pins, whose blocks the log no longer has. Returns how many.
   size_t drop_hollow(const Pins& missing);
+  // Those that it has dropped, with their lengths, until they are stored again or erased.
+  const std::map<Name, uint32_t>& hollow() const { return hollow_; }
+  void forget_hollow(GroupId group);
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
 
@@ -130,6 +133,7 @@ class Store {
 
   std::map<Name, Unsettled> unsettled_;
   uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written
+  std::map<Name, uint32_t> hollow_;
   Pins spare_pins_;
   Condition pins_spared_;
 

@@ -127,9 +127,16 @@ size_t Store::drop_hollow(const Pins& missing) {
   }
   std::vector<Slots> segments;
   segments.reserve(hollow.size());
-  for (const Name& name : hollow) segments.push_back(take_from_catalog(name));
+  for (const Name& name : hollow) {
+    hollow_[name] = blocks_in(name);
+    segments.push_back(take_from_catalog(name));
+  }
   if (failure_.empty() && !segments.empty()) remove(segments);
   return hollow.size();
+}
+
+void Store::forget_hollow(GroupId group) {
+  std::erase_if(hollow_, [group](const auto& each) { return each.first.group == group; });
 }
 
 // False if the entries are not a whole segment, or a newer one has its name or its space.

@@ -161,6 +161,10 @@ Task<pb::LogReport> Drive::log_report() const {
   return log_.call(env_, [](OpenLog& log) { return log.service.report(); });
 }
 
+Task<> Drive::finish_settling() const {
+  return pool_.call(env_, [](OpenPool& pool) { return pool.service.finish_settling(); });
+}
+
 Task<pb::PoolReport> Drive::pool_report() const {
   return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
 }

@@ -35,6 +35,7 @@ class Drive {
   // These throw kUnavailable until that part is open.
   Task<pb::LogReport> log_report() const;
   Task<pb::PoolReport> pool_report() const;
+  Task<> finish_settling() const;
 
  private:
   struct Plan;

@@ -15,6 +15,8 @@ namespace {
 
 // A thread that answers later is heard in the next heartbeat.
 constexpr Duration kPollPatience = 50ms;
+// systemd kills a service 90 s after telling it to stop.
+constexpr Duration kLongestSettling = 60s;
 
 Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::string& first_port,
                    Workplace place) {
@@ -50,6 +52,14 @@ class Process final : public Controls {
       const uint32_t number = numbers_.try_emplace(drive.name, numbers_.size()).first->second;
       bays_.try_emplace(number, surroundings_, drive, number, threads_for(number), drive_stopped_);
     }
+  }
+
+  Task<> prepare_to_stop() override {
+    std::vector<Task<Result<>>> drives;
+    for (const auto& [number, bay] : bays_) {
+      if (!bay.has_failed()) drives.push_back(attempt(bay.drive()->finish_settling()));
+    }
+    co_await attempt(with_timeout(env_, kLongestSettling, gather(env_, std::move(drives))));
   }
 
   std::vector<pb::Node> records() const override {

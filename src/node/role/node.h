@@ -54,6 +54,8 @@ class Controls {
 
   // Starts the drives that are new, changed or failed, and stops those that are no longer listed.
   virtual void set_drives(const std::vector<DriveOptions>& drives) = 0;
+  // Copies the pools' data out of the logs, for a minute at most. A busy log is left as it is.
+  virtual Task<> prepare_to_stop() = 0;
   // Of the drives that are open.
   virtual std::vector<pb::Node> records() const = 0;
   // Why a drive has stopped, if it has.

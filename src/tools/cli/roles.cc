@@ -25,6 +25,11 @@ Task<> stop_request(Env& env) {
   spdlog::info("stopping on SIG{}", sigabbrev_np(co_await os::stop_signal(env)));
 }
 
+Task<> stop_node_when_told(Env& env, Remote<node::Controls> controls) {
+  co_await stop_request(env);
+  co_await attempt(controls.call(env, [](node::Controls& node) { return node.prepare_to_stop(); }));
+}
+
 Task<std::unique_ptr<Stream>> accept_tls(std::shared_ptr<const tls::Context> context,
                                          std::unique_ptr<Stream> stream) {
   co_return co_await context->accept(std::move(stream));
@@ -87,7 +92,7 @@ void run_node(Context& context, const std::string& name) {
   const monitor::Options monitored{
       .role = "node", .name = options.name, .members = std::bind_front(drives_of, controls)};
   run_monitored(context, monitored, [&](rpc::Network& network) {
-    return either(network.env(), stop_request(network.env()),
+    return either(network.env(), stop_node_when_told(network.env(), controls),
                   serve_node(network, context.config().file, options, controls));
   });
 }

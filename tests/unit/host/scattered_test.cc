@@ -51,6 +51,17 @@ class Scattered : public Site {
     (&node == first ? second : first)->process.kill();
     expect_written(1);
   }
+  // Gives the time that it took.
+  Duration prepare_to_stop(sim::Member& node) {
+    const Time start = stage.env.now();
+    const auto prepare = [](node::Controls& controls) { return controls.prepare_to_stop(); };
+    world.run(stage.process, node.controls.call(stage.env, prepare), 2min);
+    return stage.env.now() - start;
+  }
+  void replace_both_logs() {
+    for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+    world.run_for(10s);
+  }
 
   std::unique_ptr<Client> clone;
   const ProbeCount scattered{"poolstore.scattered"};
@@ -159,6 +170,44 @@ TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
   wrap_logs();
   expect_written(1);
   EXPECT_EQ(hollow(), 0);
+}
+
+TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
+  write_clone();
+  destage();
+  for (sim::Member* node : {first, second}) EXPECT_LT(prepare_to_stop(*node), 1s);
+  replace_both_logs();
+  expect_written(1);
+  EXPECT_EQ(hollow(), 0);
+}
+
+TEST_P(Scattered, AStuckPoolDoesNotHoldUpAStop) {
+  write_clone();
+  destage();
+  delay_destage(1min);
+  EXPECT_LT(prepare_to_stop(*first), 4s);
+  EXPECT_EQ(settled(), 0);
+}
+
+TEST_P(Scattered, ABusyNodeStopsAtOnce) {
+  write_clone();
+  destage();
+  load.spawn(keep_logs_busy());
+  delay_writes(first->pool(), 500ms);
+  EXPECT_LT(prepare_to_stop(*first), 300ms);
+}
+
+TEST_P(Scattered, TheLossOfEveryLogShowsUntilACheckHasNamedIt) {
+  write_clone();
+  destage();
+  replace_both_logs();
+  const auto says_so = [&] {
+    return std::ranges::count(command(admin::kStatus, {}).problems(),
+                              "some of the pool's data has no copy left", &pb::Problem::what) > 0;
+  };
+  EXPECT_TRUE(says_so());
+  EXPECT_FALSE(command(admin::kCheck, {}).faults().empty());
+  EXPECT_FALSE(says_so());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Scattered, kSeeds);
