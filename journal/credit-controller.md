@@ -191,5 +191,8 @@ be dropped. Dropping is allowed for a trim, but ours read back as zeros. Waiting
 write does. A guest with misaligned partitions makes no other kind of trim, so a long one first zeroes its whole blocks. A
 reserve for zeroings would only have put the same choice off.
 
-Zeroings of whole blocks are counted and never refused. Each can add a few bytes to a map, so millions of scattered
-ones in a full pool could still pass its margin.
+Zeroings of whole blocks were then counted and never refused. But each can add a few bytes to a map. With full pools of
+64 MiB, 0.4 million scattered ones on a clone did no harm, and 2.7 million on four left all four unable to destage or detach.
+A host cannot cheaply tell which of them free something, but if they do, the pool stops being full. So while it is full,
+each host lets through its part of half the margin, at 64 bytes each, and then refuses those under 1 MiB. The same run now
+gets ENOSPC after 85,000, and every disk detaches. Larger ones always pass, so there is always a way to free space.

@@ -59,6 +59,8 @@ void PoolGuard::look(Time now) {
   if (!slack) return;
   full_since_ = *slack > 0 ? kNever : std::min(full_since_, now);
   allowance_ = *slack > 0 ? ceil_div(*slack, std::max(view.hosts(), 1U)) : 0;
+  if (*slack > 0) overdrawn_ = 0;
+  overdraft_limit_ = *slack > 0 ? UINT64_MAX : margin(view) / 2 / std::max(view.hosts(), 1U);
   while (!unseen_.empty() && unseen_.front().until + kSeenAfter <= directory_.confirmed_at()) {
     unseen_bytes_ -= unseen_.front().bytes;
     unseen_.pop_front();
@@ -73,7 +75,15 @@ bool PoolGuard::take_now(uint64_t pool_bytes) {
   return true;
 }
 
-void PoolGuard::overdraw(uint64_t pool_bytes) { count(env_.now(), pool_bytes); }
+bool PoolGuard::can_overdraw() {
+  if (const Time now = env_.now(); now >= look_again_) look(now);
+  return overdrawn_ < overdraft_limit_;
+}
+
+void PoolGuard::overdraw(uint64_t pool_bytes) {
+  overdrawn_ += pool_bytes;
+  count(env_.now(), pool_bytes);
+}
 
 void PoolGuard::count(Time now, uint64_t pool_bytes) {
   // While no manager answers, the last entry grows instead of the queue.

@@ -27,6 +27,8 @@ class PoolGuard {
   bool try_take(uint64_t pool_bytes);
   // Takes the room even if there is none.
   void overdraw(uint64_t pool_bytes);
+  // Whether what has been overdrawn since the pool became full still fits in its margin.
+  bool can_overdraw();
   // Callers are served in order. Throws kNoSpace once the pool has been full for a few seconds.
   Task<> take(uint64_t pool_bytes);
 
@@ -45,6 +47,8 @@ class PoolGuard {
   Time look_again_ = Time::min();
   uint64_t allowance_ = 0;  // for what the view may not show yet
   Time full_since_ = kNever;
+  uint64_t overdrawn_ = 0;  // since then
+  uint64_t overdraft_limit_ = UINT64_MAX;
   std::deque<Taken> unseen_;  // oldest first
   uint64_t unseen_bytes_ = 0;
   Semaphore queue_;

@@ -173,5 +173,19 @@ TEST_F(TurnstileTest, AtTheLineWritesAreRefusedAndZeroingsGoOn) {
   EXPECT_LT(time_of(admit({.length = kBlockBytes})), 1ms);
 }
 
+TEST_F(TurnstileTest, SmallZeroingsThatFreeNothingStopWithinTheMargin) {
+  show_pool(kGiB, 800 * kMiB, 160 * kMiB);
+  const log::RecordHeader small{.length = kBlockBytes, .kind = log::Kind::kZero};
+  uint64_t admitted = 0;
+  while (admitted < 1'000'000 && turnstile.try_admit_write(small)) ++admitted;
+  EXPECT_GT(admitted, 10'000);
+  EXPECT_LT(admitted * pool_bytes_for(0, kBlockBytes, true), 16 * kMiB);
+  EXPECT_FALSE(world.run(host, attempt(admit(small))));
+  EXPECT_TRUE(turnstile.try_admit_write({.length = kMiB, .kind = log::Kind::kZero}));
+  show_pool(kGiB, 800 * kMiB, 100 * kMiB);
+  world.run_for(200ms);
+  EXPECT_TRUE(turnstile.try_admit_write(small));
+}
+
 }  // namespace
 }  // namespace millpond::admission
