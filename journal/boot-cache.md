@@ -33,6 +33,9 @@ A desktop's own data must stay off hosts' disks, and a clone of a desktop's snap
 Nothing that a guest reads is written through to the file. One background task fills it, and finds blocks by the image's own
 chain. So the rule needs no check: a desktop's addresses never come near the file.
 
+Three clones made a desktop's own snapshot an image, and three restores are not many. A patched image may also be the
+snapshot of a clone, so such a snapshot cannot be ruled out: it needs eight clones, a figure that I chose and did not measure.
+
 ## Learning
 
 The set is disk offsets, not addresses, so it survives cleaning and passes to a patched image. Unchanged blocks keep their

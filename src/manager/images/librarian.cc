@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -92,7 +94,7 @@ Task<pb::ImagesDone> Librarian::find(pb::FindImagesRequest request) {
     if (images_.contains(layer)) continue;
     if (counted_from_ < asked) co_await count_clones();
     const auto clones = clones_.find(layer);
-    if (clones == clones_.end() || clones->second.count < images::kManyClones) continue;
+    if (clones == clones_.end() || clones->second.count < clones->second.needed) continue;
     const auto made = co_await attempt(make(layer, clones->second.name, clones->second.size));
     if (!made && made.error().code() != Code::kNotFound) throw Error(made.error());
   }
@@ -103,13 +105,21 @@ Task<> Librarian::count_clones() {
   if (meta_.env.now() < next_count_) co_await meta_.env.sleep_until(next_count_);
   const Time start = meta_.env.now();
   std::map<LayerId, Clones> all;
+  std::set<std::string> originals;  // the disks that are no clones
   meta::Reader reader(meta_);
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.origin_layer() == 0) return;
+    if (disk.origin_layer() == 0) {
+      originals.insert(disk.name());
+      return;
+    }
     Clones& clones = all[disk.origin_layer()];
     if (++clones.count == 1) clones.name = disk.origin();
     clones.size = std::max(clones.size, disk.size());
   });
+  for (auto& [layer, clones] : all) {
+    const bool is_original = originals.contains(clones.name.substr(0, clones.name.find('@')));
+    clones.needed = is_original ? images::kManyClones : images::kManyClonesOfAClone;
+  }
   clones_ = std::move(all);
   counted_from_ = start;
   next_count_ = meta_.env.now() + kRestPerCount * (meta_.env.now() - start);

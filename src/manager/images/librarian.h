@@ -25,6 +25,7 @@ class Librarian {
  private:
   struct Clones {
     int count = 0;
+    int needed = 0;  // to make it an image
     std::string name;
     uint64_t size = 0;
   };

@@ -8,6 +8,8 @@
 namespace millpond::images {
 
 inline constexpr int kManyClones = 3;
+// The snapshot of a clone may be a desktop's own, which a few restores must not make an image.
+inline constexpr int kManyClonesOfAClone = 8;
 // An image keeps so many boots of its own, and may have inherited as many.
 inline constexpr int kMostBoots = 4;
 inline constexpr uint32_t kMostParts = 64;

@@ -246,7 +246,7 @@ TEST_F(Images, ScansLeaveTheSetInMemory) {
 TEST_F(Images, ADesktopsOwnDataNeverReachesTheFile) {
   learn();
   write(0, "golden-0003", 9, kImageBlocks / 4);
-  snapshot_and_clone("golden-0003@mine", "restored", 2);
+  snapshot_and_clone("golden-0003@mine", "restored", 7);
   for (const char* disk : {"golden-0003", "restored-0001", "restored-0002"}) {
     boot(0, disk, boot_reads(), 1, kImageBlocks / 4);
   }
