@@ -63,3 +63,7 @@ reads wait the least hedge delay of 3 ms. Twice 0.43 would need hedges after 0.4
 With pools capped at 12 MiB/s and one of four at 1 MiB/s, 60 hogs wrote 16.4 MiB/s, against 17.8 with that node dead (one run each).
 The seconds swung from −28% to +39%, against −12% to +7%. `status` did not name the node once the run had ended. I believe that
 hosts give it so little that it looks sound again, and then try it anew.
+
+Asking `status` every second, with three nodes, bore that out. A named node gets no segments, its figures lapse after 30 s, and five
+new ones were needed: it went unnamed for 7 polls in about 35. Now one figure confirms an earlier verdict, which made that 4
+(one run each). The gap that remains is the trial by which a mended drive clears its name.

@@ -45,14 +45,17 @@ void Waits::close_period() {
          (!periods_.empty() && periods_.front().ended + kPeriodMemory < counted_)) {
     periods_.pop_front();
   }
+  estimate();
 }
 
-Duration Waits::typical() const {
-  if (periods_.size() < kPeriodsNeeded) return 0ns;
+// Too few periods can confirm that a drive is as slow as it was, but not that it has become slow.
+void Waits::estimate() {
   std::vector<Duration> means;
   means.reserve(periods_.size());
   for (const Period& period : periods_) means.push_back(period.mean);
-  return median(std::move(means));
+  const Duration middle = median(std::move(means));
+  if (periods_.size() >= kPeriodsNeeded) established_ = middle;
+  typical_ = std::min(middle, established_);
 }
 
 }  // namespace millpond::drive

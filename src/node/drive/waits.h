@@ -30,7 +30,7 @@ class Waits {
   // To be called once a second.
   void close_period();
   // The median of the last few periods' means, so that one hiccup does not show. Zero if unknown.
-  Duration typical() const;
+  Duration typical() const { return typical_; }
 
  private:
   struct Period {
@@ -41,6 +41,7 @@ class Waits {
   void begin();
   void end();
   void count_waiting();
+  void estimate();
 
   const Scheduler& clock_;
   uint32_t waiting_ = 0;
@@ -49,6 +50,8 @@ class Waits {
   Duration waited_{};  // by all of them together, in this period
   uint32_t ended_ = 0;
   std::deque<Period> periods_;  // those in which anything waited, oldest first
+  Duration typical_{};
+  Duration established_{};  // when it last had enough periods
 };
 
 }  // namespace millpond::drive
