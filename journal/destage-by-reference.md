@@ -55,6 +55,17 @@ send values, and the cluster does what it did before. Settling waits until the l
 
 Reading the log in order would not help. The oldest 64 MiB of segments cover a few percent of a stretch of gigabytes.
 
+## Stopping
+
+Before, one could detach every disk, stop the cluster and delete all its logs. That now lost what had not settled, and
+`status` said `ok`. So a node settles when it is told to stop, for up to a minute while it makes progress. It gives up after
+a quarter of a second if its log is busy, so a rolling restart under load is no slower. The usual measure of a quiet log
+would not do: it takes seconds to forget a load that ended when the hosts stopped.
+
+A node also reports the segments that it dropped as hollow. My first idea was to call one lost if no partner has it, but
+so it looks when it was deleted while the node was down. Health is degraded only if as many nodes as there are copies have
+dropped the same one. The list is kept in memory, and a check clears it, since the check names the disks.
+
 ## Where the data goes
 
 At 132 nodes only one pair in eight was a group. The deal of logs now picks a host's second log among the first one's

@@ -35,6 +35,21 @@ def test_killing_everything_loses_no_write_or_snapshot(
     cluster.cli("check")
 
 
+def test_after_a_clean_stop_a_detached_clone_needs_no_log(cluster: Cluster) -> None:
+    cluster.create("golden")
+    cluster.cli("snapshot", "create", "golden@v1")
+    cluster.cli("clone", "golden@v1", "desk")
+    data = os.urandom(4 * MIB)
+    cluster.write("desk", 0, data)
+    cluster.cli("disk", "detach", "desk")
+    cluster.down()
+    for name in cluster.processes("node"):
+        (cluster.dir / name / "log").unlink()
+    cluster.up()
+    assert_same(cluster.read("desk")[: len(data)], data)
+    cluster.wait_for_health("ok")
+
+
 def test_a_rolling_restart_costs_guests_no_error(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(etcd=3, managers=2, log_size="32M")
     guests = start_guests(cluster, 2, reconnects=True) + start_guests(
