@@ -37,7 +37,9 @@ CacheFile::CacheFile(Env& env, std::unique_ptr<File> file, uint64_t size)
       chunk_count_(chunks_within(std::min(size, file_->size()))) {}
 
 Task<std::unique_ptr<CacheFile>> CacheFile::open(Env& env, std::string path, uint64_t size) {
-  std::unique_ptr<CacheFile> cache(new CacheFile(env, co_await env.open(path, size), size));
+  // Not within the `new`, whose memory would leak if the wait were cancelled.
+  std::unique_ptr<File> file = co_await env.open(path, size);
+  std::unique_ptr<CacheFile> cache(new CacheFile(env, std::move(file), size));
   if (cache->chunk_count_ == 0) throw Error(Code::kInvalid, "{} is smaller than 2 MiB", path);
   co_await cache->claim(path);
   for (uint32_t zone = 0; zone * kZoneChunks < cache->chunk_count_; ++zone) {
