@@ -86,6 +86,21 @@ def test_a_device_dies_and_is_replaced(cluster: Cluster, tmp_path: Path) -> None
         cluster.down()
 
 
+def test_a_device_that_has_lost_only_its_end_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    backing = tmp_path / "backing"
+    with device_with_4k_sectors(backing) as device:
+        name_drive(cluster, "node0", "1", device)
+        cluster.wait_for_member("node0.1", up=True)
+        # The log is left whole, and so are the pool's first blocks, which its watch tries.
+        os.truncate(backing, 129 * MIB + 8192)
+        run("losetup", "--set-capacity", device)
+        guests = start_guests(cluster, 1) + start_guests(cluster, 1, "host1")
+        wait_until(lambda: "node node0.1 is" in problems(cluster), "status naming the drive")
+        advance(guests)
+        finish(guests)
+        cluster.down()
+
+
 def test_a_raw_device_holds_a_log_and_a_pool(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -6,6 +6,8 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "runtime/io/part.h"
 #include "runtime/os/files.h"
 #include "runtime/os/write_buffers.h"
@@ -188,8 +190,14 @@ class DirectFile final : public File {
         co_await loop_.sleep(1ms);
         continue;
       }
+      // A device answers a write past its end as a full file system would, but it has failed.
+      if (result == -ENOSPC && std::cmp_less(lseek(fd_->get(), 0, SEEK_END), start_ + size_)) {
+        lost_its_end_ = true;
+      }
+      if (result == 0 || lost_its_end_) {
+        throw Error(Code::kIo, "cannot {} {}: it has shrunk", action, path_);
+      }
       if (result < 0) throw failed(-result, action);
-      if (result == 0) throw Error(Code::kIo, "cannot {} {}: it has shrunk", action, path_);
       call.offset += result;
       call.buffer = call.buffer.slice(result);
     }
@@ -206,6 +214,7 @@ class DirectFile final : public File {
   std::shared_ptr<const Descriptor> fd_;
   uint64_t size_;
   uint64_t start_;  // of a Part
+  bool lost_its_end_ = false;
   WriteBuffers buffers_;
 };
 
