@@ -253,6 +253,7 @@ void add_limit(CLI::App& family, Context& context) {
     if (iops) request.set_operations_per_second(*iops);
     if (bandwidth) request.set_bytes_per_second(*bandwidth);
     std::vector<NamedLimits> disks;
+    disks.reserve(names.size());
     for (const std::string& name : names) disks.push_back({.name = name});
     context.run([&](rpc::Network& network) { return limit_all(network, context, request, disks); });
     for (const NamedLimits& disk : disks) {

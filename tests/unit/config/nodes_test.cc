@@ -44,6 +44,7 @@ TEST(Nodes, DivideTheirMachinesCores) {
     for (node::Options& each : config.nodes) each.shards = 0;
     share_cores(config, cores);
     std::vector<uint32_t> shards;
+    shards.reserve(config.nodes.size());
     for (const node::Options& each : config.nodes) shards.push_back(each.shards);
     return shards;
   };

@@ -206,7 +206,7 @@ TEST_F(Images, AnIdleHostFetchesAnImageThatItHasNeverServed) {
 TEST_F(Images, APatchedImageInheritsTheSetAndFetchesOnlyWhatChanged) {
   learn();
   warm(0, "golden@v1");
-  const uint64_t patched = 13 * 64;
+  const uint64_t patched = uint64_t{13} * 64;
   write(2, "golden", 9, patched);
   snapshot_and_clone("golden@v2", "next", 3);
   const uint64_t before = fetched(0);

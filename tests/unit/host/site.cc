@@ -156,15 +156,16 @@ void Site::accept_loss() {
   command(admin::kAcceptLoss, request);
 }
 
+Task<sim::NbdClient> Site::connect(size_t host, std::string name, ProcessName as) {
+  const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
+  co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, as), name,
+                                          /*structured=*/true);
+}
+
 std::unique_ptr<Client> Site::try_open(size_t host, const std::string& name,
                                        const ProcessName& as) {
-  const auto connect = [&] -> Task<sim::NbdClient> {
-    const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
-    co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, as), name,
-                                            /*structured=*/true);
-  };
-  Result<sim::NbdClient> connection =
-      world.run(stage.process, attempt(with_timeout(stage.env, kPatience, connect())));
+  Result<sim::NbdClient> connection = world.run(
+      stage.process, attempt(with_timeout(stage.env, kPatience, connect(host, name, as))));
   refusal = connection ? "" : connection.error().what();
   return connection ? std::make_unique<Client>(stage, std::move(*connection)) : nullptr;
 }

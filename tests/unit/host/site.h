@@ -111,6 +111,7 @@ class Site : public testing::TestWithParam<int> {
 
  private:
   sim::Member* member_of(NodeId node);
+  Task<sim::NbdClient> connect(size_t host, std::string name, ProcessName as);
 };
 
 inline const auto kSeeds = testing::Range(1, 4);

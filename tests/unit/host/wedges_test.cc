@@ -152,15 +152,16 @@ TEST_P(Wedged, ACloneThatCannotBeOpenedYetCanBeRemoved) {
   remove("e");
 }
 
+Task<> kill_upon(Env& env, const ProbeCount& happened, sim::Process& process) {
+  while (happened() == 0) co_await env.sleep(5us);
+  process.kill();
+}
+
 TEST_P(Wedged, ARollbackThatFailsHasLostNothing) {
   client.reset();
   const ProbeCount abandoned("host.abandoned");
   TaskGroup faults(stage.env);
-  const auto strike = [&] -> Task<> {
-    while (abandoned() == 0) co_await stage.env.sleep(5us);
-    manager().kill();
-  };
-  faults.spawn(strike());
+  faults.spawn(kill_upon(stage.env, abandoned, manager()));
   pb::SnapshotRequest request;
   request.set_snapshot("d@old");
   admin::Client impatient(stage.network, cluster.manager_addresses(), 0s);

@@ -60,7 +60,7 @@ class ExtentCacheTest : public testing::Test {
 TEST_F(ExtentCacheTest, GivesTheRightBlocksAndKeepsToItsSizeWhileSomeAreLent) {
   std::mt19937 random(1);
   std::vector<std::tuple<SealedRuns, uint32_t, uint32_t>> loans(8);
-  for (int i = 0; i < 30'000; ++i) {
+  for (uint64_t i = 0; i < 30'000; ++i) {
     const uint32_t block = random() % (random() % 2 == 0 ? 2000 : 20'000) + i / 10'000 * 3000;
     const uint32_t count = std::min<uint32_t>(1 + random() % 12, 1024 - block % 1024);
     read(block, count, i % 50 == 0 ? Favour::kYes : Favour::kNo);
