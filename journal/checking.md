@@ -66,13 +66,49 @@ The simulator once reported a write with one durable copy (seed 940824). Its sea
 | Reading | `Store::put` joined the settling of a segment that had been dropped meanwhile, and reported a copy that was not stored. Mended |
 | Seed 940695 | A read waited 2 s for a dead node's log, although its block had just been destaged. Mended |
 | Seed 911530 | A migration's source came back on its second connection. Mended |
-| Reading, then a trial | Deleting every log of a stopped cluster with no disk attached was safe in 0.2.0. It now loses what is not settled, and `status` stays `ok` |
+| Reading, then a trial | Deleting every log of a stopped cluster with no disk attached was safe in 0.2.0. It came to lose what was not settled, while `status` said `ok`. A node now settles before it stops |
+| Seeds 960588, 971908 | A new VM got EPERM for good from a client that had exited while its opening waited for etcd. Mended |
+| Seeds 970380, 980956 | An erase that was lost waited minutes for the next listing. Mended |
 | Seed 325 with a storm of 20 | With logs of 4 MiB, 3 copies and no fault for two minutes, shares fell to nothing again and again, writes waited up to 15 s, and a storm outlasted the 120 s that it is given. The cause is not known. Pins that leave a tiny log one ordinary chunk are the guess |
 
 ## What the check had stopped covering
 
 Shards and further drives listen on ports that `dev up` does not write down, so network cuts left them open: a node
 that was cut off still served reads. The check now gives each node a run of ports.
+
+## Runs during the redesign
+
+These were on one busy machine, at commits from `71c2727` to `dda1723`, with 100 or 120 s of faults each. Seven had storms of only 20
+desktops, and six began as the last release. They had 167 losses of power, in which nodes lost 60,252 unsynced sectors,
+20 failed drives, 39 logs or pools wiped or put back alone, and 21 rounds of harm to cache files. In 19 starts a drive dropped hollow segments.
+
+| Promise | All 32 runs: checked | Violations | The 4 at `dda1723`: checked | Violations |
+|---|--:|--:|--:|--:|
+| 1 | 449,130 | 0 | 79,432 | 0 |
+| 1a | 2,470 | 0 | 156 | 0 |
+| 2 | 470,262 | 0 | 80,046 | 0 |
+| 2a | 470,262 | 0 | 80,046 | 0 |
+| 2b | 26,902 | 0 | 4,737 | 0 |
+| 3 | 113,708 | 0 | 18,825 | 0 |
+| 3a | 11,944 | 3 | 1,579 | 0 |
+| 3b | 131 | 0 | 16 | 0 |
+| 3c | 1,430 | 0 | 218 | 0 |
+| 4 | 8,856 | 0 | 1,170 | 0 |
+| 4a | 379,861 | 0 | 67,772 | 0 |
+| 4b | 1,606 | 0 | 210 | 0 |
+| 4c | 2,358 | 0 | 482 | 0 |
+| 5 | 1,640 | 0 | 0 | 0 |
+| 6 | 1,132,599 | 0 | 196,027 | 0 |
+| 7 | 114,243 | 0 | 17,873 | 0 |
+| 7a | 3,314 | 0 | 510 | 0 |
+| 7b | 184 | 0 | 21 | 0 |
+| 7c | 71,862 | 0 | 8,848 | 0 |
+| 8 | 6,212 | 1 | 745 | 0 |
+| 8a | 20 | 0 | 3 | 0 |
+| 9 | 313,292 | 0 | 51,087 | 0 |
+
+All four violations were at `71c2727`. Those of 3a are the migration's source above, and that of 8 is seed 325.
+Promises 10 and 11 have not been judged on an idle machine.
 
 ## Runs before the redesign
 
