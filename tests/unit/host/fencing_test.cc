@@ -206,10 +206,7 @@ TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
 TEST_P(Barring, KeepsARestartedHostsClientFromAnImportedBackup) {
   client->write(0, 1);
   snapshot("d@base");
-  pb::CloneRequest clone;
-  clone.set_snapshot("d@base");
-  clone.set_name("staged");
-  command(admin::kClone, clone);
+  make_clone("d@base", "staged");
   open(1, "staged")->write(0, 2);
   restart(*cluster.members(sim::Role::kHost)[0]);
   world.run_for(5s);

@@ -13,10 +13,7 @@ TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
   snapshot("d@old");
   ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 128)));
   snapshot("d@image");
-  pb::CloneRequest clone;
-  clone.set_snapshot("d@image");
-  clone.set_name("clone");
-  command(admin::kClone, clone);
+  make_clone("d@image", "clone");
   const std::unique_ptr<Client> guest = open(1, "clone");
 
   const ProbeCount orders("cleaner.by_manager");

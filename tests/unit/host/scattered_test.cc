@@ -13,10 +13,7 @@ class Scattered : public Site {
 
   Scattered() {
     snapshot("d@gold");
-    pb::CloneRequest request;
-    request.set_snapshot("d@gold");
-    request.set_name("c");
-    command(admin::kClone, request);
+    make_clone("d@gold", "c");
     clone = open(0, "c");
   }
 

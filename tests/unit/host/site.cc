@@ -134,6 +134,13 @@ void Site::snapshot(const std::string& path) {
   command(admin::kCreateSnapshot, request);
 }
 
+void Site::make_clone(const std::string& snapshot, const std::string& name) {
+  pb::CloneRequest request;
+  request.set_snapshot(snapshot);
+  request.set_name(name);
+  command(admin::kClone, request);
+}
+
 void Site::attach(size_t host, bool force) {
   pb::AttachRequest request;
   request.add_names("d");

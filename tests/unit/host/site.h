@@ -74,6 +74,7 @@ class Site : public testing::TestWithParam<int> {
   }
   void create(const std::string& disk);
   void snapshot(const std::string& path);
+  void make_clone(const std::string& snapshot, const std::string& name);
   void attach(size_t host, bool force = false);
   void detach(bool force = false);
   void accept_loss();

@@ -52,10 +52,7 @@ TEST_P(SlowRequests, ASlowDriveIsToldFromASlowLink) {
 TEST_P(SlowRequests, AReadIsBlamedOnTheNodeThatItAsked) {
   client->write(0, 1);
   snapshot("d@s");
-  pb::CloneRequest clone;
-  clone.set_snapshot("d@s");
-  clone.set_name("clone");
-  command(admin::kClone, clone);
+  make_clone("d@s", "clone");
   const std::unique_ptr<Client> guest = open(1, "clone");
   for (const sim::Member* node : nodes()) node->process.network_delay = 10ms;
   guest->read(0);

@@ -52,12 +52,7 @@ class Wedged : public Site {
     request.set_snapshot(path);
     command(admin::kRollback, request);
   }
-  void clone(const std::string& path, const std::string& name) {
-    pb::CloneRequest request;
-    request.set_snapshot(path);
-    request.set_name(name);
-    command(admin::kClone, request);
-  }
+  void clone(const std::string& path, const std::string& name) { make_clone(path, name); }
   size_t disks() { return cluster.store().records(meta::disks()).size(); }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Wedged, kSeeds);
