@@ -127,6 +127,11 @@ Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+// An attempt that failed for want of this would leave the command's outcome open, even a refusal.
+Task<> until_settled(Context& context) {
+  while (!context.liveness.settled()) co_await context.env().sleep(50ms);
+}
+
 Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   const meta::Key<pb::Host> key = meta::hosts() / seen.name();
   meta::Reader reader(context.meta);
@@ -182,12 +187,14 @@ Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
 
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request) {
   const pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  co_await until_settled(context);
   co_await converge(context, [&] { return try_remove_node(context, seen, request.force()); });
   co_return {};
 }
 
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {
   const pb::Host seen = co_await resolve_member(context, request, "host", meta::hosts());
+  co_await until_settled(context);
   co_await converge(context, [&] { return try_remove_host(context, seen); });
   co_return {};
 }
