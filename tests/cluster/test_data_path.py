@@ -188,6 +188,7 @@ def test_fio_verifies_concurrent_connections(shared_cluster: Cluster, tmp_path: 
         "--bsrange=512-64k",
         "--iodepth=16",
         "--numjobs=4",
+        "--thread",  # only one process may write a disk
         "--size=16M",
         "--offset_increment=16M",
         "--verify=crc32c",
