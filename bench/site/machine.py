@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 import tomllib
+from pathlib import Path
 from typing import IO, Any, Callable
 
 DESKTOPS_PER_HOST = 30
@@ -36,7 +37,7 @@ class Machine:
 
     def _plan_founders(self) -> None:
         founded = tomllib.loads((self.options.founded / "millpond.toml").read_text())
-        self.tables["cluster"] = founded["cluster"]
+        self.tables["cluster"] = founded["cluster"] | {"commit_memory": True}
         address, port = next(iter(founded["manager"].values()))["address"].split(":")
         self.leader = (address, int(port))
         self.leads = address == self.options.me
@@ -97,10 +98,15 @@ class Machine:
         return ["millpond", "--config", str(self.config), *arguments]
 
     def start(self, name: str, arguments: list[str], output: IO[str] | None = None) -> None:
+        self._spawn(name, self._command(arguments), output)
+
+    def start_probe(self, arguments: list[str], output: IO[str] | None = None) -> None:
+        program = str(Path(__file__).with_name("probe"))
+        self._spawn(f"probe-{arguments[0]}", [program, *arguments], output)
+
+    def _spawn(self, name: str, command: list[str], output: IO[str] | None) -> None:
         with open(self.options.out / f"{name}.log", "w") as log:
-            self.processes[name] = subprocess.Popen(
-                self._command(arguments), stdout=output or log, stderr=log
-            )
+            self.processes[name] = subprocess.Popen(command, stdout=output or log, stderr=log)
 
     def kill(self, names: list[str]) -> None:
         ours = [self.processes[name] for name in names if name in self.processes]
@@ -148,6 +154,12 @@ class Machine:
                 pass  # no manager is up yet
             time.sleep(1.5)
         raise TimeoutError(f"waited {seconds} s for {what}")
+
+    def save_slow_requests(self) -> None:
+        command = self._command(["slow", "--last", str(self.options.seconds), "--count", "30"])
+        with open(self.options.out / "slow.txt", "w") as report:
+            # It exits with 1 if a host was killed.
+            subprocess.run(command, stdout=report, stderr=report)
 
     def save_metrics(self) -> None:
         for role, name in self.roles:
