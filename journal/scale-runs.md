@@ -1,4 +1,99 @@
-# Runs on many machines, up to ee50c2d
+# Runs on many machines
+
+## After the redesign
+
+The machines are [as before](#hardware-and-method). [docs/scale.md](../docs/scale.md#what-was-measured) has the main
+figures of 5081ccc. This is what lies behind them.
+
+### Before and after
+
+Four nodes of 4 cores and four host machines of 8, with 600 synthetic desktops for 45 s. One run each.
+
+| Commit | Writes: p50, p99, ms | Reads | Written to each node's drive |
+|---|---|---|---|
+| 86c1b63, before the redesign | 7.9, 299 | 0.6, 209 | 126 MB/s |
+| b08fe16 | 6.7, 45 | 3.3, 26 | 84 MB/s |
+
+### What limits a node
+
+Means for a node's machine, over the last two thirds of each run. "Two copies" is 0.43 MB/s for each desktop.
+
+| Nodes | Desktops a node | Writes a second, a node | Cores: the machine, the node | Of which the log's thread | MB/s in | Over two copies |
+|---|---|---|---|---|---|---|
+| 3 | 150 | 5,870 | 2.3, 0.81 | 0.41 | 72 | 1.1 |
+| 3 | 250 | 9,740 | 3.1, 1.08 | 0.51 | 137 | 1.3 |
+| 3 | 350 | 13,630 | 3.4, 1.34 | 0.51 | 240 | 1.6 |
+| 3 | 450 | 17,560 | 4.1, 1.68 | 0.62 | 299 | 1.5 |
+| 12 | 150 | 5,870 | 2.4, 0.70 | 0.41 | 71 | 1.1 |
+| 12 | 250 | 9,730 | 3.2, 1.07 | 0.46 | 149 | 1.4 |
+| 12 | 350 | 13,190 | 3.4, 1.33 | 0.50 | 222 | 1.5 |
+| 12 | 450 | 15,000 | 3.6, 1.34 | 0.52 | 268 | 1.4 |
+| 32, with kills | 141 | 5,480 | 2.8, 0.86 | 0.37 | 102 | 1.7 |
+| 32, with kills | 188 | 7,320 | 3.2, 0.96 | 0.41 | 130 | 1.6 |
+| 32, with kills | 281 | 10,200 | 3.4, 1.28 | 0.43 | 205 | 1.7 |
+| 64, with kills | 141 | 5,420 | 2.9, 0.86 | 0.41 | 82 | 1.4 |
+
+A node's own CPU for a desktop is the same at 3 and 12 nodes, about 235 desktops for a busy core at 250 a node. What a
+machine carries is not: 12 nodes reached at most 85% of what each of 3 did, where the target is 90%. There were one or
+two runs of each, not three, and none on 48 nodes. The 3-node runs shared their manager's machine with other runs.
+
+The limit is the tunnel. With 450 desktops on each of 12 nodes its one main thread took 68 to 100% of a core on the nodes'
+machines, 91% on the median one, while the log's thread took half of one. The probe, which runs no Millpond code, slows
+with the storm in every row. In the three runs on 32 nodes `millpond slow` gave the network 76 to 85% of slow reads' time
+and 52 to 55% of slow writes'.
+
+It gave another 27 to 39% of slow writes' time to `drive write`, although the kernel counted 0.12 to 0.17 ms for a write.
+That was not explained.
+
+### The site on 32 nodes: a full link feeds itself
+
+| Second | Into a node, MB/s | Probe: p50, p99, ms | Writes: p50, p99 |
+|---|---|---|---|
+| 4 | 129 | 12, 99 | 19, 328 |
+| 12 | 165 | 14, 91 | 23, 260 |
+| 20 | 193 | 18, 138 | 36, 934 |
+| 28 | 208 | 23, 221 | 66, 2,753 |
+| 44, after the kills | 203 | 22, 300 | 303, 9,044 |
+| 58 | 203 | 24, 308 | 401, 14,680 |
+
+So it was lost before anything was killed. The links were nearly full with two copies, and then destage began.
+Destage by reference should add a fifth. Even in the runs that kept up it added more: with 6,000 desktops a node took 85 MB/s
+until second 18, and 132 at second 28. In all four site runs, 70 to 84% as many `pool.references_lacking` were counted as scattered
+segments, so most segments needed a second try with more blocks attached. The likely cause is that a first-choice log that
+is once late is avoided for a while, and so lacks the records that went to the spare. The bytes of each cause were not counted.
+
+With 9,000 desktops, 14% of writes were hedged, against 3% with 6,000. From about second 22 the hosts changed their sets of logs
+30 times a second in all, and over 60 after the kills, which replaced 103,000 epochs. Each such change costs a destage, and gains nothing when every
+node is as congested as the next. By the end logs were refusing to lend, and writes waited 3 s for credits.
+
+These runs are short beside a disk's time between destages, and most disks destaged first at about the same time. Their last
+two thirds therefore hold a wave of destage and a node's loss, and probably overstate a ten-minute storm's mean traffic.
+
+### The site on 64 nodes: the manager
+
+This run was meant to show that the site has a short tail once the links have room. It did not. The links had room, the
+median write took 7.4 ms, and two other things failed.
+
+**The one manager's thread was busy from the first second to the last.** Hosts logged 628 times that it did not answer while
+the desktops were being attached. The killed host's disks were not taken over until second 81. In the next ten seconds
+the manager logged 305 times that a host was down, and 25 times that it was moving a silent one's disks. One host was dead. Fencing held, and every
+byte was right. 180 commands failed, and `millpond slow` got no answer.
+
+It was not profiled. The manager was already at 0.71 of a core, and etcd at 1.45, with half the desktops and under 250
+writes a second to etcd's disk. On one machine, 120 desktops of 30 images cost them 0.28 and 0.88. So the load is probably reads,
+and the suspect is `Library::look`: hosts together list every image's record up to 400 times a second, and the idle disks
+made that 130 images. `bench/crowd.py` missed it because its stand-ins boot nothing. Hosts should ask only for what changed,
+and a manager that is itself behind should not count others' silence.
+
+**Two of the 75 host machines fell seconds behind early**, while the rest kept up. They
+lost 2.9 and 1.7 of their cores to the hypervisor. Before second 84 the whole site's write p99 in a second was
+from 49 to 1,704 ms, and 125 in the median one.
+
+### Not run
+
+The whole ten minutes, recorded boots at this size, and three managers.
+
+## Up to ee50c2d
 
 These are of the first design: one drive and two threads to a node, every byte written twice, and every process
 reporting to every manager. [scale.md](scale.md) says what was learnt from them.
@@ -10,7 +105,7 @@ reporting to every manager. [scale.md](scale.md) says what was learnt from them.
 | With 2,000 clones, and a host and a node lost | No wrong byte | None, in 2.8 TiB read and 1.6 TiB read back | Met |
 | The site's p99 | 5 ms and two round trips: about 9 ms | [Over ten times that](#the-site) | **Missed** |
 
-## Hardware and method
+### Hardware and method
 
 Each machine is virtual, on shared AMD EPYC servers, with 4 or 8 cores, 4 GiB a core and 24 GiB of free
 disk. Their speeds vary between runs and from one to another. The network is a tunnel that runs on the
@@ -34,7 +129,7 @@ bench/site/summary FOLDER...                             # each machine's result
 bench/site/plot storm.png FOLDER/shard.json...
 ```
 
-## From 3 to 24 nodes
+### From 3 to 24 nodes
 
 There are as many host machines as nodes, all with 4 cores, and one manager. The storm offers more than
 they can carry. Each figure is one run, in writes a second for each node, with 1.5 reads for each write.
@@ -60,7 +155,7 @@ At 90 desktops a node, every size carries the whole load, 3,500 writes a second 
 | 12 | 3.8 | 25 | 18 | 20 | 13 |
 | 24 | 4.5 | 26 | 17 | 22 | 14 |
 
-## The site
+### The site
 
 One run, of commit 0f6f4e9 with the changes of dd9e79a, on 235 machines: 132 nodes with pools of 22 GiB,
 100 machines with four hosts each, and three with etcd and a manager. It takes that many nodes to hold
@@ -106,7 +201,7 @@ up to 88 ms, and the site reached only 300,000 to 340,000 writes a second. That 
 Millpond would meet the target on a real network, which has not been tried. It adds to the load itself:
 5.6% of writes were hedged to a third node.
 
-## Managers and etcd at ee50c2d
+### Managers and etcd at ee50c2d
 
 One run of each, on a 32-core AMD EPYC virtual machine with one manager and one etcd member. Other work kept
 the load average between 35 and 75, so take the times as rough upper bounds. The disks are empty clones of
