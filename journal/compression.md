@@ -45,3 +45,22 @@ the storm, and so segments stay plain.
 A site that is short of space should revisit this, by compressing in the cleaner, when data has gone
 cold. The commit would need more for that: a scrub trusts a table that is in memory, and placement and
 the pool's guard reckon in plain blocks.
+
+## On the host, for the network and the log
+
+Commit 23cdf4f compresses each record once, on its host; its parent is the plain side. The record's checksum stays that of the guest's
+bytes, so a node unpacks to check it, and references need nothing new but a place within a packed record. Settling unpacks, so the
+pool stays plain, for the reasons above.
+
+120 recorded boots at a6c2160, with packing switched off for the second row. One run each.
+
+| | Write p50 / p99, ms | Hosts' and nodes' CPU for a request, µs | Sent for each byte written | Drive bytes for each: in the storm, in all |
+|---|---|---|---|---|
+| LZ4 | 1.3 / 5.2 | 89, 40 | 0.57 | 1.6, 2.2 |
+| Plain | 1.3 / 4.5 | 82, 40 | 2.0 | 3.2, 3.7 |
+
+On one machine it buys no latency, and costs hosts a little. It is kept because on real machines the network gives out first, and
+because a log then holds twice the storm. The aim of 1.0 on the drives is missed: at this load a batch is a record or two, and is padded to 4 KiB.
+On the synthetic storm, which does not compress, LZ4 was 1.0% of the hosts' profile.
+
+Tests that filled logs with one repeated byte stopped filling them.

@@ -77,7 +77,40 @@ nodes that is two in three, and on a hundred almost none, where the pools are no
 
 ## Figures
 
-[performance.md](../docs/performance.md) has the present ones.
+[performance.md](../docs/performance.md) has the present ones. These are single runs; latencies are write p50 / p99 in ms.
+
+**It does what it was built for.** In the synthetic storm, drive bytes for each guest byte fell from 4.2 to 2.5, and network
+bytes from 4.1 to 2.4. On nine real machines, 600 desktops went from 7.9 / 299 to 6.7 / 45, though shards and the
+cache were in that commit too. With settling the drives take more than before, 4.6 against 4.3.
+
+**On one machine it did not buy the p99 that the floor promised.** At 900 desktops, in turns with `before-redesign`, p99 was 114, 50
+and 9.5 against 14, 19 and 11. With logs that wrap four times, so that it mostly goes by value, it was 11. On another machine, whose disk
+was slower that hour, the order was the opposite: `before-redesign` fell three seconds behind, small logs gave 23 to 44
+in each second after the first, and large ones 6 to 33. I suspect the hypervisor's cache, in which a log of 448 MiB stays and one of 4 GiB does not. The floor with
+logs of 2 GB instead of 512 MiB gave 7.8 and 24 at 1,800, against its usual 4, but those minutes were noisy, so this is not proved.
+
+**Against putting destage off.** With logs of 7 GiB, 1,800 desktops ran for seven seconds before any log asked for a destage,
+at 3.6–7.2 / 24–33 in each second after the first. So putting it off does not reach 5 ms here either. Once destage began, the storm
+fell behind within two seconds. At 1,200 the seconds before it had 5.2 to 12, and those after 7.8 to 24. Putting it off is the quicker
+while it lasts, and a large log gives that by itself; but a host's memory holds half a minute of tails, and a storm lasts ten.
+
+A short benchmark overstates destage. Its logs are small, so each disk is destaged every few seconds, where a real log would leave that to the
+host, every half minute.
+
+**Wrong guesses about the rest.**
+
+| Guess | Trial | Result |
+|---|---|---|
+| The hypervisor keeps zeros sparse, so a log's first use is slow | Logs pre-written with noise, at 1,350 | 8.6 / 50, against 7.3 / 45 |
+| Overlapping batches cost flushes | At most one in flight gave 2.6 / 15 at 1,350, in a quiet minute. Then 1, 2 and 8 in turns, each second, at 1,200 | Median p99 of the seconds 7.8, 11.6 and 10.9, each varying threefold. Left at 8 |
+| etcd's syncs for snapshots and clones | None of either, with two batches in flight, at 1,350 | 4.4 / 26 |
+
+One guess was right, and came from a profile: 36% of the hosts' CPU was the first touch of their caches' memory. Committing it at the
+start took them from 88 µs a request to 61–73 on 8 cores.
+
+**Left open.** On many machines most writes by reference need a second try, since a hedged record is missing from a first choice's log. The
+host knows which logs acknowledged each record, and should say so from the start. Sequential writes measured 498 MiB/s
+before non-clones used references, and 175 at the end, on a noisy machine; the cause was not found.
 
 ## Not built
 

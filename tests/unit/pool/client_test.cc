@@ -58,7 +58,7 @@ TEST_F(ClientTest, ReadsWhatItWroteAtEverySize) {
   expect_all_copies();
 }
 
-TEST_F(ClientTest, ABlockCostsOneDeviceReadHoweverOftenItIsAskedFor) {
+TEST_F(ClientTest, ABlockAndItsSealsAreReadOnceHoweverOftenTheyAreAskedFor) {
   const Written written = write(100);
   const uint64_t before = device_reads();
   std::vector<Task<>> reads;
