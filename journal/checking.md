@@ -76,6 +76,87 @@ The simulator once reported a write with one durable copy (seed 940824). Its sea
 Shards and further drives listen on ports that `dev up` does not write down, so network cuts left them open: a node
 that was cut off still served reads. The check now gives each node a run of ports.
 
+## Runs after the last fixes
+
+These are of commit `a065e83`, built with -O2, on one 32-core machine. Each seed was run once: 15 with 2 copies and 8 with 3.
+All but the first two ran side by side, most of them beside the simulator.
+
+| Seeds | Seconds of faults | Options |
+|---|--:|---|
+| 800, alone | 175 | `--timed` |
+| 801, alone | 150 | `--storm 300 --empty` |
+| 325; 819 | 100 | `--storm 20`; the same with `--empty` |
+| 802, 803, 804; 815, 833 | 100; 60 | |
+| 805, 809, 810; 835 | 100; 60 | `--rounds node_damage power_cut drive_failure cache_damage` |
+| 806, 811, 814 | 100 | `--upgrade-from` 0.2.0, `--empty` |
+| 807, 812, 826 | 100 | `--rounds full_pool replace_node drive_failure passing drain long_outage` |
+| 808, 813, 832 | 100 | `--rounds power_cut` |
+| 816 | 60 | `--rounds full_pool` |
+
+| Promise | Checked | Violations |
+|---|--:|--:|
+| 1 | 309,447 | 0 |
+| 1a | 4,022 | 0 |
+| 2 | 311,684 | 0 |
+| 2a | 311,684 | 0 |
+| 2b | 18,557 | 0 |
+| 3 | 87,688 | 0 |
+| 3a | 7,133 | 0 |
+| 3b | 76 | 0 |
+| 3c | 952 | 0 |
+| 4 | 5,789 | 0 |
+| 4a | 207,611 | 0 |
+| 4b | 1,036 | 0 |
+| 4c | 798 | 0 |
+| 5 | 155 | 0 |
+| 6 | 785,147 | 0 |
+| 7 | 69,437 | 0 |
+| 7a | 2,146 | 0 |
+| 7b | 111 | 0 |
+| 7c | 42,199 | 0 |
+| 8 | 4,394 | 0 |
+| 8a | 9 | 0 |
+| 9 | 829,215 | 0 |
+| 10 | 36,643 | 0 |
+| 11 | 11 | 0 |
+
+In the timed run, the longest wait in 11 failures of a node was 13 ms, and 11 failovers took 1.4 to 1.8 s. It has three guests and
+no storm, since `--timed` ignores `--storm`. The two storms of 300 desktops read back 3.6 GiB. No larger one was tried.
+
+| Faults | Applied |
+|---|---|
+| Power | 140 losses, in which nodes lost 44,943 unsynced sectors and hosts 5,805 |
+| Processes | 87 kills, 4 kills of everything, 39 stops, 102 freezes, 35 steps of upgrades |
+| Imports and exports | 309 killed, 149 stopped, 148 frozen |
+| Network | 29 cuts, 41 one-way cuts, 23 of new connections only |
+| Storage | 7 failed drives, 20 wipes, 18 old copies, 8 rounds of flipped bits, 17 of harm to cache files, 2 tries to fill the pool |
+| Changes of nodes | 4 added, 4 drained, 4 removed |
+
+### What is still open
+
+The simulator ran seeds 2000000 to 2019999, and three failed. None lost data or gave a wrong byte.
+
+| Seed | What happens | Likely cause |
+|---|---|---|
+| 2002814, 2019798 | A VM that is a disk's only writer gets EPERM until it is started afresh, against promise 6. The simulator files it under 3 | Another client's opening was committed, and the host stopped before it answered. The first to come is recorded as the writer, and a restarted host cannot know that it never wrote. It is a rival while its process lives. In 2002814 `disk attach --force` to the same host did not clear it |
+| 2005324 | `check` says for three minutes that a removed node's copies are not rebuilt | The pool of 8 MiB is full, which the assumption about room covers. The simulator excuses that in `status`, but not in `check` |
+| 325, on real processes | It passed, but is as slow as before. The storm ended 96 s after the faults, of the 120 s allowed, and writes sent with no fault waited up to 28 s | Logs of 4 MiB with 3 copies, on a busy machine. The cause is still not known |
+
+### A second reading of changed tests
+
+The first 19 records were also judged with the judge's four excuses taken out.
+
+| Change | Verdict |
+|---|---|
+| A client that its host cut off, or that vanished near a fault, may keep its disk | Looser, and by more than promise 3b. Any fault of the host excuses it, not only a restart or the loss of the disk, and the excuse outlasts `--force`. No planted test covers the client that was cut off. Without the excuses, 148 refusals are violations |
+| A remote migration source's hang-up lifts its host's bar | Looser, but narrow, and planted both ways. Promise 3a says "exited", and does not mention it. No record needed it |
+| A member of etcd is out from its SIGTERM | Looser by the seconds that it takes to exit, which is sound. No record needed it |
+| A storm's failed command may blame etcd's recovery | Looser by up to 20 s after an outage, with no planted test. The rest of that change is stricter. No record needed it |
+| `silence_test` sets a buffer, and bounds one wait | As strict. Its second wait has no bound |
+| fio runs its four connections in one process | As strict about bytes. Four processes are now rival writers |
+| A device that has lost only its end is named | New, so stricter |
+| `ADesktopsOwnDataNeverReachesTheFile` makes 7 clones, not 2 | Stricter. Its break, and `space-partial-zeroing`, follow the code; they were read, not run |
+
 ## Runs during the redesign
 
 These were on one busy machine, at commits from `71c2727` to `dda1723`, with 100 or 120 s of faults each. Seven had storms of only 20
@@ -108,7 +189,7 @@ desktops, and six began as the last release. They had 167 losses of power, in wh
 | 9 | 313,292 | 0 | 51,087 | 0 |
 
 All four violations were at `71c2727`. Those of 3a are the migration's source above, and that of 8 is seed 325.
-Promises 10 and 11 have not been judged on an idle machine.
+Promises 10 and 11 were not judged in these runs.
 
 ## Runs before the redesign
 
