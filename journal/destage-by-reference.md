@@ -110,7 +110,8 @@ start took them from 88 µs a request to 61–73 on 8 cores.
 
 **Left open.** On many machines most writes by reference need a second try, since a hedged record is missing from a first choice's log. The
 host knows which logs acknowledged each record, and should say so from the start. Sequential writes measured 498 MiB/s
-before non-clones used references, and 175 at the end, on a noisy machine; the cause was not found.
+before non-clones used references, and 175 at the end, on a noisy machine. That looked like a regression, but 2 GiB from fio on another machine, in turns, gave 301 and 366 MiB/s
+against 271 and 260 for `before-redesign`. Most of a slow write's time there was the host's own pacing.
 
 ## Not built
 
