@@ -6,7 +6,7 @@ CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 
-.PHONY: all run test sanitize lint format package guest clean everything
+.PHONY: all run test sanitize lint format package guest clean everything releases
 .NOTPARALLEL:
 
 all: build/build.ninja ## the program, at build/millpond, and its manual
@@ -17,12 +17,12 @@ run: all ## a synthetic boot storm and one of real boots, each on a temporary cl
 	@scripts/storm build/millpond
 	@scripts/storm build/millpond --workload recorded
 
-test: everything ## unit tests, the simulator, and tests of real clusters
+test: everything releases ## unit tests, the simulator, and tests of real clusters
 	@scripts/install-packages run test
-	scripts/build-release -j $(JOBS)
 	$(CTEST) --test-dir build
 	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) --dist loadfile tests/cluster
-	$(PYTHON) -m pytest -q tests/promises tests/fixtures
+	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) tests/fixtures
+	$(PYTHON) -m pytest -q tests/promises
 
 sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and UBSan
 	@scripts/install-packages run sanitize
@@ -51,6 +51,9 @@ clean:
 
 everything: build/build.ninja
 	ninja -C build -j $(JOBS)
+
+releases: build/build.ninja
+	scripts/build-release -j $(JOBS)
 
 build/build.ninja: scripts/install-packages
 	@scripts/install-packages build

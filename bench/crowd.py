@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """What a large site costs three managers and etcd, with stand-ins for its hosts and nodes.
 
-Prints one line of JSON. CPU is in cores, for all three together. Build `millpond` and `crowd`.
+Prints a line of JSON for each step. A cost is the cores of each of the three, and the largest one's
+MiB. In the storm every disk commits once a minute, and the later steps are made during it.
+Build `millpond` and `crowd`.
 """
 
 from __future__ import annotations
@@ -10,13 +12,18 @@ import argparse
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from typing import Any, Callable
+from subprocess import PIPE
+from typing import Any, Callable, Iterator
 
 import procfs
 from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, wait_until
 
-RACK, DISKS_OF_A_HOST, HOSTS_OF_A_PROCESS = 40, 30, 1000
+RACK, HOSTS_OF_A_PROCESS, IMAGES = 40, 400, 30
+DESTAGE_SECONDS = 60
+OWNED = "millpond/owned/"
+ROLES = ("manager", "etcd")
 
 
 def seconds(step: Callable[[], Any]) -> float:
@@ -25,78 +32,144 @@ def seconds(step: Callable[[], Any]) -> float:
     return round(time.monotonic() - began, 2)
 
 
-def idle_costs(cluster: Cluster, duration: float) -> dict[str, float]:
-    roles = ("manager", "etcd")
-    pids = {role: [each["pid"] for each in cluster.processes(role).values()] for role in roles}
+def costs(cluster: Cluster, duration: float) -> dict[str, Any]:
+    pids = {role: [each["pid"] for each in cluster.processes(role).values()] for role in ROLES}
 
-    def used() -> dict[str, float]:
-        return {role: sum(procfs.task(pid).cpu_seconds for pid in pids[role]) for role in pids}
+    def used() -> dict[int, float]:
+        return {pid: procfs.task(pid).cpu_seconds for role in pids for pid in pids[role]}
 
     before = used()
     time.sleep(duration)
-    cores = {f"{r}_cores": round((cpu - before[r]) / duration, 3) for r, cpu in used().items()}
-    memory = max(procfs.task(pid).resident_bytes for pid in pids["manager"])
-    return cores | {"manager_mib": memory // MIB}
+    cores = {pid: round((cpu - before[pid]) / duration, 2) for pid, cpu in used().items()}
+    memory = {role: max(procfs.task(pid).resident_bytes for pid in pids[role]) for role in pids}
+    return {role: [[cores[pid] for pid in pids[role]], memory[role] // MIB] for role in pids}
 
 
-def measure(cluster: Cluster, stack: ExitStack, options: argparse.Namespace) -> dict[str, Any]:
-    def start(role: str, first: int, count: int) -> subprocess.Popen[bytes]:
-        words = [options.crowd, cluster.config, role, first, count, options.hosts, options.nodes]
-        process = subprocess.Popen([str(word) for word in words], stdin=subprocess.PIPE,
-                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, bufsize=0)
-        stack.callback(process.wait)
-        stack.callback(process.kill)
-        return process
+class Crowd:
+    """The stand-ins' processes: one of nodes, one of the first rack's hosts, and the others'."""
 
-    def up(kind: str) -> list[Any]:
-        time.sleep(0.5)
-        return [each for each in cluster.status().get(kind, []) if each["up"]]
+    def __init__(self, cluster: Cluster, stack: ExitStack, options: argparse.Namespace) -> None:
+        self.cluster, self.stack, self.options = cluster, stack, options
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.runs = 0
 
+    def start(self) -> None:
+        self.runs += 1
+        hosts, nodes = self.options.hosts, self.options.nodes
+        parts = [("nodes", 0, nodes), ("hosts", 0, RACK)]
+        for first in range(RACK, hosts, HOSTS_OF_A_PROCESS):
+            parts.append(("hosts", first, min(HOSTS_OF_A_PROCESS, hosts - first)))
+        self.processes = []
+        for part in parts:
+            words = [self.options.crowd, self.cluster.config, *part, hosts, nodes, self.runs]
+            process = subprocess.Popen([str(word) for word in words], stdin=PIPE, stderr=PIPE,
+                                       stdout=subprocess.DEVNULL, bufsize=0)
+            self.stack.callback(process.wait)
+            self.stack.callback(process.kill)
+            self.processes.append(process)
+
+    def tell(self, order: str, number: int) -> int:
+        """Returns how many destages have been committed."""
+        commits = 0
+        for process in self.processes:
+            assert process.stdin and process.stderr
+            process.stdin.write(f"{order} {number}\n".encode())
+            commits += int(process.stderr.readline())
+        return commits
+
+    def wait(self, done: Callable[[Any], bool], what: str) -> None:
+        def probe() -> bool:
+            time.sleep(0.2)
+            return done(self.cluster.status())
+
+        wait_until(probe, what, self.options.patience)
+
+    def all_serve(self, status: Any) -> bool:
+        hosts, nodes = ([e for e in status.get(kind, []) if e["up"]] for kind in ("hosts", "nodes"))
+        return bool(len(hosts) == self.options.hosts and len(nodes) > self.options.nodes)
+
+    def lose_rack(self) -> float:
+        """Returns the seconds until etcd names no host of it as an owner."""
+
+        def moved() -> bool:
+            keys = self.cluster.etcdctl("get", f"{OWNED}crowd0000", f"{OWNED}crowd{RACK:04}",
+                                        "--keys-only", "--limit=1")
+            return not keys.strip()
+
+        assert not moved()
+        began = time.monotonic()
+        self.processes.pop(1).kill()
+        self.tell("dead", RACK)
+        wait_until(moved, "failover", self.options.patience)
+        return round(time.monotonic() - began, 2)
+
+    def cut_power(self, disks: int) -> dict[str, float]:
+        """Times from the start of etcd. The first rack is back, and has no disks."""
+        for process in self.processes:
+            process.kill()
+        running = [name for name, each in self.cluster.processes().items() if each["pid"]]
+        self.cluster.kill_all()
+        began = time.monotonic()
+        with ThreadPoolExecutor(len(running)) as starts:
+            self.start()
+            list(starts.map(self.cluster.start, running))
+        self.wait(self.all_serve, "all to be up again")
+        up = time.monotonic()
+        self.wait(lambda s: bool(sum(h["disks"] for h in s["hosts"]) >= disks), "the disks")
+        served = time.monotonic()
+        return {"all_up_s": round(up - began, 1), "all_served_s": round(served - began, 1)}
+
+
+def attach_disks(cluster: Cluster, count: int) -> None:
+    def clone(image: int) -> list[str]:
+        cluster.create(f"golden{image}", "40G")
+        cluster.cli("snapshot", "create", f"golden{image}@v1")
+        share = f"--count={len(range(image, count, IMAGES))}"
+        return cluster.cli("clone", f"golden{image}@v1", f"d{image}", share).stdout.split()
+
+    with ThreadPoolExecutor(10) as commands:
+        clones = list(commands.map(clone, range(IMAGES)))
+        list(commands.map(lambda names: cluster.cli("disk", "attach", *names), clones))
+
+
+def measure(crowd: Crowd, options: argparse.Namespace) -> Iterator[tuple[str, Any]]:
+    cluster = crowd.cluster
     cluster.up(etcd=3, managers=3, nodes=2, hosts=1, log_size="16M", pool_size="64M")
     cluster.kill("host0")
-    nodes = start("nodes", 0, options.nodes)
-    rack = start("hosts", 0, RACK)
-    for first in range(RACK, options.hosts, HOSTS_OF_A_PROCESS):
-        start("hosts", first, min(HOSTS_OF_A_PROCESS, options.hosts - first))
-    wait_until(lambda: len(up("hosts")) == options.hosts and len(up("nodes")) > options.nodes,
-               "all to be up", options.patience)
-    time.sleep(3)
-    result: dict[str, Any] = idle_costs(cluster, options.seconds)
+    crowd.start()
+    crowd.wait(crowd.all_serve, "all to be up")
+    if not options.idle_only:
+        yield "making_and_attaching_s", seconds(lambda: attach_disks(cluster, options.disks))
+    time.sleep(options.seconds)
+    yield "idle", costs(cluster, options.seconds)
     if options.idle_only:
-        return result
+        return
 
-    cluster.create("golden", "40G")
-    cluster.cli("snapshot", "create", "golden@v1")
-    result["clone_2000_s"] = seconds(lambda: cluster.cli("clone", "golden@v1", "d", "--count=2000"))
-    for host in range(RACK):
-        numbers = range(host * DISKS_OF_A_HOST + 1, (host + 1) * DISKS_OF_A_HOST + 1)
-        cluster.cli("disk", "attach", *(f"d-{n:04}" for n in numbers), "--host", f"crowd{host}")
-    result["status_s"] = sorted(seconds(cluster.status) for _ in range(3))[1]
-
-    lost = {f"crowd{host}" for host in range(RACK)}
-
-    def moved() -> bool:
-        return not any(disk["owner"] in lost for disk in cluster.json("disk", "ls"))
-
-    rack.kill()
-    assert nodes.stdin is not None
-    nodes.stdin.write(b"%d\n" % RACK)
-    result["rack_failover_s"] = seconds(lambda: wait_until(moved, "failover", options.patience))
-    return result
+    crowd.tell("destage", DESTAGE_SECONDS)
+    time.sleep(options.seconds / 2)
+    began, before = time.monotonic(), crowd.tell("destage", DESTAGE_SECONDS)
+    yield "storm", costs(cluster, options.seconds)
+    commits = crowd.tell("destage", DESTAGE_SECONDS) - before
+    yield "commits_per_s", round(commits / (time.monotonic() - began))
+    yield "status_s", [seconds(cluster.status) for _ in range(3)]
+    yield "clone_2000_s", seconds(lambda: cluster.cli("clone", "golden0@v1", "x", "--count=2000"))
+    yield "rack_failover_s", crowd.lose_rack()
+    yield "power_cut", crowd.cut_power(options.disks)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=1000)
     parser.add_argument("--nodes", type=int, default=250)
-    parser.add_argument("--seconds", type=float, default=10, help="of the idle measurement")
+    parser.add_argument("--disks", type=int, default=30_000)
+    parser.add_argument("--seconds", type=float, default=10, help="for measuring each cost")
     parser.add_argument("--idle-only", action="store_true")
     parser.add_argument("--patience", type=float, default=60, help="seconds for any one step")
     parser.add_argument("--crowd", default=BUILD / "bench" / "crowd" / "crowd")
     options = parser.parse_args()
     with scratch_cluster() as cluster, ExitStack() as stack:
-        result = measure(cluster, stack, options)
-    print(json.dumps({"hosts": options.hosts, "nodes": options.nodes} | result))
+        for step, result in measure(Crowd(cluster, stack, options), options):
+            print(json.dumps({step: result}), flush=True)
 
 
 if __name__ == "__main__":

@@ -57,7 +57,7 @@ Six desktops, for 30 s:
 |---|---|---|---|---|---|
 | 0.78 / 3.9 | 0.13 / 1.2 | 16.1 s | 0.49 s, 1.5 s | 1.5 s, 2.5 s | 90, 87, 78 |
 
-[performance.md](../docs/performance.md#recorded-boots) has a timed run of 120. These counts are from a busy machine, so they have no
+[performance-0.3.md](performance-0.3.md#recorded-boots) has a timed run of 120. These counts are from a busy machine, so they have no
 times: `bench/storms --seconds 10 mornings:30:--images=3:--speed=8:--held-out`.
 
 | Morning | Fetched, over images' bytes read | Over their distinct blocks | Network bytes for each guest byte | Sent for each written | Device bytes for each |

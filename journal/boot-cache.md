@@ -36,6 +36,11 @@ chain. So the rule needs no check: a desktop's addresses never come near the fil
 Three clones made a desktop's own snapshot an image, and three restores are not many. A patched image may also be the
 snapshot of a clone, so such a snapshot cannot be ruled out: it needs eight clones, a figure that I chose and did not measure.
 
+That only moved the fault to eight restores: no count tells the two apart. Requiring `image warm` for every snapshot of a clone would
+leave a forgotten patched image with no boot set in a storm. So it is still an image at eight, but `memory_only` until it is warmed.
+Whether its disk is a clone now goes by id, where a reused name had misled it. A desktop that is no clone looks like any golden image, and
+three clones of its snapshot still make one.
+
 ## Learning
 
 The set is disk offsets, not addresses, so it survives cleaning and passes to a patched image. Unchanged blocks keep their
@@ -64,7 +69,7 @@ hits second by second, with 300 desktops of 15 new images on 10 hosts, one run e
 
 - While the leading boot is being reported, its followers believe it alone. They had been waiting for the second.
 - One miss moved the cursor, and one read in twenty is a stray. Now it takes two that are near each other.
-- The allowance was 4 MiB and 1.5 times what all the image's clones had read. It is 1 MiB and 1.25 times what the furthest has.
+- The allowance was 4 MiB and 1.5 times what all the image's clones had read. It became 1 MiB and 1.25 times what the furthest has, and is now [earned](earned-fetching.md).
 - A step that follows a miss takes no rest.
 
 Most of what still misses is the leaders themselves. In this storm the busiest of an image's 20 clones makes about a sixth of its reads.
@@ -89,7 +94,15 @@ before it is needed.
 
 ## Results
 
-[The figures](../docs/boot-cache.md#measured) are single runs of fc76a1c. A first morning at 86c1b63, with no boot sets, took 28% of
+Single runs of fc76a1c, with [the manual's method](../docs/boot-cache.md#measured):
+
+| Morning | From nodes, of images' bytes read | Fetched, for each distinct byte | Read p99, ms | A boot's wait for I/O, median, s | Wait on the way to the desktop, p99, s |
+|---|---|---|---|---|---|
+| The first, with nothing warmed | 11% | 1.02 | 1.4 | 1.1 | 2.8 |
+| After the hosts have restarted | 0.03% | 0.00 | 1.1 | 1.0 | 1.1 |
+| After a patch of 10%, and another restart | 1.4% | 0.12 | 1.1 | 1.1 | 1.2 |
+
+A first morning at 86c1b63, with no boot sets, took 28% of
 images' bytes from nodes and fetched each distinct byte 2.51 times. Its read p99 was 3.8 ms, the median boot waited 2.7 s for I/O, and
 the p99 of the wait to the desktop was 4.3 s. That commit also lacks destage by reference and shards, so
 the waits do not show what this gained alone. The bytes do.
@@ -102,7 +115,9 @@ the waits do not show what this gained alone. The bytes do.
 - My first benchmark of scans proved nothing: the storm's images hold little but what boots read, so scanning them was all hits.
   The scanned clones now have data of their own.
 
-## Hosts fetching from each other: not built, and not measured
+## Hosts fetching from each other
+
+At first I did not build this, for the reasons below. They were weak, and [squads](squads.md) now do it.
 
 By arithmetic, 400 hosts that want one new boot set take 188 GB. Twenty nodes on 10 Gbit/s give that in 8 s, from their caches, and a
 host's own pace of 250 MiB/s needs 2 s. An image is spread over all groups, and the copy is chosen for each megabyte, so all nodes share

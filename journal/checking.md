@@ -46,6 +46,14 @@ one of the next eight writes.
 | An outage anywhere in a boot excused all its failed snapshots, and only the first few were seen | The storm names each with its time, and that command must have met the outage |
 | Any node's fault, or any cut, excused the loss of an idle VM's disk | Only a fault of its host, or of two nodes |
 | No write compressed, so packed records were never made | Two in three do |
+| One pool at 60% excused an ENOSPC, and so did having no `status` at all | A `status` must show that fewer failure domains than copies had a pool below 70%, counting its log and its part of a rebuild. Filled pools had refused at 79% to 83% |
+| Any zeroing of a part of a block could get ENOSPC | Only on a disk that is a clone or has had a snapshot, or after the three minutes that it waits for the cleaner |
+| Any fault of its host, or of two nodes, let a vanished client keep its disk for good | Only a restart of the host, or a `disk info` that shows the disk elsewhere. The refusal must name that host, and force ends the excuse. The same holds for a client that its host cut off. Five earlier records pass unchanged |
+| Any write that was in a snapshot could be in a cache file | Not a clone's |
+| Health could be `ok` with every host down | It may not |
+
+A storm's ENOSPC could also have been held against the pool's size, unless a hog ran. That was not done: a storm of 30 s fills
+most of the room that the check gives it, so the verdict would be about that sizing. The report counts such storms instead.
 
 ## Where the judge was wrong
 
@@ -56,6 +64,10 @@ The first runs with holds reported three kinds of violation in which the product
 - **A migration's source host served a new client with no attach.** The source was remote and had hung up, which stands for
   its exit. The judge allows that for remote clients only.
 - **A restarted node was not listed as up.** Three members of etcd took 7 s to obey SIGTERM, and the judge counted the outage from their exit.
+
+Later, six trims and zeroings were acknowledged within a second of two of three nodes being killed (seed 816). In a full pool, one that finds
+a hole is answered under the lease, with no record. Excusing them outright would have hidden a trim that was really lost. So the judge takes each for
+a read that gave zeros: the range must have held nothing, and the request can explain no later zeros. All six pass that, and promise 1a now says so.
 
 The simulator once reported a write with one durable copy (seed 940824). Its search for stamps skipped a sector after a mark inside a packed record.
 
@@ -76,7 +88,208 @@ The simulator once reported a write with one durable copy (seed 940824). Its sea
 Shards and further drives listen on ports that `dev up` does not write down, so network cuts left them open: a node
 that was cut off still served reads. The check now gives each node a run of ports.
 
-## Runs after the last fixes
+## Storms at full size, and slow drives
+
+The file layer takes one lock for each process and keeps the old contents of each unsynced sector, so it is not meant for the 400 MB/s
+that 900 desktops log. Its limit was not measured. Rather than make it quick, the work is split three ways.
+
+| Setting | Load | Loses unsynced writes | Slow drives |
+|---|---|---|---|
+| One machine, with the file layer | Small storms | Yes, torn too | A delay for each request |
+| One machine, `--full-size` | 80% of capacity | No | No |
+| Several machines | 80% of capacity | Only those that were not direct | Caps on operations and on bytes |
+
+A full-size boot lasts 15 s, not 30, because logs must hold a storm for destage to go by reference, and 30 s would take 23 GB of logs.
+The file layer's pool of threads was raised to 128, so that a slow drive is one with a long latency, not a queue of ten.
+
+Guests had sent large writes, but never many at once, so none would have gone straight to the pool. They now stream for a while, about
+every 20 s, under all that their operators do. The run counts the pointers in the logs. The first run that warmed images reported no byte
+fetched from another host: it warmed after a few clones had booted, when every host had the image. Now it mostly warms first.
+
+### Rehearsals
+
+Most ran beside other work, at a load of 20 to 30 on 32 cores, between commits `4ef306c` and `9153a7f`.
+
+| Run | Found |
+|---|---|
+| Seed 901, 900 desktops, everything killed 5 s into the boot | **80 snapshots failed**, against promise 9. etcd was back after 6 s, but the managers were swamped for 16 s more, and the nodes could not register until then. No byte was wrong |
+| The same, once managers paced `disk info` | **9 failed.** They were sent in the outage, and failed 8 to 15 s after it, when a manager missed a ping. Two nodes registered within a second, and the third after 9 s |
+| Seed 902, `--timed` | Nothing. The longest wait was 9 ms, with a node's drives slow too. Failovers took 1.5 to 1.7 s, with or without a slow node |
+| Seed 816, a full pool | 1,153 refusals, all with the pool full. Six trims were answered without nodes: see [where the judge was wrong](#where-the-judge-was-wrong) |
+| Seed 906, drills in a storm of 100 | Nothing. The longest wait was 24 ms |
+| Seed 908, two drills in a storm of 900, at `60e516e` on a nearly idle machine | Nothing. With a node cut off the longest wait was 59 ms, and a frozen host's disk served after 1.7 s |
+| Seeds 900 and 907, slow drives; 903 and 904, upgrades from `ca461ac` and `ee50c2d` | Nothing |
+| Seven machines, 205 s, 440 desktops | Nothing, in 1,741,120 requests of storms and 119,139 of guests. There were three losses of power on one or all four nodes' machines, two slow drives, a partition, a pause and a wipe |
+| The same machines, three drills with 100 desktops | **Four requests waited 140 to 143 ms**, against promise 10, 3 s after a node was killed. They were of the host on that node's machine. With a node frozen the longest wait was 92 ms, and with its drive at 20 operations a second, 39 ms |
+
+The nodes' machines had two cores, and three of them also ran etcd and a manager. Their network had a round trip of 3 ms, and cost CPU.
+Capacity was taken as 550 desktops: the p99 of writes was 54 to 78 ms with 440, and 300 to 390 ms with 600. So promise 10 cannot be judged at 80%
+there, since the tail nears its limit with no fault. The cause of the 143 ms is not known. Other nodes' machines were 76% to 90% busy later in that run.
+
+### Changed tests, as first read
+
+| Change | Verdict |
+|---|---|
+| The simulator accepts a lack of space from an attach | Looser than the promise, which excuses only the clone of a snapshot that is stuck in the log |
+| The cleaner's test of slow surveys delays the network, not the store | Its timing changed with the mechanism. It was read, not run against its break |
+| A full pool no longer refuses a zeroing of a disk's own sector; a rival must have written; a rebuild under way is no excuse; the XML for each libvirt | Stricter |
+| A desktop's data and the cache file, with 20 clones | Stricter |
+| Eras counted from their records; write buffers by halves; copies checked over new connections | As strict |
+
+## The check of 0.4.0
+
+The checker wrote none of the product. A simulator seed costs 0.25 to 0.3 s of CPU, and its profile is flat: the checksum, the
+loop, copying and `malloc` take 4% to 14% each. Side by side, a build with PGO and thin LTO was 9% quicker, and 14% with mimalloc. That
+was not worth a second kind of build.
+
+### What it found before the last fixes
+
+| Found by | Fault | Outcome |
+|---|---|---|
+| Seed 3030355, one of 40,000 | **A host crashed** while filling its cache file. Neighbouring patches have tags that do not follow on, so 94 steps made 95 runs. Patches that were fetched in one piece were also stored under wrong tags, and never passed their checksums | Mended in `88b103c` |
+| Seed 3030548 | A migration's destination gave up on a limited disk's owner after 1, 2, 4 and 8 s, and the owner charged every attempt. Each read of 4 MiB took 20 s, not 4 | Mended in `1f36d6a` |
+| Seven machines, 440 desktops | **Eight snapshots failed**, against promise 9. They were sent during a loss of power, which used up their patience. Seven seconds after etcd was back, two managers each missed one ping | Mended in `1163c8d` and `5a04e9d` |
+| Seed 1003 | Nodes with drives of 200 ms were **listed as down** 68 times, against promise 7c. Their threads' stacks showed them asleep in FUSE, inside `io_uring_enter` | Two causes. The file layer let the kernel queue only 12 requests (`6504cbe`), and the loops called a file system that cannot refuse to wait (`b29d071`) |
+| Seven machines | A node whose machine was held to 4 MiB/s was listed as down for 1.5 s, in three listings | Not mended: see [what is open](#what-is-open) |
+| Seeds 1002, 1003, 1005 | The final removal of everything failed | The check was wrong: see below |
+
+The tests that came with the first two fixes were run with those fixes taken out, and all three failed.
+
+In the three failed removals a host had been killed under a client, or within 80 ms of its close. The hold stayed, as promise 3c
+demands, since all guests share one process that lives on. The check never forced it. Forcing at once would have hidden a hold that
+leaks, because only attaches were judged under promise 3b. So now every refusal is judged, and the removal forces after 30 s.
+No host can tell after a restart that a close had arrived but was not yet recorded, and promise 3b now says so.
+
+### Changed tests, read by another
+
+| Change | Verdict |
+|---|---|
+| A trim of a hole is answered under the lease, and promise 1a says so | Sound. It takes the lease and then the same lookup as block status, which sees only acknowledged records. So it is a read that found zeros, and has nothing to make durable. No byte and no map changes, so a dirty bitmap that leaves it out is true. The judge holds it to the rule for reads |
+| The simulator accepted a lack of space from any attach | Looser than the promise. Now the refusal must say that its snapshot is still in a log, and a detach's that its log cannot be destaged |
+| It accepts "not rebuilt yet" from `check` | Within the assumption about room, since `status` must say that no node has any. Beside it was an older and wider excuse: any health passed if the pool might fill. Now `status` must say that room is lacking |
+| Promise 3b's judge | Faults other than a restart had already ceased to excuse a hold. But any client had 77 s to let go, and only attaches were judged. Now one that closed has 3 s, plus any faults, and removals, detaches, resets and rollbacks count. In the two records measured, no refusal came over 1 s after a close, unless the host had restarted |
+| `24a4115` allowed the `narrow-nodes` drills an intake of 1.2, not 1.1, and doubled their logs | Looser, in the commit that made them pass. With both put back, all four passed at `d56e5af`. A few commits later the intake was 1.105 at 80% and 1.102 with a node killed, and Jain's index 0.978 at 1.5 times. Left at 1.2: no promise names 1.1, and hedges alone may add a tenth |
+| `8394edf` lengthened the warm-up of `straight_test` | Sound. With the old one, one of three seeds of the frozen node's test waits over 100 ms. It does so with no node frozen too, so that wait is the warm-up's own overload |
+| After a change of epoch, records are destaged "within seconds", not at once | The design's rule is weaker by up to 20 s for a busy disk. No numbered promise changes, since the next loss must wait for `ok` |
+| `test_dev` asks for a process group, not a session | As strict, with its new test of Ctrl-C and a hang-up |
+| The governor's test of a spare asks that its share rise past the room, not that it be lifted | As strict for a guest, and it gains the case that must not rise |
+| A bulletin's revision is at least that of its question, not that of the store after its answer | Sound: the old one raced with the manager's own commits. Its contents are still compared |
+| The simulator's judge knows of exports' snapshots | Looser, as the promise about trims is. The checker made this change, and nobody else has read it |
+| The other changes since `ca461ac` | They follow the code, or are stricter |
+
+### Runs of the frozen code
+
+These are of `398c1a5`, built with -O2. Each seed was run once. It had nodes at a raised priority under `dev up`, which `7494235` took back.
+Seed 1120 ran after that, at `2f81fb7`, with `--seconds 90 --storm 100 --empty`, and found nothing. It is not in the tables.
+All eleven seeds happened to draw 2 copies, so only the simulator tried 3.
+
+| Seeds | Seconds of faults | Options |
+|---|--:|---|
+| 1101; 1105 | 150 | `--storm 100 --empty`, the first with only losses of power, slow drives and damage to nodes |
+| 1102, 1106, 1107, 1108 | 150 | `--empty`. Three had chosen rounds, with full pools, failed drives, slow drives and outages |
+| 1103; 1104 | 120 | `--empty --upgrade-from` 0.3.0 with a storm of 100; 0.2.0 with one of 20 |
+| 1110, alone | 120 | `--storm 900 --full-size --rounds blackout passing node_damage` |
+| 1111; 1112, alone | 70 | `--timed`; the same with `--storm 900 --full-size` |
+| Seven machines | 65, then 250 | Three drills with 100 desktops. Then 440 desktops, with four losses of power (two on all four nodes' machines), two partitions, two slow drives and a wipe |
+
+The figures of 80% are from the rehearsals: capacity was not measured again.
+
+| Promise | One machine: checked | Violations | Seven machines: checked | Violations |
+|---|--:|--:|--:|--:|
+| 1 | 285,438 | 0 | 86,284 | 0 |
+| 1a | 2,566 | 0 | 0 | 0 |
+| 2 | 281,073 | 0 | 73,284 | 0 |
+| 2a | 281,073 | 0 | 73,284 | 0 |
+| 2b | 16,498 | 0 | 4,683 | 0 |
+| 3 | 77,052 | 0 | 17,026 | 0 |
+| 3a | 5,863 | 0 | 679 | 0 |
+| 3b | 1,425 | 0 | 271 | 0 |
+| 3c | 682 | 0 | 0 | 0 |
+| 4 | 3,833 | 0 | 614 | 0 |
+| 4a | 202,187 | 0 | 46,083 | 0 |
+| 4b | 811 | 0 | 163 | 0 |
+| 4c | 1,400 | 0 | 0 | 0 |
+| 5 | 1,955 | 0 | 0 | 0 |
+| 6 | 712,769 | 0 | 195,737 | 0 |
+| 7 | 68,878 | 0 | 10,048 | 0 |
+| 7a | 1,566 | 0 | 267 | 0 |
+| 7b | 56 | 0 | 6 | 0 |
+| 7c | 35,932 | 0 | 6,792 | 0 |
+| 8 | 2,278 | 0 | 37 | 0 |
+| 8a | 24 | 0 | 12 | 0 |
+| 9 | 8,699,286 | 0 | 2,365,916 | 0 |
+| 10 | 24,390 | 0 | 14,814 | 0 |
+| 11 | 5 | 0 | 0 | 0 |
+
+On one machine there were 707 faults, 64 of them losses of power, in which nodes lost 31,394 unsynced sectors. Sixteen storms read back
+30 GiB, and none was cut short. Hosts fetched 1.2 GB from each other, and the logs ended with 655 pointers to large writes. Patches are not
+counted on real processes. In a sample of 600 simulator seeds, 191 read one, 201 wrote straight to the pool, and 18 trimmed a hole in a full pool.
+
+| Drills | One machine | Beside 900 desktops | Seven machines |
+|---|---|---|---|
+| The longest wait when a node fails or is slow | 8 to 64 ms | 18 and 41 ms | 20 to 44 ms |
+| A failover | 1.6 to 1.8 s | 1.5 s | not tried |
+
+The simulator ran 128,000 seeds, 4000000 to 4091999 and 4100000 to 4135999, with 158 million requests. Three failed.
+
+| Seed | What happens | Outcome |
+|---|---|---|
+| 4080611 | **Two clients wrote one disk, against promise 3.** A VM's connection was reset, and its host suspended the hold but missed etcd's reply. The VM came back and was served without the metadata. The later commit of its hold left that suspended, so a newcomer on the same host took it while the VM wrote on | The fix makes that commit resume the hold, and counts the client as a rival until then. With it this seed passes, and so do 12,000 new ones, from 4500000. `Holding.OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter` fails without it. No run above had the fix |
+| 4021029 | `check` could not mend a flipped bit, against promise 8 | Open: see below |
+| 4022610 | A trim was refused in a full pool that had lost a node's drive | The judge was wrong: an export's snapshot kept that block. Mended in `345a964` |
+
+Before the freeze, 40,000 seeds ran at `ff6b252`, 30,000 at `91287b3` and 4,000 at `e4667e3`. Only the two that are listed above found a fault.
+Seven more ran out of time while their processes were paused, and passed when run unpaused.
+
+### Repeated after the last fix
+
+These are of `096bf07`, built with -O2, by a second checker. Five seeds ran once each, side by side and beside the simulator, with 150 s
+of faults: 1201 and 1209 with `--storm 100`, 1213 with `--empty`, 1202 with `--upgrade-from` 0.3.0, and 1204 with no option.
+Seeds 1209 and 1213 had 3 copies. There were 365 faults, 27 of them losses of power. Promises 10 and 11 were not judged.
+
+| Promise | Checked | Violations | Promise | Checked | Violations |
+|---|--:|--:|---|--:|--:|
+| 1 | 93,265 | 0 | 4b | 350 | 0 |
+| 1a | 1,562 | 0 | 4c | 468 | 0 |
+| 2 | 96,474 | 0 | 5 | 1,488 | 0 |
+| 2a | 96,474 | 0 | 6 | 242,333 | 0 |
+| 2b | 5,298 | 0 | 7 | 32,969 | 0 |
+| 3 | 30,169 | 0 | 7a | 807 | 0 |
+| 3a | 3,033 | 0 | 7b | 32 | 0 |
+| 3b | 747 | 0 | 7c | 15,005 | **10** |
+| 3c | 384 | 0 | 8 | 1,072 | 0 |
+| 4 | 1,745 | 0 | 8a | 5 | 0 |
+| 4a | 86,472 | 0 | 9 | 575,828 | 0 |
+
+**Seed 1202 failed, against promise 7c**, and was not run again. All ten violations are one event. node3 was restarted as 0.4.0, and etcd1 was
+killed 0.2 s later. One of the node's two drives was listed as up 1.3 s after its start, and the other only after 5.1 s, where 3 s are promised.
+etcd changed its leader meanwhile, and a request from manager1, still 0.3.0, timed out after 5 s. The drive was up 70 ms after that.
+So that request was probably the drive's registration. Whether a manager of 0.4.0 waits as long was not tried.
+
+The simulator passed seed 4080611, and 4,000 seeds from 5018000. A run of 18,000 from 5000000 was stopped at its limit of 420 s.
+It had printed no failure, but gave no count, so it is not counted. The 114 `Holding` tests pass.
+
+| Change | Verdict |
+|---|---|
+| `096bf07` gives a returning client its hold back | Sound for promises 3, 3a and 3b: it revives no hold that was taken or let go. Its test does not reach the change to `find_rival`. **It leaves a gap in promise 3c**: see below |
+| `345a964` lets the simulator's judge know of exports' snapshots | Right in kind, but not as strict as promise 5. In a pool that may fill, it excuses every later trim of a part of a block on that disk, even if the snapshot failed or is gone, and whatever the reserve holds. Other snapshots already had that excuse. Trims of whole blocks still have none |
+
+The hold is resumed only if its client is connected, though one that its host has cut off must keep it too. To show that, the fix's test
+was given one more fault: while the manager is paused, the disk's record is rewritten and etcd's history compacted. The suspending commit then ends
+undecided, and the host cuts the VM off. In all three seeds the hold stayed suspended, a newcomer wrote with no force, and the VM was refused.
+There was only one writer at a time. The commit after this check resumes such a hold too, and keeps that case as a test. The checker did not see it.
+
+### What is open
+
+- **A drive was listed as down for 5 s after its node started**, against promise 7c, in an upgrade. It is [above](#repeated-after-the-last-fix).
+- **A node whose pool is wholly full cannot mend a damaged copy**, since it stores the whole segment anew. `check` says so, and stops
+  scrubbing that group. The other copy serves. It was seen once, with pools of 8 MiB.
+- **A drive with a full queue stops a node's loops.** On ext4 with a capped drive, the log's, the pool's and a shard's threads were sampled
+  asleep inside `io_uring_enter`: 91 times for a free slot in the device's queue, and three times to write an access time.
+  That is the likely reason why a node was listed as down in the rehearsal. The frozen code was not listed so in the same drill, but it sleeps there.
+  `O_NOATIME`, and a bound on requests in flight, were not tried.
+
+## Runs for 0.3.0, after its last fixes
 
 These are of commit `a065e83`, built with -O2, on one 32-core machine. Each seed was run once: 15 with 2 copies and 8 with 3.
 All but the first two ran side by side, most of them beside the simulator.

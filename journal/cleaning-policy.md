@@ -117,6 +117,36 @@ A trace of the rounds showed guests waiting for room while the cleaner saw no ne
 1.5 s of the inflow free, but hosts hear of new room about that late, so a throttled inflow stayed
 throttled. It now keeps 2.5 s. That headroom is much of a pool that is overwritten in a minute or two.
 
+No policy was tried after that. By arithmetic, about 14 of the 22% that is spare here cannot hold garbage: the cleaner's reserve 3, the zeroings' 1.7, margins 1, the
+logs' records 2 to 3, headroom 2, and pages and checksums 4. So the gain would have to come from those. The figure could not be taken again at 5ee0be1: with logs of
+64 MiB the 2,000 clones wrote about 1 MiB/s, and had added 2% of the run after several minutes. A smaller run was as slow at ca461ac. The cleaner was not the cause:
+[the logs' share was stuck](credit-controller.md#shares-that-stayed-low).
+
+### Where the rest goes
+
+With that mended, `bench/cleaning.py churn --turns 1.5` wrote 18 MiB/s again, with its files in memory. One run, with live data at 78%:
+
+| For each byte destaged | |
+|---|---|
+| The byte itself | 1 |
+| What the cleaner wrote: blocks, and its map pages | 1.29 |
+| Destage's map pages, all checksum blocks, and the nodes' indexes | 0.24 |
+| In all | **2.53** |
+
+The pool stood at 92 to 93%, so garbage, pages and checksums together had 14 to 15% of it. The rest is arithmetic. A burst of this benchmark is a set of blocks, so repeats among
+the hot ones fall out, and 13% of what is destaged is cold, not 10%. Hot blocks die where they lie, so the cleaner copies about ten blocks for each cold one, which means
+victims that are 91% live. A total of 2 needs them 85% live: about two thirds more garbage, or some 7% of the pool. That is all that the reserves, the margins and the headroom
+hold together. They keep a full pool from wedging, so I left them, and changed no policy. I had no room for a run with clones of a real size, where the model gives 1.99 at 80%.
+
+`bench/cleaning.py latency --pool-mib 1024` ran twice, at real-time priority with its files in memory, beside other work. These are its write p99s in ms, without and then with about 270 MiB cleaned:
+
+| Run | Three pairs |
+|---|---|
+| Beside a benchmark of 12 cores | 3.3, 25.9; 1.0, 15.2; 1.2, 1.2 |
+| Five minutes later | 1.6, 1.5; 0.9, 1.2; 1.2, 1.0 |
+
+I take the two slow storms for the machine's doing, since other storms then had such seconds with no cleaning, but `millpond slow` was not asked. Those storms are not on the pool of 2,000 clones.
+
 ## What went wrong
 
 - A long run of trims once lost its NBD connection. The host was not at fault: benchmarks borrow the
@@ -156,9 +186,10 @@ steady load on etcd and a delay when the pool is fullest. Or nodes could keep fo
 Instead the cleaner tells the hosts under a frozen layer before it deletes anything, and once a round about merges. A host reloads
 only the disks whose chains are older. One that does not answer in 2 s is passed over, and is no worse off than before.
 
-Removing 10,000 snapshots of a running disk had stopped it for 0.5 s in every 10. It now waits 70 to 110 ms about every five
-seconds (`bench/chains.py removal`, one run on a busy machine). `millpond slow` puts that time in the host, in steps of under 1 ms. My reading is that each merge
-changes the chain's oldest layer, so the views are built again from 10,000 layers by the next read. Building them before the switch was not tried.
+Removing 10,000 snapshots of a running disk had stopped it for 0.5 s in every 10, and then for 70 to 170 ms in most seconds (`bench/chains.py removal`, on a busy machine).
+Each merge changes the chain's oldest layer, so the next read built its view again from 10,000 layers. A disk now builds the last 16 views that it has needed before it switches, for half a second at
+most, and reads through the old chain meanwhile. Run side by side with the old program, the longest wait of most seconds was 20 to 48 ms. `millpond slow` puts that in a busy thread of the host.
+My reading is that it makes and frees 10,000 links without a rest. A reload that a guest is waiting for builds nothing ahead.
 
 ## Measured in 0.2.0
 

@@ -171,6 +171,64 @@ credits, which are guests' bytes, by the log's room in stored bytes, and so saw 
 scaled by the live records' own ratio. Data that compresses eightfold then gave 91%, on a log a quarter the size, so the two
 are not the same run. I have not found the rest.
 
+## Settling, and a first look at tiny logs
+
+The tables are of temporary patches, in virtual time.
+
+**Settling causes the crowd's swing.** In `crowd` and `overload-packed` a log takes under 4 MiB/s because its guests are held back, so the
+settler finds it quiet. Pinned chunks come back, the room doubles, the log asks for no destage, and the measured speed of release falls. At full scale logs
+are never that quiet, which may be why 9,000 real disks swung by only 11%.
+
+| | `crowd`'s worst second, three seeds | `overload-packed` |
+|---|---|---|
+| With the first two changes for tiny logs, below | 32%, 44%, 18% | 95% |
+| And the log's room counts as growing over 60 s, or 240 | 9%, 40%, 35%; 13%, 28%, 33% | 91% |
+| Instead, no log is quiet while a host reports a disk waiting for credits | 13%, 11%, 10% | 96%; 94.9% at a later commit |
+
+The last row is what was built. With all the changes of the next section, `crowd` gave 11%, 9%, 11% and 9% in four seeds, and `overload-packed` 95 to 96%.
+
+**Tiny logs.** I ran 20 disks on logs of 4 MiB with three copies, and stopped the manager for 2 s in every 15. Pins leave such a log three
+chunks, which turn over five times a second. It is often full for a moment, and each time its grant falls to nothing. After a stall its target rises by 4% a second.
+
+| | Of what was asked, in the worst 10 s from 3 s after a stall |
+|---|---|
+| As it is | 70% |
+| The target rises by 40% in each turn of the log | 86% |
+| And a log that turns over quickly has no brake | 100%; 41% at a later commit |
+| Instead it brakes on its fill over 0.3 s | 40%, 97%, 100%, 78% in four seeds |
+
+The bad runs level off at 400 writes a second with the logs half empty and the grants ample. That is one write for each disk in 50 ms, the pause before
+a refused record is sent again. So I suspect the appender, and not the governor, but did not confirm it.
+That was a wrong guess.
+
+## Shares that stayed low
+
+The drill `tiny-logs` is that experiment. Its trace, and one look at `status` during a slow `bench/cleaning.py churn`, showed four faults.
+
+| Fault | Now |
+|---|---|
+| After a stall the target rose by 4% a second, which suits a log that turns over in 10 s. These do so four times a second | The rise grows with the square of the turnover, for a log that turns in under 5 s. It is taken at the best speed of the last 30 s. The brake is lifted by degrees under 2 s, and half a log is enough to measure releases by |
+| A spare got a grant during the stall. It took no records, so nothing raised its share, and it never let go because disks were waiting: for its own grant. That was the level run | See the next row |
+| A share was bounded by twice the busiest disk's bytes in a second. Among 2,000 clones that write in bursts, none writes much in a second, so the share stuck at 2.3 MiB/s for a burst of 1.2 MiB, with the log 7% full | Hosts tell a log when they wait and its grant is their lowest. The bound is then off, while the log is under its set point. Another log's share is held, and sinks by a tenth a second |
+| With 16 records out for each disk, a full log took later records and refused earlier ones. Nothing can release those, and all were sent again every 50 ms | A refusal cuts the host's window to half of what that disk has out |
+
+| Each row adds to the one before | Writes after the worst stall, of those asked | The longest write; a stall is 2 s |
+|---|---|---|
+| Before, seed 1 | 65% | 26 s or more |
+| A rise and a brake that follow the present turnover; four seeds | 60%, 82%, 76%, 100% | up to 29 s |
+| An unused log's share may rise | 70%, 100%, 83%, 100% | up to 14 s |
+| The best turnover of late, and a shorter measure; six seeds | 100% | not taken |
+| Hosts name their lowest grant, in place of the rule for unused logs; three seeds | 97%, 99%, 100% | 4.0, 6.2, 2.2 s |
+| The bound returns at the set point; seven seeds | 100% | 2.0 to 5.2 s |
+| **Refusals cut the window** | 100% | 1.9 to 3.5 s |
+| Refused records outside the window are not sent again (not kept) | 100% | 1.9 to 3.7 s |
+
+The rule for unused logs is in 5c5d1df. Naming the lowest grant was a little worse for tiny logs by itself, but it alone cures the clones in bursts.
+
+On real processes, seed 325 of the promises' check has logs of 4 MiB and three copies. Its storm now ended 76 s after the faults, against 96, and
+booted in 37 s. The longest write with no fault fell from 28 s to 14. Those were writes of up to 1 MiB, queued several deep during the boot, when shares were mostly
+0.1 to 1 MiB/s. That is one run on a busy machine, with the last change in it. I did not find how much of that is the pools' own limit.
+
 ## Runs before these changes
 
 Single runs of `bench/overload/run` at ee50c2d, with pools capped at 32 MiB/s and their files in memory.
@@ -196,3 +254,5 @@ Zeroings of whole blocks were then counted and never refused. But each can add a
 A host cannot cheaply tell which of them free something, but if they do, the pool stops being full. So while it is full,
 each host lets through its part of half the margin, at 64 bytes each, and then refuses those under 1 MiB. The same run now
 gets ENOSPC after 85,000, and every disk detaches. Larger ones always pass, so there is always a way to free space.
+
+That narrowed promise 5, and [a reserve and a look at the map](trims.md) have since replaced it.

@@ -108,18 +108,17 @@ host, every half minute.
 One guess was right, and came from a profile: 36% of the hosts' CPU was the first touch of their caches' memory. Committing it at the
 start took them from 88 µs a request to 61–73 on 8 cores.
 
-**Left open.** On many machines most writes by reference need a second try, since a hedged record is missing from a first choice's log. The
-host knows which logs acknowledged each record, and should say so from the start. Sequential writes measured 498 MiB/s
+**Second tries.** On many machines most writes by reference needed one, since a hedged record is missing from a first choice's log. The
+tail now [keeps who was sent each record](congestion.md#full-links-at-the-nodes). Sequential writes measured 498 MiB/s
 before non-clones used references, and 175 at the end, on a noisy machine. That looked like a regression, but 2 GiB from fio on another machine, in turns, gave 301 and 366 MiB/s
 against 271 and 260 for `before-redesign`. Most of a slow write's time there was the host's own pacing.
 
-## Not built
+## Left for later
 
-- **Extents of sectors in the map.** Partial blocks are still completed at destage, sent, and written twice. They are why
-  the synthetic storm writes more bytes in all than it did. A partial block that does not hide its parent changes what
-  merging layers and the cleaner's liveness mean, which is where a mistake loses data.
+- **Extents of sectors in the map.** Partial blocks were still completed at destage, sent, and written twice. That is why
+  the synthetic storm wrote more bytes in all than before. [partial-blocks.md](partial-blocks.md) has what came of it.
 - **Large writes straight to segments, with a pointer in the log.** A segment of a term that has ended is garbage
-  unless a map names it, so a takeover would race the sweep for acknowledged data.
+  unless a map names it, so a takeover would race the sweep for acknowledged data. [large-writes.md](large-writes.md) has the answer.
 
 ## A block with no good copy
 

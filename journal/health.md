@@ -62,6 +62,19 @@ After a pool's drive failed, its node's log still answered, so hosts kept it in 
 was down and said to wait, for ever. Counting the log as a copy would have been true, but that node is about to be stopped.
 Hosts now leave it.
 
+## Three more ways in which `ok` was untrue
+
+- **No host was up.** Hosts that are down were a warning, however many. With all of them down nothing is served, and no node is
+  watched, so it is `unavailable`. A cluster that has no host yet only warns, since its nodes are set up first.
+- **A pool's data writes all failed.** The first error stopped the trial writes, which leave that verdict to the owner, and the
+  owner failed only on a sync, which it then never reached. Letting the trials go on would miss a drive whose trial block works.
+  So the pool writes the same place again for 3 s, and fails if none of that succeeds.
+- **A disk could not be destaged.** Its host knew, and nobody else. Exports and clones of its snapshots waited without end. A
+  time limit was rejected, since under overload a long wait is right. The owner now commits the cause to the disk's record after
+  5 s, tied to its term and its progress so that nobody need clear it. A missing segment had not counted as such a cause at all: it
+  looks like one that the cleaner has moved. One under a partial write is now given up like a damaged block, but only if the
+  chain that names it is unchanged when read again afterwards. Counting tries would have lost a block that the cleaner moved twice.
+
 ## A mistake
 
 The first version never told hosts or repair of any ailment, and most of its tests passed, since `status` makes its own

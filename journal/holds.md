@@ -49,6 +49,35 @@ restarted during an outage. The hold is committed when it can be. If the host di
 old bar on the machine stays for that case, and for hosts of the last release. It now stops only processes that are
 older than the host's last such open, or than the host's own start. So a VM that is started afresh needs no `disk attach`.
 
+### A writer that never wrote
+
+The first to open is recorded as the writer, and only its host's memory knew whether it had written. After a restart it
+was taken to have. So a live process whose opening had been committed and never answered gave every new VM EPERM (seeds
+2002814 and 2019798 at `a065e83`), and so did a reader that had come first.
+
+| Option | Verdict |
+|---|---|
+| Commit at the first write | No: etcd would be in the path of a storm |
+| Commit "has written" in the background | No: a crash before that commit lets a second VM take the disk from one that has written |
+| Commit "was answered" after the handshake | No: a second commit for each opening, and it leaves the reader |
+| Put the number of the disk's last record in the hold | Chosen. The log already knows: the holder has written only if the disk has a later record |
+
+It costs no commit, except when an opening also takes a disk over. The number is not known before the log is recovered, so
+that hold is committed after the claim and not with it. Records that were numbered and never acknowledged can be lost, and
+their numbers used again, so a writer whose first record would not pass the number in its hold commits first. Any doubt errs
+towards "has written", as does a hold from an older host. The simulator now allows EPERM only if a rival has sent a write.
+
+### Remote clients that vanish while their host restarts
+
+With the judge's excuses taken out, 148 refusals in the runs of `a065e83` broke promise 3b. I sorted all 2,326 refusals
+of those 23 runs by the last connection on the host that they named. All 148 had one cause: a remote client had vanished, and
+within its 77 s the host was killed or lost power. None outlasted a `--force`, and none followed only a freeze or a cut.
+
+The product was left as it is. A restarted host has no connection to judge by, and a vanished client looks exactly like an
+idle QEMU, which reconnects only at its next request and which promise 3c protects. A lapse after 77 s would bring back the
+first fault on this page for every remote VM. Asking the client's machine was not built: a firewall makes a live one silent,
+and one that has rebooted answers.
+
 ## The mechanisms against late commands
 
 | Mechanism | Now | Why |

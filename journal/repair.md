@@ -127,6 +127,29 @@ of 10 s is for imbalances that writers even out, and they cannot even out this o
 nodes of 64 MiB and four seeds, 8 MiB could be written 11.0 to 11.2 s after a fourth was added. Without the wait it took
 1.1 s. The wait is skipped only if a quarter of the room is of no use, since with two failure domains a little always is.
 
+## Room for a rebuild
+
+In seed 2005324 at `a065e83` a guest went on writing while a removed node's copies were rebuilt. It took the room of the last
+group, which stayed at one copy. Both the system and the checker were at fault.
+
+| Option | Verdict |
+|---|---|
+| Always keep room for one node's copies | No: three nodes would refuse writes at 66% |
+| Keep it from the moment that a node is away | No: in a pool fuller than that, each reboot would give guests ENOSPC |
+| Subtract the missing bytes from the pool's slack | No: with an empty new node it refuses writes that fit, since the room of writers and of repair lies on different nodes |
+| Plan all the moves, and show each node's part as used | Chosen. Placement, admission and the cleaner follow with no change, on hosts of the last release too |
+
+Groups that fit nowhere are promised nothing. Guests can still fill the pool during `repair_delay`, so the simulator now accepts
+that finding of `check`, but only while `status` says that no node has room. It no longer accepts "are being rebuilt" in a full pool.
+
+Reading this showed that repair left room for the log's bytes, and packed records take more in the pool than in the log. It now leaves the larger figure.
+
+## Empty groups that lose every node
+
+In seed 3003027 a heartbeat that a cut had held up made a replaced drive look alive for a moment. Groups were made on it, and their
+other two members died before they had moved. They held nothing, but health stayed `degraded` until somebody ran `check`. A manager now
+makes that walk of the maps itself, after 10 s and then ever more rarely. It does not after a restore of the metadata.
+
 ## Why it is safe
 
 A group's record has a version, its members, the boot of each in which it was *verified* (known to

@@ -1,9 +1,80 @@
 # Runs on many machines
 
+## With three managers, and links that no longer feed themselves
+
+[docs/scale.md](../docs/scale.md#what-was-measured) has the main figures of ec66c09. There were 3 machines of 4 cores for managers, 32
+of 6 for nodes and 64 of 8 for hosts. The site now keeps its whole rate on 32 nodes, where its backlog used to grow to the end.
+
+| Second | Probe: p50, p99, ms | Writes: p50, p99 | Reads: p99 |
+|---|---|---|---|
+| 1 | 8.6, 57 | 13, 211 | 79 |
+| 5 | 8.0, 31 | 10, 84 | 28 |
+| 13 | 6.0, 26 | 8.1, 34 | 19 |
+| 21 | 7.9, 29 | 10, 51 | 28 |
+| 25, after the kills | 9.2, 82 | 16, 307 | 172 |
+| 37 | 11, 120 | 20, 1,147 | 975 |
+| 41 | 11, 105 | 22, 664 | 389 |
+
+- **The limit is the busiest links.** Before the kills a node took 134 MB/s on average, 1.1 times two copies, but from 68 to 196. The
+  deal counts all 448 hosts, and 128 of them were idle. After the kills the mean was 169 and the most 243, where the tunnel had given
+  out at about 205 before. The probe, which runs no Millpond code, tripled with it. A deal that weighs hosts by their traffic is the next step.
+- **A lost node costs more than its share.** 19,700 epochs were replaced, where about 1,100 disks named that node, so hosts went on changing logs.
+  `pool.references_lacking` was 118 among 59,700 scattered segments.
+- **Managers are still busy**: up to 0.9 of a thread in the first seconds, and one at 0.7 throughout. No live host was taken for dead. A profile of
+  the least busy one was flat, with a quarter in `malloc` and `free`. Hosts counted 160,000 `cluster.manager_abandoned`, which was not explained.
+- 41% of slow writes' time went to `drive write`, though the kernel counted 0.11 ms for a write. That is still not explained.
+
+A first run, of 5ee0be1, was meant to last 60 s with pools of 11 GiB. It kept the whole rate for 47 s, and then writes got ENOSPC. Once
+all was destaged the pools were only 57% full, none above 6.9 GiB. The rest was [kept for the logs' records](log-debt.md).
+That is where the manual's "twice the room" comes from. In that run all three managers were at 0.81 to 0.86, and one host machine lost 3.1 cores to the hypervisor.
+
+The recorded boots ran on 12 nodes, with two desktops to a host. The twelve sent 171, 176, 214, 223, 255, 261, 265, 293, 312, 329, 421 and 471 MB/s. One image of
+about 350 MiB is some 90 segments, each in a group drawn at random, which would explain the spread. The whole site's 9,000 recorded boots were not run.
+
 ## After the redesign
 
-The machines are [as before](#hardware-and-method). [docs/scale.md](../docs/scale.md#what-was-measured) has the main
-figures of 5081ccc. This is what lies behind them.
+The machines are [as before](#hardware-and-method).
+
+These are of commit 5081ccc, with [`bench/site/drive`](../docs/scale.md#running-a-storm-on-many-machines): the synthetic storm, 30 images,
+two copies, TLS, one drive to a node, and one manager. The machines are virtual, with 8 cores, and their speeds differ by up to
+a factor of two. Their network is a tunnel that runs on their own cores. The *probe* is a bare TCP round trip through it, during the storm.
+
+Each column is one run. 2,000 clones are made during it, and a host and a node are killed 30 s in, or 45 s in the last.
+No run had a wrong byte. The machines' disks could not hold ten minutes.
+
+| Desktops booting | 4,500 | 6,000 | 9,000 | 9,000 |
+|---|---|---|---|---|
+| Storage and host machines | 32, 50 | 32, 50 | 32, 50 | 64, 75 |
+| Seconds | 45 | 45 | 60 | 90 |
+| Writes a second, with 1.5 reads for each | 176,000 | 234,000 | 327,000 of 351,000 | 347,000 of 351,000 |
+| Requests never sent, having queued too long | 0 | 0 | 35,000 | 434,000 |
+| Probe: p50, p99, p99.9, ms | 3.9, 20, 50 | 4.8, 29, 65 | 19, 293, 670 | 5.3, 38, 81 |
+| Writes: the same | 5.8, 29, 109 | 6.7, 47, 141 | 71, 12,700, 22,800 | 7.4, 4,460, 71,300 |
+| Reads: the same | 2.1, 20, 60 | 2.7, 30, 89 | 25, 12,600, 22,500 | 4.3, 4,160, 71,300 |
+| Longest wait of the lost host's desktops, s | 5.7 | 4.6 | 40 | 117 |
+| Longest of those that kept their connections, s | 0.40 | 0.40 | 34 | 70 |
+| 2,000 clones, s | 0.20 | 0.24 | 0.20 | 1.4 |
+| Cores busy in the manager | 0.71 | 0.75 | 0.86 | 0.99 |
+| Limit | | | The nodes' links | The manager, and two slow host machines |
+
+The target is a p99 within 5 ms of the probe's, a p99.9 within 100 ms of it, and no wait of a second but on the lost host.
+The first two runs miss it only in the writes' p99. The last two miss all of it:
+
+- **On 32 nodes** the tunnel was full, while a node used 1.3 cores. Hosts then hedge, change logs and send data
+  again, so nodes received 1.7 times the two copies, and the backlog grew to the end.
+- **On 64 nodes** the one manager fell behind. It took 36 s to move the lost host's disks, and took live hosts for dead.
+  180 commands failed. Three managers share the hosts, but have not been tried under this storm.
+
+Storms of 24 s without faults, with at most 120 desktops to a host machine. Each cell gives the writes' p99 and then
+the probe's, in ms, for each run.
+
+| Desktops a node | 3 nodes | 12 nodes | Cores busy in a node |
+|---|---|---|---|
+| 150 | 13 and 8.6; 20 and 15 | 14 and 10 | 0.7 to 0.8 |
+| 250 | 27 and 19; 21 and 15 | 39 and 27 | 1.0 to 1.1 |
+| 350 | 39 and 35; 102 and 75 | Falls behind: 2,080 and 191 | 1.3 to 1.5 |
+| 450 | 166 and 103 | Falls behind: 13,600 and 459 | 1.3 to 1.7 |
+
 
 ### Before and after
 

@@ -67,3 +67,36 @@ hosts give it so little that it looks sound again, and then try it anew.
 Asking `status` every second, with three nodes, bore that out. A named node gets no segments, its figures lapse after 30 s, and five
 new ones were needed: it went unnamed for 7 polls in about 35. Now one figure confirms an earlier verdict, which made that 4
 (one run each). The gap that remains is the trial by which a mended drive clears its name.
+
+## Trying a slow pool again
+
+The drill `slow-pool-of-three` has three nodes, hogs, and one pool ten times slower. Each trial sent that pool about 25 segments, which were
+given up once it was named again. The log also showed managers moving groups *onto* it, since it was the emptiest.
+
+| Each row adds to the one before | The worst second, of what two pools take | Of the time, named |
+|---|---|---|
+| Before | 56% | about 94% |
+| One segment at a time from each host, for a minute; no group is moved to a node that ails | 65% | Its name came and went every few seconds |
+| A named drive must be three times as quick to be cleared | 66%, 76% | 95%, 79% |
+| No rebalancing for 2 minutes after any ailment, instead | 87%, 88%, 88% | 49%, 53%, 47% |
+| The lower bar lasts a minute, at four times | 85%, 88%, 88% | 71%, 69%, 70% |
+| That bar at six times, and for segments only | 83%, 83%, 85% | 61%, 52%, 54% |
+| **The bar at twice; trial writes cannot clear a name; a trial of 10 s** | 81%, 85% | 95%, 93% |
+
+Pausing all rebalancing would never end in a large cluster, where some node always ails. So only that node is now left out for the 2 minutes.
+
+I tuned the bar three times before I printed the figures. The pool's writes took 333 ms against 42, and fell to 8 as soon as it was spared: the
+drive's own trial write of 4 KiB is quick on a drive that lacks only speed. And the moves had been what kept it named.
+
+Two versions were wrong in `crowd`. Reporting the higher of the real writes and the trials named a sound node for a second when a load began, since one node had
+five periods before the others. A trial of a minute then cost a quarter of the cluster's writes for that minute. So real writes can now keep a figure up, but not raise it.
+The cost is that a mended drive which gets no writes keeps its name for up to 30 s.
+
+## Naming a narrow link
+
+Hosts spare a narrow link within a second, and its echoes are then as quick as any. Reporting the sparing itself would name a busy thread or a drive as a link, and would
+lapse once hosts had left the log. Long echoes all the time would cost 150 MB/s among 1,000 hosts, by arithmetic. Neither was built.
+
+A host that has begun to avoid a log four times sends it 256 KiB and gets them back, about once a second, and subtracts a short call's time. The link is narrow
+if four of these running take 3 ms, and four times what another node takes. The calls go on every 4.5 s until one is quick. A quarter of the watchers suffice, since only those that
+write to the log have cause to look. With a link of 12 MiB/s in a storm of 150 desktops, `status` named the node after 8 s; before, it never did.

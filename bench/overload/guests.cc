@@ -17,6 +17,8 @@ struct Plan {
   double start = 0;  // in seconds of CLOCK_BOOTTIME
   uint32_t settle = 0;
   uint32_t seconds = 0;
+  uint32_t from = 0;  // both in seconds since the start: it asks only between them
+  uint32_t until = UINT32_MAX;
   uint32_t request_bytes = kBlockBytes;
   uint32_t depth = 1;
   double rate = 0;  // of each disk, at random times; zero for as fast as they finish
@@ -32,14 +34,17 @@ class Guests {
         start_(from_seconds(plan.start)),
         measured_from_(start_ + plan.settle * 1s),
         end_(measured_from_ + plan.seconds * 1s),
-        bytes_by_second_(plan.settle + plan.seconds) {}
+        stop_(std::min(end_, start_ + plan.until * 1s)),
+        bytes_by_second_(plan.settle + plan.seconds),
+        latency_by_second_(bytes_by_second_.size()) {}
 
   Task<> run(std::vector<std::string> uris) {
     std::vector<Task<std::unique_ptr<Link>>> connections;
     connections.reserve(uris.size());
     for (const std::string& uri : uris) connections.push_back(connect_nbd(env_, uri));
+    const Time first = start_ + plan_.from * 1s;
     for (auto& link : co_await gather(env_, std::move(connections), 32)) {
-      disks_.push_back({.link = std::move(link), .author = env_.random(), .due = start_});
+      disks_.push_back({.link = std::move(link), .author = env_.random(), .due = first});
     }
     std::vector<Task<>> issuers;
     std::vector<Task<>> checks;
@@ -48,8 +53,9 @@ class Guests {
       if (plan_.side_reads != 0) issuers.push_back(read_beside(disk));
       if (plan_.read_span == 0) checks.push_back(read_back(disk));
     }
-    co_await env_.sleep_until(start_);
+    co_await env_.sleep_until(first);
     co_await run_all(env_, std::move(issuers));
+    co_await env_.sleep_until(end_);
     co_await run_all(env_, std::move(checks), 32);
   }
 
@@ -61,6 +67,9 @@ class Guests {
                           {"checked", checked_},
                           {"wrong", wrong_}};
     for (const Disk& disk : disks_) report["bytes_by_disk"].push_back(disk.measured_bytes);
+    for (const Histogram& second : latency_by_second_) {
+      report["p99_ms_by_second"].push_back(in_ms(second.quantile(0.99)));
+    }
     return report;
   }
 
@@ -82,7 +91,7 @@ class Guests {
     while (true) {
       if (plan_.rate != 0) disk.due += from_seconds(dice_.exponential(1 / plan_.rate));
       const Time due = plan_.rate == 0 ? env_.now() : disk.due;
-      if (std::max(due, env_.now()) >= end_) co_return;
+      if (std::max(due, env_.now()) >= stop_) co_return;
       if (due > env_.now()) co_await env_.sleep_until(due);
       if (plan_.read_span != 0) {
         const uint64_t slot = dice_.below(plan_.read_span / plan_.request_bytes);
@@ -95,6 +104,7 @@ class Guests {
       if (due >= measured_from_) latency_.record(now - due);
       if (now >= end_) co_return;
       bytes_by_second_[(now - start_) / 1s] += plan_.request_bytes;
+      latency_by_second_[(now - start_) / 1s].record(now - due);
       if (now >= measured_from_) disk.measured_bytes += plan_.request_bytes;
     }
   }
@@ -124,9 +134,11 @@ class Guests {
   Time start_;
   Time measured_from_;
   Time end_;
+  Time stop_;
   Dice dice_{env_.random()};
   std::deque<Disk> disks_;
   std::vector<uint64_t> bytes_by_second_;
+  std::vector<Histogram> latency_by_second_;
   Histogram latency_;
   Histogram side_latency_;
   uint64_t checked_ = 0;
@@ -145,6 +157,8 @@ int run(int argc, char** argv) {
   app.add_option("--start", plan.start)->required();
   app.add_option("--settle", plan.settle);
   app.add_option("--seconds", plan.seconds)->required();
+  app.add_option("--from", plan.from);
+  app.add_option("--until", plan.until);
   app.add_option("--request-bytes", plan.request_bytes);
   app.add_option("--depth", plan.depth);
   app.add_option("--rate", plan.rate);

@@ -17,7 +17,7 @@ import tomllib
 from pathlib import Path
 from typing import IO, Any, Callable
 
-DESKTOPS_PER_HOST = 30
+IDLE_PER_HOST = 30
 FIRST_PORT = 7500  # each process has the next three: two to serve on, and one for metrics
 
 
@@ -67,17 +67,21 @@ class Machine:
         options = self.options
         shards = len(options.hosts)
         for shard, address in enumerate(options.hosts):
-            busy = math.ceil(len(range(shard, options.desktops, shards)) / DESKTOPS_PER_HOST)
+            desktops = len(range(shard, options.desktops, shards))
+            busy = math.ceil(desktops / options.desktops_per_host)
             # The storm fills hosts in the order of their names, so the idle ones come last.
             disks = {f"host-{shard}-{i}": 0 for i in range(busy)}
-            for first in range(shard * DESKTOPS_PER_HOST, options.idle, shards * DESKTOPS_PER_HOST):
-                disks[f"idle-{shard}-{len(disks)}"] = min(DESKTOPS_PER_HOST, options.idle - first)
+            for first in range(shard * IDLE_PER_HOST, options.idle, shards * IDLE_PER_HOST):
+                disks[f"idle-{shard}-{len(disks)}"] = min(IDLE_PER_HOST, options.idle - first)
             self.all_hosts += len(disks)
             if address != options.me:
                 continue
             self.idle_hosts = {name: count for name, count in disks.items() if count}
             for name in disks:
                 table = {"socket": f"{options.data}/{name}.sock", "memory": options.host_memory}
+                if options.host_cache:
+                    table["cache"] = f"{options.data}/{name}.cache"
+                    table["cache_size"] = options.host_cache
                 self._add("host", name, ["address"], table)
 
     def start_roles(self) -> None:
@@ -94,6 +98,14 @@ class Machine:
         for role, name in self.roles:
             self.start(name if role in ("node", "host") else role, [role, "--name", name])
 
+    def restart_hosts(self) -> None:
+        hosts = [name for role, name in self.roles if role == "host"]
+        for name in hosts:
+            self.processes[name].terminate()
+        for name in hosts:
+            self.processes[name].wait()
+            self.start(name, ["host", "--name", name])
+
     def _command(self, arguments: list[str]) -> list[str]:
         return ["millpond", "--config", str(self.config), *arguments]
 
@@ -105,7 +117,7 @@ class Machine:
         self._spawn(f"probe-{arguments[0]}", [program, *arguments], output)
 
     def _spawn(self, name: str, command: list[str], output: IO[str] | None) -> None:
-        with open(self.options.out / f"{name}.log", "w") as log:
+        with open(self.options.out / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(command, stdout=output or log, stderr=log)
 
     def kill(self, names: list[str]) -> None:

@@ -7,7 +7,7 @@ import threading
 
 import nbd
 
-from cluster import KIB, PATIENCE, Cluster, assert_same, wait_until
+from cluster import KIB, MIB, PATIENCE, Cluster, assert_same, wait_until
 
 SECTOR = 512
 
@@ -132,3 +132,14 @@ def finish(guests: list[Guest]) -> None:
         guest.stop()
     for guest in guests:
         guest.check(guest.cluster.read(guest.disk, host=guest.host))
+
+
+def stream(client: nbd.NBD, data: bytes, length: int = MIB, depth: int = 8) -> None:
+    """Writes `data` from the start of the disk, in requests of `length`."""
+    cookies = []
+    for offset in range(0, len(data), length):
+        piece = nbd.Buffer.from_bytearray(bytearray(data[offset : offset + length]))
+        cookies.append(client.aio_pwrite(piece, offset))
+        while client.aio_in_flight() > (depth if offset + length < len(data) else 0):
+            assert client.poll(int(PATIENCE * 1000))
+    assert all(client.aio_command_completed(cookie) for cookie in cookies)

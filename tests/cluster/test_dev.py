@@ -119,7 +119,25 @@ def test_processes_are_detached_and_inherit_nothing(cluster: Cluster) -> None:
     os.set_blocking(ours, False)
     assert os.read(ours, 1) == b""
     os.close(ours)
-    assert all(pid and os.getsid(pid) == pid for pid in pids(cluster).values())
+    assert all(pid and os.getpgid(pid) == pid for pid in pids(cluster).values())
+
+
+def test_processes_outlast_their_terminal(cluster: Cluster) -> None:
+    cluster.kill("host1")
+    master, slave = os.openpty()
+    script = '"$0" dev start "$1" host1 >/dev/null && echo started && exec sleep 600'
+    command = ["setsid", "--ctty", "sh", "-c", script, MILLPOND, cluster.dir]
+    with subprocess.Popen(command, stdin=slave, stdout=subprocess.PIPE, text=True) as shell:
+        os.close(slave)
+        assert shell.stdout and shell.stdout.readline() == "started\n"
+        before = pids(cluster)
+        os.write(master, b"\x03")  # Ctrl-C
+        assert shell.wait() == -signal.SIGINT
+        os.close(master)
+
+    cluster.create("disk", "1M")
+    cluster.write("disk", 0, b"x" * MIB, "host1")
+    assert pids(cluster) == before
 
 
 def test_a_wiped_or_old_directory_is_taken_back(make_cluster: Callable[..., Cluster]) -> None:

@@ -3,6 +3,7 @@
 import os
 import shlex
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from xml.etree import ElementTree
 
 import nbd
@@ -92,7 +93,25 @@ def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
 
     disk = ElementTree.fromstring(cluster.cli("disk", "attach", "vm-1", "--libvirt").stdout)
     assert disk.findall("source[@name='vm-1']/host")[0].get("socket") == cluster.socket("host0")
-    assert disk.findall("source/reconnect") or disk.findall("driver[@rerror_policy='stop']")
+
+
+@pytest.mark.parametrize("version,reconnects", [
+    ("9.0.0", False), ("9.1.0", False), ("9.2.0", True), ("10.0.0", True), ("no version", False)])
+def test_the_xml_suits_the_machines_libvirt(
+    shared_cluster: Cluster, tmp_path: Path, version: str, reconnects: bool
+) -> None:
+    cluster = shared_cluster
+    name = "xml-" + version.replace(" ", "-").replace(".", "-")
+    cluster.create(name, MIB)
+    virsh = tmp_path / "virsh"
+    virsh.write_text(f"#!/bin/sh\necho {version}\n")
+    virsh.chmod(0o755)
+    env = {**cluster.env, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    disk = ElementTree.fromstring(
+        run(cluster.program, "disk", "attach", name, "--libvirt", env=env).stdout)
+    delays = [each.get("delay") for each in disk.findall("source/reconnect")]
+    policies = [disk.findall("driver")[0].get(key) for key in ("error_policy", "rerror_policy")]
+    assert (delays, policies) == ((["300"], [None, None]) if reconnects else ([], ["stop", "stop"]))
 
 
 def test_resize_shows_zeros_and_only_grows(shared_cluster: Cluster) -> None:

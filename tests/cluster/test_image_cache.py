@@ -2,14 +2,22 @@
 
 import os
 import random
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Callable
+from signal import SIGCONT, SIGSTOP
+from typing import Any, Callable, Iterator
 
 import pytest
 
-from cluster import KIB, MIB, Cluster, assert_same, run, wait_until
+from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from test_drives import device_with_4k_sectors
 from test_health import move_onto, volume  # noqa: F401
+from test_page import browser, wait_for_text  # noqa: F401
+from watching import fetch, setting
 
 IMAGE = random.Random(1).randbytes(32 * MIB)
 READ = 32 * KIB
@@ -26,6 +34,24 @@ def boot(cluster: Cluster, disk: str, host: str, meanwhile: Callable[[], object]
             meanwhile()
         assert_same(client.pread(READ, at), IMAGE[at : at + READ], f"{disk}+{at}")
     client.shutdown()
+
+
+@contextmanager
+def booting(cluster: Cluster, disk: str, host: str) -> Iterator[None]:
+    """Again and again."""
+    stop = threading.Event()
+
+    def boot_until_stopped() -> None:
+        while not stop.is_set():
+            boot(cluster, disk, host)
+
+    with ThreadPoolExecutor(1) as pool:
+        boots = pool.submit(boot_until_stopped)
+        try:
+            yield
+        finally:
+            stop.set()
+        boots.result()
 
 
 def cache_of(cluster: Cluster, host: str) -> Any:
@@ -141,3 +167,70 @@ def test_a_device_serves_as_the_cache(learnt: Cluster, tmp_path: Path) -> None:
         wait_until(lambda: cache_of(learnt, "host0")["read_bytes"] == SET_BYTES, "its report")
         assert cache_of(learnt, "host0")["fetched_ahead_bytes"] == 0
         learnt.down()
+
+
+def test_a_file_whose_reads_never_end_costs_only_time(learnt: Cluster, tmp_path: Path) -> None:
+    if os.geteuid() != 0 or not os.access("/dev/fuse", os.W_OK):
+        pytest.skip("needs root and FUSE")
+    folder = tmp_path / "stalling"
+    folder.mkdir()
+    layer = Path(MILLPOND).parent / "tests" / "write_cache"
+    with subprocess.Popen(layer, cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as fuse:
+        assert fuse.stdout and fuse.stdout.readline() == b"mounted\n"
+        try:
+            learnt.config.write_text(learnt.config.read_text().replace("host0/cache", f"{folder}/"))
+            learnt.kill("host0")
+            learnt.start("host0")
+            assert learnt.json("image", "warm", "golden@v1", "--host", "host0")[0]["lasting"]
+            boot(learnt, "desk-0003", "host0", lambda: fuse.send_signal(SIGSTOP))
+            wait_until(lambda: cache_of(learnt, "host0")["node_read_bytes"], "reads from nodes")
+        finally:
+            fuse.send_signal(SIGCONT)
+            learnt.down()
+
+
+def test_a_host_fetches_again_what_the_cleaner_moves(learnt: Cluster) -> None:
+    """The older snapshot pins blocks that the newer hides. Without it they are garbage."""
+    client = learnt.open("golden", "host1")
+    for at in range(READ, len(IMAGE), 2 * READ):
+        client.pwrite(b"x" * READ, at)
+    client.shutdown()
+    learnt.cli("snapshot", "create", "golden@v2")
+    learnt.cli("clone", "golden@v2", "next", "--count", 3)
+    assert learnt.json("image", "warm", "golden@v2", "--host", "host0")[0]["warm"]
+    wait_until(lambda: cache_of(learnt, "host0")["fetched_ahead_bytes"] == SET_BYTES, "its report")
+
+    learnt.cli("disk", "rm", "desk-0001", "desk-0002", "desk-0003")
+    learnt.cli("snapshot", "rm", "golden@v1")
+    wait_until(
+        lambda: learnt.status()["pool"]["used_bytes"] < 2.4 * len(IMAGE)
+        and cache_of(learnt, "host0")["fetched_ahead_bytes"] > 1.5 * SET_BYTES,
+        "the blocks being moved and fetched again",
+    )
+    boot(learnt, "next-0001", "host0")
+
+
+def test_hosts_warm_together_and_every_view_shows_it(
+    learnt: Cluster, browser: Any  # noqa: F811
+) -> None:
+    learnt.up(hosts=4)
+    cold = ["host0", "host2", "host3"]
+    learnt.cli("image", "warm", "golden@v1", *[f"--host={host}" for host in cold])
+    wait_until(lambda: len(learnt.json("image", "ls")[0]["warm_on"]) == 4, "the hosts' reports")
+    caches = [cache_of(learnt, host) for host in cold]
+    assert sum(cache["fetched_ahead_bytes"] for cache in caches) < 2 * SET_BYTES
+    assert all(cache["from_hosts_bytes"] > 0 and cache["to_hosts_bytes"] > 0 for cache in caches)
+
+    browser.get(f"http://{setting(learnt, 'manager', 'page_address')}/")
+    wait_for_text(browser, "images", "4 of 4 hosts")
+    with booting(learnt, "desk-0003", "host0"):
+        wait_for_text(browser, "hits", "% of reads stay on hosts")
+        wait_until(lambda: re.search(r"Caches +[1-9]\d*% hits", learnt.cli("top").stdout), "hits")
+    assert re.search(r"golden@v1 +[2-4] +4\n", learnt.cli("top").stdout)
+    assert re.search(r"warm on every host; [\d.]+% hits", learnt.cli("status").stdout)
+    of_host, of_manager = (
+        fetch(setting(learnt, role, "metrics_address"), "/metrics")[1]
+        for role in ("host", "manager")
+    )
+    assert re.search(r'millpond_host_cache_read_bytes_total{host="host0"} [1-9]', of_host)
+    assert 'millpond_cluster_image_warm_hosts{image="golden@v1"} 4' in of_manager

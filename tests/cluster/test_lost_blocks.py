@@ -9,16 +9,21 @@ BLOCK = 4 * KIB
 DOOMED = b"doomed block " + bytes(range(243)) + b"x" * (BLOCK - 256)
 
 
-def spoil_every_copy(cluster):
+def spoil_every_copy(cluster, doomed=DOOMED):
     spoiled = 0
     for pool in cluster.dir.glob("node*/pool*"):
         with open(pool, "r+b") as file:
-            at = file.read().find(DOOMED)
+            at = file.read().find(doomed)
             if at >= 0:
                 file.seek(at + 2000)
                 file.write(b"y")
                 spoiled += 1
     assert spoiled == 2
+    # The nodes still have it in memory.
+    nodes = [f"node{number}" for number in range(3)]
+    cluster.kill(*nodes)
+    cluster.start(*nodes)
+    cluster.wait_for_health("ok")
 
 
 def expect_lost(client, length, offset):
@@ -27,7 +32,7 @@ def expect_lost(client, length, offset):
     assert failure.value.errno == "EIO"
 
 
-def test_a_write_to_a_part_of_it_is_kept_and_the_rest_stays_an_error(make_cluster):
+def test_a_write_to_a_part_of_it_is_kept_and_the_rest_stays_an_error(make_cluster, tmp_path):
     cluster = make_cluster(pool_size="64M", log_size="32M")
     cluster.create("d", MIB)
     client = cluster.open("d")
@@ -48,6 +53,7 @@ def test_a_write_to_a_part_of_it_is_kept_and_the_rest_stays_an_error(make_cluste
         cluster.cli("disk", "detach", "d")
         client = cluster.open("d", "host1")
 
+    assert "no good copy" in cluster.refused("disk", "export", "d", tmp_path / "d.raw")
     client.pwrite(b"r" * (BLOCK - 512), BLOCK + 512)
     assert client.pread(2 * BLOCK, BLOCK) == b"w" * 512 + b"r" * (BLOCK - 512) + b"c" * BLOCK
     client.shutdown()
@@ -56,3 +62,26 @@ def test_a_write_to_a_part_of_it_is_kept_and_the_rest_stays_an_error(make_cluste
     assert client.pread(BLOCK, BLOCK) == b"w" * 512 + b"r" * (BLOCK - 512)
     client.shutdown()
     cluster.cli("disk", "rm", "d")
+
+
+@pytest.mark.parametrize("lost", ["image", "patch"])
+def test_a_patch_outlives_the_block_under_it_and_never_uncovers_it(make_cluster, lost):
+    cluster = make_cluster(pool_size="64M", log_size="32M")
+    cluster.create("d", MIB)
+    cluster.write("d", 0, (DOOMED if lost == "image" else b"a" * BLOCK) + b"c" * BLOCK)
+    cluster.cli("snapshot", "create", "d@s")
+    cluster.cli("clone", "d@s", "c")
+    patch = b"w" * 2560 if lost == "image" else DOOMED[:2560]
+    cluster.write("c", 0, patch)
+    cluster.cli("disk", "detach", "c", "d")
+    spoil_every_copy(cluster, DOOMED[:2560])
+
+    client = cluster.open("c", "host1")
+    expect_lost(client, BLOCK, 0)
+    expect_lost(client, 512, 2560)
+    assert client.pread(BLOCK, BLOCK) == b"c" * BLOCK
+    if lost == "image":
+        assert client.pread(2560, 0) == patch
+    else:
+        expect_lost(client, 512, 0)
+    client.shutdown()

@@ -1,4 +1,4 @@
-"""From the last release, which scripts/build-release builds, to this version."""
+"""From each release, which scripts/build-release builds, to this version."""
 
 import random
 import signal
@@ -7,23 +7,30 @@ from typing import Iterator
 
 import pytest
 
-from cluster import KIB, MIB, MILLPOND, Cluster, assert_same
-from guest import advance, finish, start_guests
+from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, wait_until
+from guest import advance, finish, start_guests, stream
 
-RELEASE = str(Path(__file__).parents[2] / "build" / "release" / "millpond")
+RELEASES = Path(__file__).parents[2] / "build" / "release"
 MACHINES = 3
-
-pytestmark = pytest.mark.skipif(not Path(RELEASE).exists(), reason="run scripts/build-release")
 
 
 @pytest.fixture
-def old(tmp_path: Path) -> Iterator[Cluster]:
-    """Machine N is etcdN, managerN, nodeN and hostN. The logs are small, so that they wrap."""
+def sizes() -> dict[str, str]:
+    """The logs are small, so that they wrap."""
+    return {"log_size": "16M", "host_memory": "32M"}
+
+
+@pytest.fixture(params=["0.2.0", "0.3.0"])
+def old(request: pytest.FixtureRequest, tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
+    """Machine N is etcdN, managerN, nodeN and hostN."""
+    program = RELEASES / request.param / "millpond"
+    if not program.exists():
+        pytest.skip("run scripts/build-release")
     cluster = Cluster(tmp_path / "pond")
-    cluster.program = RELEASE
+    cluster.program = str(program)
     try:
         counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
-        cluster.up(**counts, log_size="16M", pool_size="1G", node_cache="8M", host_memory="32M")
+        cluster.up(**counts, **sizes, pool_size="1G", node_cache="8M")
         yield cluster
     finally:
         cluster.destroy()
@@ -88,12 +95,49 @@ def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
         # Hosts of both versions make, and read, what the other version reads and made.
         name = f"mixed{number}"
         old.cli("clone", "child@s", name)
-        old.write(name, 0, bytes([number + 1]) * MIB, hosts[number])
+        written = bytes([number + 1]) * (MIB + 512)
+        old.write(name, 0, written, hosts[number])
         old.cli("snapshot", "create", f"{name}@s")
-        stored[f"{name}@s"] = bytes([number + 1]) * MIB + stored["child@s"][MIB:]
+        stored[f"{name}@s"] = written + stored["child@s"][len(written) :]
         for host in hosts:
             assert_stored(old, {f"{name}@s": stored[f"{name}@s"]}, host)
 
     finish(guests)
     assert_stored(old, stored, "host1")
     assert old.json("check")["faults"] == []
+
+
+def upgrade(cluster: Cluster, *names: str) -> None:
+    cluster.program = MILLPOND
+    cluster.kill(*names, number=signal.SIGTERM)
+    cluster.start(*names)
+    cluster.wait_for_health("ok")
+
+
+def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:
+    """On host0: parts of an image's blocks, which are destaged, and a stream, whose end is not."""
+    cluster.cli("clone", "base@s", "patched")
+    contents = bytearray(stored["base@s"])
+    client = cluster.open("patched", "host0")
+    for offset in range(512, 2 * MIB, 20 * KIB):
+        contents[offset : offset + KIB] = data = random.Random(offset).randbytes(KIB)
+        client.pwrite(data, offset)
+    client.shutdown()
+    cluster.cli("disk", "detach", "patched")
+    stored["patched"] = bytes(contents)
+
+    stored["streamed"] = random.Random(2).randbytes(120 * MIB)
+    cluster.create("streamed", 120 * MIB)
+    stream(cluster.open("streamed", "host0"), stored["streamed"], 8 * MIB)
+
+
+@pytest.mark.parametrize("sizes", [{"log_size": "256M", "host_memory": "512M"}], ids=["roomy"])
+def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
+    stored = store_a_family(old)
+    old.cli("disk", "detach", "base", "child", "grandchild")
+    upgrade(old, *(name for name in old.processes() if name != "host2" and "etcd" not in name))
+    write_in_every_way(old, stored)
+
+    old.kill("host0", "host1")
+    wait_until(lambda: old.owner("streamed") == "host2", "the takeover")
+    assert_stored(old, stored, "host2")

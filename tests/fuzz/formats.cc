@@ -41,11 +41,14 @@ void packed(Input& input) {
 
 void references(Input& input) {
   const pool::ByReference valid{
-      .disk = 1, .records = {{1, 1, {1, 2}}, {1, 2, {3}}}, .slots = {{0, {}}, {}, {1, {}}}};
+      .disk = 1,
+      .records = {{1, 1, {1, 2}}, {1, 2, {3}}},
+      .slots = {{pool::Source{0}, {}}, {}, {pool::Source{1, true, 0}, {}}}};
   const pool::ByReference parsed =
       pool::decode_references(near(input, flatten(encode_references(valid))), 3);
-  for (const auto& [record, block] : parsed.slots) {
-    CHECK(record ? *record < parsed.records.size() : block.data.size() == kBlockBytes);
+  for (const auto& [source, block] : parsed.slots) {
+    CHECK(source ? std::max(source->record, source->second.value_or(0)) < parsed.records.size()
+                 : block.data.size() == kBlockBytes);
   }
 }
 

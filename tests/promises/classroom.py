@@ -5,17 +5,18 @@ of them lie in scattered segments whenever a fault comes.
 """
 
 import itertools
+import json
 import random
 import threading
 import time
 
 from .guest import MOST_SECTORS, Guest, sweep
-from .record import DONE
+from .record import DONE, Sighting
 from .site import Site
 from .stamp import SECTOR
 
 SEATS = 4  # Three clones make a snapshot an image.
-LESSONS = 25  # On one image.
+LESSONS = [2, 6, 25]  # On one image.
 
 
 class Classroom(threading.Thread):
@@ -29,7 +30,10 @@ class Classroom(threading.Thread):
         while not self._site.calm.is_set():
             golden = next(self._names)
             if self._release(golden):
-                for _ in range(LESSONS):
+                warmed_at = self._rng.choice([0, 0, 1, None])
+                for lesson in range(self._rng.choice(LESSONS)):
+                    if lesson == warmed_at:
+                        self._warm(f"{golden}@image")
                     if not self._site.calm.is_set():
                         self._teach(f"{golden}@image")
             self._site.insist("snapshot", "rm", f"{golden}@image")
@@ -44,6 +48,18 @@ class Classroom(threading.Thread):
                         lambda: time.monotonic() > deadline)
         return (written == DONE and site.make("snapshot", "create", image)
                 and site.read_whole(image, self._host(), 10))
+
+    def _warm(self, image: str) -> None:
+        """Hosts fetch it from each other."""
+        def shared() -> int:
+            status = self._pond.command("status", "--json")
+            hosts = json.loads(status.output)["hosts"] if status.outcome == DONE else []
+            return sum(host.get("cache", {}).get("from_hosts_bytes", 0) for host in hosts)
+
+        before = shared()
+        if self._pond.command("image", "warm", image).outcome == DONE:
+            self._pond.recorder.add(Sighting("bytes that hosts fetched from each other",
+                                             max(0, shared() - before)))
 
     def _teach(self, image: str) -> None:
         """A new clone is written and destaged. The oldest is read on any host before it goes."""

@@ -5,9 +5,10 @@ import time
 from collections.abc import Callable
 
 from .pond import Pond
-from .record import DONE, EMPTY, LITTER_LIFE, REFUSED, TEMPORARY, TIDY, Demand
+from .record import DONE, EMPTY, LITTER_LIFE, REFUSED, STORMS, TEMPORARY, TIDY, Demand
 
 PATIENCE = 120.0
+REFUSING = 30.0
 
 
 class Stuck(Exception):
@@ -64,19 +65,24 @@ def demand_tidy(pond: Pond, prefixes: list[str], since: float) -> None:
 
 
 def demand_empty(pond: Pond, prefixes: list[str]) -> None:
+    """A host that stopped may have left a hold. The judge sees the refusals before the force."""
+    forcing = time.monotonic() + REFUSING
+
     def empty() -> bool:
         for prefix in prefixes:
-            remove_all(pond, prefix)
+            remove_all(pond, prefix, force=prefix != STORMS and time.monotonic() > forcing)
         status = pond.command("status", "--json")
         return status.outcome == DONE and not json.loads(status.output)["pool"]["used_bytes"]
 
     demand(pond, EMPTY, empty)
 
 
-def remove_all(pond: Pond, prefix: str) -> bool:
+def remove_all(pond: Pond, prefix: str, force: bool = False) -> bool:
     """One try. Returns whether there was nothing to remove."""
     names = _list(pond, prefix)
     for name in names or []:
+        if force and "@" not in name:
+            pond.command("disk", "detach", name, "--force")
         pond.command("snapshot" if "@" in name else "disk", "rm", name)
     return names == []
 

@@ -14,6 +14,7 @@ from .record import AWAY, ROLES, Demand, Fault, Recorder, Sighting
 from .write_cache import WriteCache
 
 FIRST_GROUP = 60_000
+GUESTS_HOSTS = 3  # Any others serve only storms, and disks that fail over.
 FIRST_RUN, RUN = 5_000, 40  # A node's shards and further drives listen on a run of ports.
 
 
@@ -39,15 +40,20 @@ class DevPond(Pond):
         self._starters: list[subprocess.Popen[bytes]] = []
 
     def make(self, nodes: int, options: list[str]) -> None:
-        """Leaves it stopped. The last host is reached over TLS."""
+        """Leaves it stopped. The last of the guests' hosts is reached over TLS."""
         self._dev("up", *options, "--nodes", str(nodes), program=self.release)
         self._options = options
         self._note_ports()
         self.outdated = set(self.names() if self.release else [])
         self.down()
-        self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in self.names("host")}
-        self._offer_tls(self.names("host")[-1])
+        hosts = self.names("host")[:GUESTS_HOSTS]
+        self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in hosts}
+        self._offer_tls(hosts[-1])
         self.leave(self.names())
+
+    def is_redesigned(self) -> bool:
+        """Whether the program that makes the cluster has drives, shards, cache files and holds."""
+        return "--drives" in self._dev("up", "--help", program=self.release)
 
     def add_node(self) -> str:
         """Makes a new one, which is stopped again."""
@@ -162,7 +168,7 @@ class DevPond(Pond):
             for name, table in self.tables(role).items():
                 addresses = [value for key, value in table.items() if key.endswith("address")]
                 self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
-                if self.marked and role == "node" and not self.release:  # It lacks the key.
+                if self.marked and role == "node" and self.is_redesigned():
                     first = FIRST_RUN + RUN * int(name.removeprefix("node"))
                     self.ports[name] = sorted({*self.ports[name], *range(first, first + RUN)})
                     if "address" not in table:

@@ -20,7 +20,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import AWAY, Fault
+from .record import AWAY, HOG, SLOW, UPGRADE, Fault
 from .sightings import note_caches, note_state
 from .site import Site
 
@@ -28,16 +28,21 @@ Harm = contextlib.AbstractContextManager[None]
 # The methods of `Faults` that play a round, and how often each is in the deck.
 ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late_orders": 2,
           "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
-          "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3}
+          "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3,
+          "slow_drives": 4}
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
                "flip bits live"]
+STALL = 4000  # A node whose drive takes this many milliseconds counts as down.
+DELAYS = [5, 30, 200, STALL]
 
 
 class Faults:
     def __init__(self, site: Site, pond: DevPond, network: Network | None, copies: int,
-                 seed: float) -> None:
+                 seed: float, copying: bool = True) -> None:
+        """Without `copying`, no old copy of a node is made: a large one takes too long."""
         self._site, self._pond, self._network, self._copies = site, pond, network, copies
         self._rng = random.Random(seed)
+        self._node_harms = [kind for kind in NODE_DAMAGE if copying or not kind.startswith("old")]
         self._free: list[str] = []  # The processes that this round has not yet touched.
         self._absent_since = 0.0
 
@@ -68,12 +73,26 @@ class Faults:
             harms.append(self._cut("cut", [name], sorted(set(self._pond.names()) - {name})))
         return self._rng.choice(harms)
 
+    @contextlib.contextmanager
+    def slowed(self, names: list[str]) -> Iterator[None]:
+        """Every read, write and sync of their files takes longer."""
+        pond, delay, start = self._pond, self._rng.choice(DELAYS), time.monotonic()
+        for name in names:
+            pond.caches[name].order(f"slow {delay}")
+        with self._noted(SLOW, [*names, f"by {delay} ms"]):
+            yield
+        for name in names:
+            pond.caches[name].order("slow 0")
+        if delay == STALL:
+            nodes = [name for name in names if name.startswith("node")]
+            pond.recorder.add(Fault(AWAY, nodes, start, time.monotonic()))
+
     def _upgrade(self, count: int) -> None:
         """In any order."""
         pond = self._pond
         names = sorted(pond.outdated.intersection(pond.names()))
         for name in self._rng.sample(names, min(count, len(names))):
-            with self._down(self._rng.choice(["stop", "kill"]), [name]), self._noted("upgrade", []):
+            with self._down(self._rng.choice(["stop", "kill"]), [name]), self._noted(UPGRADE, []):
                 pond.outdated.remove(name)
 
     def _passing(self) -> None:
@@ -96,6 +115,18 @@ class Faults:
                 time.sleep(self._rng.uniform(0, 1))
             time.sleep(self._rng.uniform(0, 1))
 
+    def _slow_drives(self) -> None:
+        """Of nodes or hosts, while others fail. It may end in a loss of much that is unsynced."""
+        if not self._pond.volatile:
+            return
+        role = self._rng.choices(["node", "host"], [4, 1])[0]
+        names = self._take(role, self._rng.choice([1, 1, 2, len(self._pond.names(role))]))
+        with contextlib.ExitStack() as afterwards, self.slowed(names):
+            self._linger()
+            self._passing()
+            if self._rng.random() < 0.5:
+                afterwards.enter_context(self._down("power loss", names))
+
     def _staggered(self) -> None:
         """New managers, or thawed ones, serve for a while before etcd does."""
         managers = self._pond.names("manager")
@@ -114,7 +145,7 @@ class Faults:
         if self._network:
             harms += [self._cut(kind, lost, hosts) for kind in ("cut out", "cut new")]
         with self._rng.choice(harms):
-            for host in hosts:
+            for host in self._pond.hosts:
                 demand(self._pond, f"{host} destages with one manager lost",
                        functools.partial(self._site.destages, host))
 
@@ -186,7 +217,7 @@ class Faults:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
         demand_health(self._pond)
         nodes = self._take("node", self._copies - 1)
-        kind = self._rng.choice(NODE_DAMAGE)
+        kind = self._rng.choice(self._node_harms)
         if kind.startswith("old"):
             self._keep_copies(nodes, fresh=kind != "old copy")
         note_state(self._pond, kind, nodes)
@@ -260,8 +291,8 @@ class Faults:
         demand_health(self._pond)
 
     def _full_pool(self) -> None:
-        hog = Hog(self._site, self._rng.choice(self._pond.names("host")))
-        with self._noted("hog", []):
+        hog = Hog(self._site, self._rng.choice(list(self._pond.hosts)))
+        with self._noted(HOG, []):
             filler = threading.Thread(target=hog.fill, daemon=True)
             filler.start()
             while filler.is_alive():

@@ -4,7 +4,7 @@ import enum
 from collections import Counter
 from dataclasses import dataclass, field
 
-from .record import Storm
+from .record import NO_SPACE, Storm
 
 
 class Promise(enum.Enum):
@@ -42,6 +42,8 @@ class Findings:
     violations: list[tuple[Promise, str]] = field(default_factory=list)
     storms: list[Storm] = field(default_factory=list)
     seconds: float = 0.0
+    faults_in_boots: int = 0
+    waits: dict[str, list[float]] = field(default_factory=dict)  # The longest of each drill.
 
     def check(self, promise: Promise, kept: bool, *evidence: object) -> None:
         self.checked[promise] += 1
@@ -61,14 +63,18 @@ class Findings:
         kinds = ", ".join(f"{kind} {count}" for kind, count in sorted(self.faults.items()))
         lines.append(f"{self.faults.total()} faults in {self.seconds:.0f} s: {kinds}")
         lines += [f"{count:>14,} {what}" for what, count in sorted(self.sightings.items())]
+        lines += [f"Longest waits in {kind}: {', '.join(f'{wait:.3f}' for wait in waits)} s"
+                  for kind, waits in sorted(self.waits.items())]
         if self.storms:
             lines.append(self._report_storms())
         return "\n".join(lines + examples)
 
     def _report_storms(self) -> str:
         whole = [storm for storm in self.storms if storm.read_back]
+        full = sum(NO_SPACE in " ".join(storm.failures) for storm in self.storms)
         return (f"{len(whole)} storms of {sorted({storm.desktops for storm in whole})} desktops "
                 f"booted for {sum(storm.seconds for storm in whole):.0f} s, took "
                 f"{sum(storm.snapshots for storm in whole)} snapshots and read back "
                 f"{sum(storm.read_back for storm in whole) / 2**30:.1f} GiB; "
-                f"{len(self.storms) - len(whole)} more were cut short")
+                f"{len(self.storms) - len(whole)} more were cut short, {full} for want of room; "
+                f"{self.faults_in_boots} faults met a boot")

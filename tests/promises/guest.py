@@ -1,5 +1,6 @@
 """NBD clients: a VM under load, and passes over a whole export."""
 
+import math
 import random
 import threading
 import time
@@ -12,6 +13,8 @@ from .record import DONE
 DISK_SECTORS = 8192  # Of a new disk.
 MOST_SECTORS = 10240
 STRIDE = 2048
+STREAMS_A_SECOND = 0.05  # Of each guest that may stream.
+STREAM_DEPTH = 12
 
 Plan = tuple[str, int, int]
 
@@ -49,7 +52,9 @@ def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], b
 class Guest(threading.Thread):
     """A VM on one host. Like QEMU, it reconnects for ever and resends what was not answered."""
 
-    def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float) -> None:
+    def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float,
+                 streams: bool = True) -> None:
+        """With `streams`, it sometimes keeps large writes queued, which go straight to the pool."""
         super().__init__(daemon=True)
         self.disk, self.host = disk, host
         self.born = self.last_answer = time.monotonic()
@@ -60,6 +65,9 @@ class Guest(threading.Thread):
         self._rng = random.Random(seed)
         self._depth = self._rng.choice([1, 4, 16])
         self._pause = self._rng.choice([0.002, 0.005, 0.02])
+        self._next_stream = self.born + (self._rng.expovariate(STREAMS_A_SECOND) if streams
+                                         else math.inf)
+        self._large_left = 0  # Writes of the present stream.
         self._recent = [0]
         self._killed = threading.Event()
         self._held = False
@@ -102,15 +110,20 @@ class Guest(threading.Thread):
         due = 0.0
         while link.alive and not self._killed.is_set():
             now = time.monotonic()
+            if now > self._next_stream:
+                self._next_stream = now + self._rng.expovariate(STREAMS_A_SECOND)
+                self._large_left = self._rng.choice([16, 32, 80])
+            streaming = self._large_left and self.writing
+            depth, pause = (STREAM_DEPTH, 0.0) if streaming else (self._depth, self._pause)
             # A stalled guest still sends a little, so that a host which wakes has new requests.
-            room = self._depth + min(int(2 * (now - self.last_answer)), 16) - len(link.pending)
+            room = depth + min(int(2 * (now - self.last_answer)), 16) - len(link.pending)
             if now >= due and room > 0:
                 burst = self._rng.randint(1, room)
                 for _ in range(burst):
                     kind, first, last = backlog.pop(0) if backlog else self._draw()
                     if first < link.sectors():
                         link.send(kind, first, min(last, link.sectors()))
-                due = now + self._pause * burst
+                due = now + pause * burst
             for request in link.collect(max(1, int((due - now) * 1000)) if room > 0 else 50):
                 if request.outcome != "EPERM":
                     self.last_answer = request.end
@@ -119,6 +132,10 @@ class Guest(threading.Thread):
 
     def _draw(self) -> Plan:
         rng, cells = self._rng, len(self._edges) - 1
+        if self._large_left and self.writing and rng.random() < 0.8:
+            self._large_left -= 1
+            first = rng.randrange(0, DISK_SECTORS, STRIDE // 2)
+            return "write", first, first + rng.choice([STRIDE // 2, STRIDE])
         kind = rng.choices(["read", "status", "write", "zero", "trim"], [45, 3, 47, 4, 4])[0]
         kind = kind if self.writing or kind == "status" else "read"
         first = rng.choice(self._recent) if rng.random() < 0.3 else rng.randrange(cells)

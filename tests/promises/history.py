@@ -40,6 +40,10 @@ class Life:
     requests: list[Request] = field(default_factory=list)
     cuts: list[Cut] = field(default_factory=list)
 
+    @property
+    def is_clone(self) -> bool:
+        return self.parent is not None and self.cause is None
+
 
 class History:
     """Relies on names never being reused, and on no connection opening during a rollback.

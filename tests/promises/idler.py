@@ -65,4 +65,5 @@ class Idler(threading.Thread):
         while time.monotonic() < deadline and not self._site.calm.wait(2):
             if self._pond.command("disk", "attach", disk, "--host", elsewhere).outcome == DONE:
                 break
+            self._pond.command("disk", "info", disk, "--json")  # Has its host lost it?
         link.close()

@@ -1,6 +1,6 @@
 """Starts or harms the roles of one machine of a cluster, and records when each was not running.
 
-Times are Unix time. Partitions, pauses and losses of power are for other tools to make.
+Times are Unix time. Other tools make the partitions, pauses, slow drives and losses of power.
 """
 
 import argparse
@@ -19,7 +19,7 @@ from . import damage
 from .pond import PROGRAM, Pond
 from .process import deliver, thread_states
 from .reach import Reach
-from .record import AWAY, DONE, ROLES, Demand, Fault, Recorder
+from .record import AWAY, DONE, DRILL, ROLES, SKEW, SLOW, Demand, Fault, Recorder
 
 BEAT = 0.05
 SLACK = 0.5  # For how long after its last beat a role may still have run.
@@ -75,6 +75,15 @@ class Role:
             self._note(AWAY, self._there, now)
         self._there = max(self._there, now)
 
+    def drill(self, kind: str, seconds: float) -> None:
+        """A harm that is the cluster's only fault for `seconds`, so that waits are judged."""
+        start = time.time()
+        time.sleep(2 * SKEW)
+        end = time.time() + seconds
+        self.harm(kind, seconds)
+        time.sleep(max(0, end - time.time()))
+        self._note(DRILL, start, end)
+
     def harm(self, kind: str, seconds: float) -> None:
         """Does nothing to a role that is down, or is being harmed."""
         if kind == "remove drained" and not self._drain(seconds):
@@ -85,6 +94,10 @@ class Role:
                 self._end(pid, signal.SIGKILL if kind == "kill" else signal.SIGTERM)
             elif kind in ("freeze", "copy"):
                 self._freeze(pid, seconds, kind == "copy")
+            elif kind == SLOW:
+                start = time.time()
+                time.sleep(seconds)
+                self._note(kind, start, time.time())
             elif self._await_health():
                 self._lose_storage(pid, kind)
 
@@ -160,7 +173,7 @@ class Role:
 
     def _storage(self, suffix: str = "") -> Path:
         """A node's log and pool must have a folder to themselves, and those names."""
-        assert self.table
+        assert self.table and Path(self.table.get("log", "log")).name == "log"
         folder = Path(self.table.get("dir") or Path(self.table["log"]).parent)
         return folder.with_name(folder.name + suffix)
 
@@ -190,13 +203,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises.machine", description=__doc__)
     parser.add_argument("action", choices=["start", "keep", "kill", "stop", "freeze", "copy",
                                            "wipe", "old copy", "flip bits", "flip bits live",
-                                           "remove dead", "remove drained"],
+                                           "remove dead", "remove drained", SLOW],
                         help="start: keep each role in the background. copy: save a role's storage,"
-                             " for 'old copy' to put back")
+                             " for 'old copy' to put back. slow drive: only record it")
     parser.add_argument("roles", nargs="+", choices=ROLES, help="those that it lacks are skipped")
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--dir", type=Path, required=True, help="for the record and the logs")
-    parser.add_argument("--seconds", type=float, default=0, help="of a freeze, or a drain")
+    parser.add_argument("--seconds", type=float, default=0, help="that it lasts")
+    parser.add_argument("--drill", action="store_true",
+                        help="it is the only fault for that long, and strikes a node: judge waits")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.dir / "machine.jsonl"),
@@ -211,6 +226,8 @@ def main() -> None:
                                   "--program", pond.program], start_new_session=True)
             elif options.action == "keep":
                 role.keep()
+            elif options.drill:
+                role.drill(options.action, options.seconds)
             else:
                 role.harm(options.action, options.seconds)
 

@@ -8,7 +8,8 @@ from typing import Any
 from .echoes import Echoes
 from .findings import Findings, Promise
 from .outages import Outages
-from .record import AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault
+from .record import (AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault,
+                     upgraded_at)
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
 SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
@@ -21,6 +22,7 @@ class Presence:
         self._commands, self._outages, self._copies = commands, Outages(faults, commands), copies
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
         self._echoes = Echoes(faults)
+        self._upgraded = upgraded_at(faults)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
             for name in fault.targets:
@@ -64,12 +66,15 @@ class Presence:
                        f"from {command.start:.3f} to {command.end:.3f} by", *command.words)
 
     def _check_health(self, command: Command, status: Any, findings: Findings) -> None:
-        """`ok` means that one more node may stop."""
+        """`ok` means that one more node may stop, and that not every host is down."""
         if status["health"] == "ok":
             running = {_process(node["name"]) for node in status["nodes"]
                        if node["up"] and self._may_be_up(_name("node", node["name"]), command)}
             findings.check(Promise.PRESENCE, len(running) > self._copies,
                            "health was ok with only", running, "for", command)
+            if status["hosts"] and command.start > self._upgraded:
+                findings.check(Promise.PRESENCE, any(host["up"] for host in status["hosts"]),
+                               "health was ok with every host down for", command)
 
     def _may_be_up(self, name: str, command: Command) -> bool:
         name = _process(name)

@@ -2,12 +2,17 @@
 
 from .findings import Findings, Promise
 from .history import History
-from .record import Cached
+from .record import Cached, upgraded_at
 
 
 def check_cache_files(history: History, files: list[Cached], findings: Findings) -> None:
-    """A write can be a part of an image only if its disk had a snapshot afterwards."""
+    """A write can be a part of an image only if its disk had a snapshot afterwards.
+
+    No snapshot of a clone is warmed, so only a host of an earlier release may store one.
+    """
+    upgraded = upgraded_at(history.faults)
     shared = {sent.stamp: any(sent.start < cut.end for cut in life.cuts)
+              and (sent.start < upgraded or not life.is_clone)
               for lives in history.lives.values() for life in lives for sent in life.requests}
     for host, stamp in {(file.host, stamp) for file in files for stamp in file.stamps}:
         if stamp in shared:

@@ -5,6 +5,7 @@ receiving, so the true instant of anything lies between them. Places are in sect
 """
 
 import json
+import math
 import re
 import threading
 from dataclasses import dataclass, field
@@ -38,7 +39,11 @@ HOLD = 77.0  # For how long a client that has vanished may keep its disk.
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
 AWAY = "away"  # No fault, but all the time for which one may have kept a process from a manager.
-DRILL = "drill"  # From just before the one fault in a quiet cluster, until it is healed.
+DRILL = "drill"  # From just before the cluster's only fault, until it is healed.
+SLOW = "slow drive"  # It works, so this excuses nothing.
+HOG = "hog"  # A client was filling the pool.
+UPGRADE = "upgrade"  # A process changed to the new program.
+SKEW = 0.25  # Machines' clocks must agree within this.
 
 ROLL_CALLS = [["status", "--json"], ["host", "ls", "--json"], ["node", "ls", "--json"]]
 
@@ -206,6 +211,11 @@ class Recorder:
 def load(path: Path) -> list[Event]:
     with path.open() as file:
         return [KINDS[fields.pop("event")](**fields) for fields in map(json.loads, file)]
+
+
+def upgraded_at(faults: list[Fault]) -> float:
+    """Until then some process ran an earlier release, which promised less."""
+    return max((fault.end for fault in faults if fault.kind == UPGRADE), default=-math.inf)
 
 
 def only(kind: type[E], events: list[Event]) -> list[E]:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .pond import PROGRAM, Pond
 from .record import Recorder
-from .run import load_only
+from .run import load_only, time_only
 
 
 def main() -> None:
@@ -27,6 +27,8 @@ def main() -> None:
                         help="when to fill the pool")
     parser.add_argument("--imports", action="store_true",
                         help="restore backups and watch `status` too; for one load of a cluster")
+    parser.add_argument("--timed", action="store_true",
+                        help="in place of the load, run the guests whose waits in drills count")
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record))
@@ -35,7 +37,10 @@ def main() -> None:
         host, _, address = word.partition("=")
         machine, _, port = address.rpartition(":")
         pond.hosts[host] = machine, int(port)
-    load_only(pond, options.seed, options.seconds, options.nodes, options.hog, options.imports)
+    if options.timed:
+        time_only(pond, options.seed, options.seconds, options.nodes)
+    else:
+        load_only(pond, options.seed, options.seconds, options.nodes, options.hog, options.imports)
 
 
 if __name__ == "__main__":

@@ -6,26 +6,40 @@ from typing import Any
 
 from .record import DONE, Command
 
-FULL = 0.6  # Of a drive's pool. The rest is more than the cleaner's reserve and hosts' parts.
+FULL = 0.7  # Of a drive's pool. The rest is more than the reserves and hosts' parts.
 LAG = 10.0  # For how long a pool that was full may go on refusing.
 
 
 class Room:
-    def __init__(self, commands: list[Command]) -> None:
-        answers = [(command.end, json.loads(command.output)["nodes"]) for command in commands
-                   if command.words == ["status", "--json"] and command.outcome == DONE]
-        seen = sorted((end, fill) for end, nodes in answers if (fill := _fill(nodes)) is not None)
+    def __init__(self, commands: list[Command], copies: int) -> None:
+        seen = sorted((command.end, fill) for command in commands
+                      if command.words == ["status", "--json"] and command.outcome == DONE
+                      and (fill := _fill(json.loads(command.output), copies)) is not None)
         self._times, self._fills = [end for end, _ in seen], [fill for _, fill in seen]
 
-    def was_ample(self, start: float, end: float) -> bool:
-        """In every answer from the last before that time to the first after it."""
+    def was_full(self, start: float, end: float) -> bool:
+        """In any answer from the last before that time to the first after it."""
         first = bisect.bisect(self._times, start - LAG) - 1
         fills = self._fills[max(first, 0) : bisect.bisect(self._times, end) + 1]
-        return bool(fills) and max(fills) < FULL
+        return max(fills, default=0.0) >= FULL
 
 
-def _fill(nodes: list[Any]) -> float | None:
-    """Of the fullest pool, if it took all that is in the log beside it."""
-    return max(((node["pool"]["used_bytes"] + node["log"]["used_bytes"])
-                / node["pool"]["capacity_bytes"]
-                for node in nodes if node.get("pool", {}).get("capacity_bytes")), default=None)
+def _fill(status: Any, copies: int) -> float | None:
+    """Of the fullest pool that a write needs, if it took its log and its part of a rebuild.
+
+    That is the fullest of all, unless there are enough others that take writes.
+    """
+    nodes = [node for node in status["nodes"] if node.get("pool", {}).get("capacity_bytes")]
+    running = max(1, sum(node["up"] for node in nodes))
+    lost = status.get("pool", {}).get("degraded_bytes", 0) / running
+    fills: list[float] = [
+        (node["pool"]["used_bytes"] + node["log"]["used_bytes"] + lost)
+        / node["pool"]["capacity_bytes"] for node in nodes]
+    emptiest: dict[str, float] = {}  # Of each failure domain.
+    for node, fill in zip(nodes, fills):
+        if node["up"] and not node["draining"]:
+            emptiest[node["domain"]] = min(fill, emptiest.get(node["domain"], fill))
+    usable = sorted(emptiest.values())
+    if len(usable) >= copies:
+        return usable[copies - 1]
+    return max(fills, default=None)

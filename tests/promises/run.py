@@ -3,20 +3,22 @@
 import contextlib
 import functools
 import random
+import subprocess
 import tempfile
 import threading
 import time
 import tomllib
 import traceback
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 from .archivist import Archivist
 from .classroom import Classroom
 from .demands import Stuck, demand, demand_clean_check, demand_empty, demand_health, demand_tidy
 from .desk import Desk
-from .dev import DevPond
-from .drills import OPTIONS, play_drills
+from .dev import GUESTS_HOSTS, DevPond
+from .drills import OPTIONS, play_drills, timed_guests
 from .faults import Faults
 from .guest import draw_edges
 from .hog import Hog
@@ -24,46 +26,60 @@ from .idler import Idler
 from .link import can_vanish
 from .network import Network
 from .pond import Pond
-from .record import CALM, DONE, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
+from .record import CALM, DONE, HOG, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
 from .sightings import CACHE_BYTES, is_settled, note_caches, note_logs
 from .site import Site
 from .sleeper import Sleeper
-from .storm import BYTES_A_DESKTOP, Storms
+from .storm import BOOT, BYTES_A_DESKTOP, Storms
 from .watcher import Watcher
 from .write_cache import can_mount
 
 DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS = 5, 6, 2, 3, 2
+FULL_BOOT = 15.0  # The logs hold all of it, so a longer one takes too much disk.
 
 
-def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desktops: int,
-        empty: bool, timed: bool, release: Path | None, rounds: list[str]) -> None:
+@dataclass
+class Plan:
+    """The options of docs/checking.md."""
+
+    program: Path
+    seed: int
+    seconds: float
+    storm: int
+    full_size: bool
+    empty: bool
+    timed: bool
+    upgrade_from: Path | None
+    rounds: list[str]
+
+
+def run(plan: Plan, folder: Path, cuts: bool) -> None:
     """Leaves `folder/record.jsonl`. The seed fixes the choices, but not how processes race."""
-    rng = random.Random(seed)
+    rng = random.Random(plan.seed)
     shape = rng.choice([Shape(2, 3), Shape(2, 3), Shape(2, 4), Shape(2, 4), Shape(3, 4)])
-    pond = DevPond(program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
-                   volatile=can_mount() and not timed)
-    pond.release = release
+    shape = Shape(2, 3) if plan.full_size else shape
+    pond = DevPond(plan.program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
+                   volatile=can_mount() and not plan.full_size)
+    pond.release = plan.upgrade_from
     # With the node that is absent.
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
-        options = OPTIONS if timed else _options(shape, desktops, rng)
-        if not release:
-            options = [*options, "--drives", str(rng.choice([1, 2, 2])),
-                       "--host-cache", str(CACHE_BYTES)]
-        pond.make(shape.nodes, ["--copies", str(shape.copies), *options])
+        pond.make(shape.nodes, ["--copies", str(shape.copies), *_options(plan, pond, shape, rng)])
         network = Network(pond) if cuts else None
         pond.start(pond.names())
-        site = Site(pond, draw_edges(rng), "load-", folder / "pond", time.monotonic() + seconds)
-        faults = Faults(site, pond, network, shape.copies, rng.random())
-        storms = [Storms(pond, desktops, list(pond.hosts), site.end)] if desktops else []
+        site = Site(pond, draw_edges(rng), "load-", pond.folder, time.monotonic() + plan.seconds)
+        faults = Faults(site, pond, network, shape.copies, rng.random(), not plan.full_size)
+        boot = FULL_BOOT if plan.full_size else BOOT
+        storms = [Storms(pond, plan.storm, pond.names("host"), site.end, boot)] * bool(plan.storm)
         with contextlib.suppress(Stuck):  # The record says why.
-            if timed:
-                play_drills(site, pond, faults, rng)
+            if plan.timed:
+                with _storming(pond, storms):
+                    play_drills(site, pond, faults, rng, storms)
             else:
-                with _working(site, rng, True, *storms, holds=not release):
-                    faults.play(rounds)
+                with _working(site, rng, True, *storms, holds=pond.is_redesigned()):
+                    faults.play(plan.rounds)
             demand(pond, "all scattered segments settle", lambda: is_settled(pond))
-            if empty:
+            if plan.empty:
                 demand_empty(pond, [site.prefix, IMPORTING, STORMS])
     finally:
         pond.demand_alive(pond.names())
@@ -75,21 +91,34 @@ def run(program: Path, folder: Path, seed: int, seconds: float, cuts: bool, desk
 def load_only(pond: Pond, seed: int, seconds: float, nodes: int, hogs: list[float],
               imports: bool) -> None:
     """The same work on a cluster that runs elsewhere, and that others harm for `seconds`."""
+    rng, start = random.Random(seed), time.monotonic()
+    with _elsewhere(pond, seed, rng, seconds, nodes) as site, _working(site, rng, imports):
+        for due in hogs:
+            time.sleep(max(0, start + due - time.monotonic()))
+            hog, began = Hog(site, rng.choice(list(pond.hosts))), time.monotonic()
+            hog.fill()
+            pond.recorder.add(Fault(HOG, [], began, time.monotonic()))
+            hog.leave(rng)
+        time.sleep(max(0, site.end - time.monotonic()))
+
+
+def time_only(pond: Pond, seed: int, seconds: float, nodes: int) -> None:
+    """The drills' guests, on a cluster that runs elsewhere."""
     rng = random.Random(seed)
+    with _elsewhere(pond, seed, rng, seconds, nodes) as site:
+        with timed_guests(site, "drill", rng):
+            time.sleep(max(0, site.end - time.monotonic()))
+        demand_health(pond)
+
+
+@contextlib.contextmanager
+def _elsewhere(pond: Pond, seed: int, rng: random.Random, seconds: float,
+               nodes: int) -> Iterator[Site]:
     copies = tomllib.loads(pond.config.read_text())["cluster"]["copies"]
-    start = time.monotonic()
-    pond.recorder.add(Shape(copies, nodes, time.time() - start))
-    pond.faults_end = start + seconds
+    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic()))
+    pond.faults_end = time.monotonic() + seconds
     with contextlib.suppress(Stuck), tempfile.TemporaryDirectory() as folder:
-        site = Site(pond, draw_edges(rng), f"load{seed}-", Path(folder), pond.faults_end)
-        with _working(site, rng, imports):
-            for due in hogs:
-                time.sleep(max(0, start + due - time.monotonic()))
-                hog, began = Hog(site, rng.choice(list(pond.hosts))), time.monotonic()
-                hog.fill()
-                pond.recorder.add(Fault("hog", [], began, time.monotonic()))
-                hog.leave(rng)
-            time.sleep(max(0, pond.faults_end - time.monotonic()))
+        yield Site(pond, draw_edges(rng), f"load{seed}-", Path(folder), pond.faults_end)
 
 
 @contextlib.contextmanager
@@ -136,15 +165,39 @@ def _working(site: Site, rng: random.Random, imports: bool,
             desk.stop()
 
 
-def _options(shape: Shape, desktops: int, rng: random.Random) -> list[str]:
-    """Logs that wrap in seconds, and pools that need the cleaner within a minute."""
-    pool = shape.copies * (64 + desktops * BYTES_A_DESKTOP // shape.nodes // 2**20)
-    scale = 1 + desktops // 50
-    return f"""--hosts 3 --managers 2 --etcd 3
+@contextlib.contextmanager
+def _storming(pond: Pond, storms: list[Storms]) -> Iterator[None]:
+    demand_health(pond)
+    for storm in storms:
+        storm.start()
+    try:
+        yield
+        demand(pond, "every storm ends", lambda: not any(storm.is_alive() for storm in storms))
+    finally:
+        for storm in storms:
+            storm.wanted = False
+            storm.join()
+
+
+def _options(plan: Plan, pond: DevPond, shape: Shape, rng: random.Random) -> list[str]:
+    """Of `dev up`. Usually, logs wrap in seconds and pools need the cleaner within a minute."""
+    pool = shape.copies * (64 + plan.storm * BYTES_A_DESKTOP // shape.nodes // 2**20)
+    scale = 1 + plan.storm // 50
+    if plan.full_size:
+        line = pond.line(*f"bench size --desktops {plan.storm} --seconds {FULL_BOOT}".split())
+        words = subprocess.run(line, capture_output=True, text=True, check=True).stdout.split()
+        size = dict(zip(words[::2], words[1::2]))
+        return f"""--hosts {max(GUESTS_HOSTS, int(size["--hosts"]))} --managers 2 --etcd 3
+            --log-size {size["--log-size"]} --pool-size {pool}M --host-memory 512M
+            --host-cache {CACHE_BYTES}""".split()
+    options = OPTIONS if plan.timed else f"""--hosts {GUESTS_HOSTS} --managers 2 --etcd 3
         --log-size {scale * rng.choice([4, 8, 16])}M --pool-size {pool}M
         --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
         --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}
         """.split()
+    if not pond.is_redesigned():
+        return options
+    return [*options, "--drives", str(rng.choice([1, 2, 2])), "--host-cache", str(CACHE_BYTES)]
 
 
 def _inspect(site: Site, desks: list[Desk]) -> None:

@@ -14,6 +14,9 @@ LINES = {"no longer holds the blocks of": "drives that dropped hollow segments",
 GAUGES = {"node": ("millpond_pool_unsettled_bytes", "bytes in scattered segments"),
           "host": ("millpond_host_cache_file_bytes", "bytes in hosts' cache files")}
 CACHE_BYTES = 32 << 20
+# The data of a pointer to 512 KiB or more: docs/formats/log.md.
+POINTER = re.compile(rb"\x01\0\0\0.{20}\xff{16}", re.DOTALL)
+LOG_SAMPLE = 32 << 20
 PINNED = "millpond_log_pinned_bytes"
 FILE_READS = "millpond_host_cache_file_read_bytes_total"
 
@@ -46,6 +49,10 @@ def note_logs(pond: DevPond) -> None:
     text = "".join(path.read_text(errors="replace") for path in (pond.folder / "logs").iterdir())
     for words, what in LINES.items():
         pond.recorder.add(Sighting(what, text.count(words)))
+    for path in pond.folder.glob("node*/**/log"):
+        with path.open("rb") as file:
+            pointers = len(POINTER.findall(file.read(LOG_SAMPLE)))
+        pond.recorder.add(Sighting("pointers to large writes, in logs at the end", pointers))
 
 
 def _metric(pond: DevPond, role: str, name: str, metric: str, unknown: int = 0) -> int:

@@ -19,20 +19,24 @@ BYTES_A_DESKTOP = 12 << 20  # One copy of what it writes in a boot, with room fo
 OVERRUN = 600.0
 LAPSE = re.compile(r"storm: failed after ([\d.]+) s: (.*)")
 ROUNDING = 0.1
+BOOTING = "storm: booting"
 
 
 class Storms(threading.Thread):
     """None boots for much past `end`. Their hosts must be on this machine."""
 
-    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float) -> None:
+    def __init__(self, pond: Pond, desktops: int, hosts: list[str], end: float,
+                 boot: float = BOOT) -> None:
         super().__init__(daemon=True)
         self._pond, self._desktops, self._hosts, self._end = pond, desktops, hosts, end
+        self._seconds = boot
         self.wanted = True
+        self.boots_until = 0.0  # When the latest boot ends.
 
     def run(self) -> None:
         clearers = []
         while self.wanted and (left := self._end - self._pond.clock()) > 0:
-            storm = self._boot(min(BOOT, left + 1))
+            storm = self._boot(min(self._seconds, left + 1))
             self._pond.recorder.add(storm)
             if storm.wrong:
                 break  # Its disks are kept, and take the next one's room.
@@ -56,11 +60,15 @@ class Storms(threading.Thread):
         words = f"""bench storm --json --desktops {self._desktops} --seconds {seconds:.1f}
             --images 2 --image-size 1G --clones {self._desktops} --host""".split() + self._hosts
         storm = Storm(self._desktops, self._pond.clock(), hosts=self._hosts)
+        lines = []
         with tempfile.TemporaryFile("w+") as output:
             with subprocess.Popen(self._pond.line(*words), stdout=output, stderr=subprocess.PIPE,
                                   text=True) as child:
                 (limit := threading.Timer(seconds + OVERRUN, child.kill)).start()
-                lines = [(self._pond.clock(), line.rstrip()) for line in child.stderr or []]
+                for line in child.stderr or []:
+                    lines.append((self._pond.clock(), line.rstrip()))
+                    if line.startswith(BOOTING):
+                        self.boots_until = self._pond.clock() + seconds
             limit.cancel()
             output.seek(0)
             report = output.read()
@@ -80,7 +88,7 @@ def _read_errors(storm: Storm, lines: list[tuple[float, str]], report: str) -> N
     def when(*starts: str) -> float:
         return next((at for at, line in lines if line.startswith(starts)), 0.0)
 
-    storm.booted = when("storm: booting")
+    storm.booted = when(BOOTING)
     storm.stopped = when("storm: detaching the desktops", "storm: removing", "millpond:")
     storm.stopped = storm.stopped or storm.end
     storm.lapses = [(at - float(lapse[1]) - ROUNDING, at, lapse[2])
@@ -108,11 +116,12 @@ def main() -> None:
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--desktops", type=int, required=True)
     parser.add_argument("--seconds", type=float, required=True, help="of all the storms together")
+    parser.add_argument("--boot", type=float, default=BOOT, help="seconds of each")
     parser.add_argument("--record", type=Path, required=True)
     parser.add_argument("--program", type=Path, default=PROGRAM)
     options = parser.parse_args()
     pond = Pond(options.program, options.config, Recorder(options.record), time.time)
-    Storms(pond, options.desktops, options.hosts, time.time() + options.seconds).run()
+    Storms(pond, options.desktops, options.hosts, time.time() + options.seconds, options.boot).run()
 
 
 if __name__ == "__main__":

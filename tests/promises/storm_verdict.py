@@ -36,7 +36,7 @@ def _is_excused(storm: Storm, failure: str, outages: Outages, room: Room) -> boo
         return max(storm.start, storm.stopped - seconds)
 
     if failure.endswith(NO_SPACE):
-        return not room.was_ample(since(LOOKING), storm.stopped)
+        return room.was_full(since(LOOKING), storm.stopped)
     if storm.booted:
         return False
     if NO_HOST in failure:

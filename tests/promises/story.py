@@ -6,7 +6,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import AWAY, DONE, Command, Connection, Event, Fault, Request, Shape
+from .record import DONE, Command, Connection, Event, Request, Shape
 from .stamp import ZERO
 from .verdict import judge
 
@@ -50,13 +50,14 @@ class Story:
         self.read(self.open(name, "host2"), *stamps)
         return command
 
-    def status(self, at: float, fill: float) -> None:
-        """It names one node, which is down."""
-        node = {"name": "node0", "up": False, "log": {"used_bytes": 0},
-                "pool": {"used_bytes": fill * 100, "capacity_bytes": 100}}
-        answer = {"health": "degraded", "problems": [], "nodes": [node], "hosts": []}
-        self.events += [Command(["status", "--json"], at, at, DONE, json.dumps(answer)),
-                        Fault(AWAY, ["node0"], at - 1, at + 1)]
+    def status(self, at: float, *fills: float) -> None:
+        """It names a node for each."""
+        nodes = [{"name": f"node{n}", "domain": f"rack{n}", "up": True, "draining": False,
+                  "log": {"used_bytes": 0},
+                  "pool": {"used_bytes": fill * 100, "capacity_bytes": 100}}
+                 for n, fill in enumerate(fills)]
+        answer = {"health": "degraded", "problems": [], "nodes": nodes, "hosts": []}
+        self.events.append(Command(["status", "--json"], at, at, DONE, json.dumps(answer)))
 
     def expect(self, promise: Promise, planted: bool) -> None:
         found = {broken for broken, _ in judge([self.events]).violations}

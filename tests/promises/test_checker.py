@@ -3,11 +3,11 @@
 import pytest
 
 from .findings import Promise
-from .record import (CLEARED, DONE, EMPTY, OPEN, REFUSED, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
+from .record import (CLEARED, DONE, EMPTY, OPEN, REFUSED, SKEW, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
                      Demand, Event, Fault, Shape)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
-from .verdict import SKEW, judge
+from .verdict import judge
 
 
 @both
@@ -28,6 +28,15 @@ def test_write_acknowledged_by_one_node(planted: bool) -> None:
     story.events += [Fault("kill", ["node0"], sent.start - 0.5, 100),
                      Fault("freeze", ["node1"], 0, sent.end + (0.5 if planted else -0.5))]
     story.expect(Promise.COPIES, planted)
+
+
+@both
+def test_trim_of_data_acknowledged_by_one_node(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1, at=0 if planted else 1)
+    sent = story.write(story.vm, ZERO)
+    story.events.append(Fault("kill", ["node0", "node1"], sent.start - 0.5, 100))
+    story.expect(Promise.FRESH, planted)
 
 
 @both
@@ -238,7 +247,7 @@ def test_rollback_keeps_a_later_write(planted: bool) -> None:
 @both
 def test_refused_write_appears(planted: bool) -> None:
     story = Story()
-    story.write(story.vm, 1, "ENOSPC")
+    story.status(story.write(story.vm, 1, "ENOSPC").end, 0.9)
     story.read(story.vm, 1 if planted else ZERO)
     story.expect(Promise.OVERLOAD, planted)
 
@@ -246,7 +255,18 @@ def test_refused_write_appears(planted: bool) -> None:
 @both
 def test_trim_is_refused(planted: bool) -> None:
     story = Story()
+    story.snapshot("a@s", ZERO)
     story.write(story.vm, ZERO, "ENOSPC").last = 8 if planted else 7
+    story.status(story.now(), 0.9)
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
+def test_trim_of_a_disks_own_sector_is_refused(planted: bool) -> None:
+    story = Story()
+    if not planted:
+        story.snapshot("a@s", ZERO)
+    story.status(story.write(story.vm, ZERO, "ENOSPC").end, 0.9)
     story.expect(Promise.OVERLOAD, planted)
 
 

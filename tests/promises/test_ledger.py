@@ -5,8 +5,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import (CALM, DONE, HOLD, IN_USE, LOOKALIKE, OPEN, REFUSED, STILL_OPEN, TIDY,
-                     UNANSWERED, Demand, Fault)
+from .record import CALM, DONE, LOOKALIKE, OPEN, REFUSED, STILL_OPEN, TIDY, UNANSWERED, Demand
 from .story import Story, both
 
 
@@ -144,23 +143,3 @@ def test_refused_opening_detaches_the_disk_later(planted: bool) -> None:
     story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
     story.command("disk info a --json", output=json.dumps(disk()))
     story.expect(Promise.IDLE, planted)
-
-
-@both
-def test_vanished_client_holds_its_disk(planted: bool) -> None:
-    story = Story()
-    story.vm.end, story.vm.vanished = story.now(), True
-    refusal = story.command("disk attach a --host host1", REFUSED, f"disk a is {IN_USE}")
-    refusal.start = refusal.end = story.vm.end + HOLD + (1 if planted else -1)
-    story.expect(Promise.VANISHED, planted)
-
-
-@both
-def test_vanished_client_keeps_its_disk_after_a_restart(planted: bool) -> None:
-    story = Story()
-    story.vm.end, story.vm.vanished = story.now(), True
-    killed = story.vm.end + HOLD + (1 if planted else -1)
-    story.events.append(Fault("kill", ["host0"], killed, killed + 1))
-    refusal = story.command("disk attach a --host host1", REFUSED, f"disk a is {IN_USE}")
-    refusal.start = refusal.end = killed + 10
-    story.expect(Promise.VANISHED, planted)

@@ -110,3 +110,10 @@ def test_export_finds_no_host(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["host0"], 50, 60 if planted else 120))
     story.events.append(Command("disk export a@s f".split(), 100, 101, REFUSED, NO_SOCKET))
     story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_health_is_ok_with_every_host_down(planted: bool) -> None:
+    story = seen_whole(Fault(AWAY, ["host0"], 90, 110))
+    ask(story, 100, "status", NODES, {"host0": False}, "ok" if planted else "unavailable")
+    story.expect(Promise.PRESENCE, planted)

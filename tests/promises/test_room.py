@@ -19,3 +19,19 @@ def test_write_is_refused_with_room(planted: bool) -> None:
     story = Story()
     story.status(story.write(story.vm, 1, "ENOSPC").end + 60, 0.3 if planted else 0.9)
     story.expect(Promise.OVERLOAD, planted)
+
+
+@both
+def test_one_full_pool_refuses_what_two_others_could_take(planted: bool) -> None:
+    story = Story()
+    story.status(story.write(story.vm, 1, "ENOSPC").end, 0.9, 0.3, 0.3 if planted else 0.9)
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
+def test_nothing_shows_that_a_storm_lacked_room(planted: bool) -> None:
+    story = Story()
+    story.events.append(Storm(1, 100, 160, stopped=130, failures=[f"a request: {NO_SPACE}"]))
+    if not planted:
+        story.status(129, 0.9)
+    story.expect(Promise.STORM, planted)

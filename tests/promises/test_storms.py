@@ -19,6 +19,8 @@ def failed(failure: str, *faults: Fault) -> tuple[Story, Storm]:
     story = Story()
     storm = Storm(1, 100, 160, ["host0", "host1"], stopped=130, failures=[failure])
     story.events += [storm, Fault("kill all", EVERYONE.split(), 50, 51), *faults]
+    if NO_SPACE in failure:
+        story.status(110, 0.9)
     return story, storm
 
 

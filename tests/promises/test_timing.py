@@ -1,16 +1,19 @@
 """The checker finds waits that are too long for a drill."""
 
+import pytest
+
 from .findings import Promise
-from .record import DRILL, Fault
+from .record import DRILL, SLOW, Fault
 from .story import Story, both
 
 
 @both
-def test_a_failed_node_holds_up_a_write(planted: bool) -> None:
+@pytest.mark.parametrize("kind", ["kill", SLOW])
+def test_a_failed_node_holds_up_a_write(planted: bool, kind: str) -> None:
     story = Story()
     sent = story.write(story.vm, 1)
     sent.end = sent.start + (0.11 if planted else 0.09)
-    story.events.append(Fault(DRILL, ["node1"], sent.start, sent.start + 5))
+    story.events += [Fault(what, ["node1"], sent.start, sent.start + 5) for what in (DRILL, kind)]
     story.expect(Promise.PAUSE, planted)
 
 

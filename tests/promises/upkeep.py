@@ -6,28 +6,10 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import History, latest_effect
-from .record import DONE, HOLD, IN_USE, Command, Connection, Fault, Nap
+from .record import DONE, SLOW, Command, Fault, Nap
 
 OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
 SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
-
-
-def check_holds(history: History, findings: Findings) -> None:
-    """A disk is in use only if it had a client a short while ago, or one that its host cut off."""
-    def lets_go(link: Connection) -> float:
-        unseen = link.vanished and _may_lose_disks(link.host, link.start, link.end + HOLD,
-                                                   history.faults)
-        return math.inf if link.dropped or unseen else link.end + HOLD
-
-    for command in history.runs_of("disk", "attach"):
-        links = [link for life in history.lives[command.words[2]] for link in life.connections]
-        if IN_USE in command.output:
-            if not any(link.start < command.end and command.start < lets_go(link)
-                       for link in links):
-                findings.broken(Promise.VANISHED, "long after its last client", command)
-        elif command.outcome == DONE:
-            findings.checked[Promise.VANISHED] += any(link.vanished and link.end < command.start
-                                                      for link in links)
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
@@ -42,7 +24,8 @@ def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None
 def _may_lose_disks(host: str, start: float, end: float, faults: list[Fault]) -> bool:
     """Whether a fault struck the host then, or more than one node."""
     struck = {target for fault in faults for target in fault.targets
-              if fault.kind != "absent" and fault.start < end and start < fault.end}
+              if fault.kind not in ("absent", SLOW)
+              and fault.start < end and start < fault.end}
     return host in struck or sum(name.startswith("node") for name in struck) > 1
 
 

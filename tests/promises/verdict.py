@@ -3,23 +3,23 @@
 import dataclasses
 from collections.abc import Iterable
 
-from .answers import check_copies, check_errors
+from .answers import check_copies, check_errors, with_idle_zeroings_as_reads
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
+from .holds import check_holds
 from .ledger import Ledger
 from .outages import Outages
 from .ownership import Ownership
 from .presence import Presence
 from .privacy import check_cache_files
-from .record import (AWAY, CLEARED, DRILL, EMPTY, TIDY, Cached, Command, Demand, Event, Fault, Nap,
-                     Shape, Sighting, Storm, only)
+from .record import (AWAY, CLEARED, DRILL, EMPTY, SKEW, TIDY, Cached, Command, Demand, Event, Fault,
+                     Nap, Shape, Sighting, Storm, only)
 from .room import Room
 from .storm_verdict import check_storm, check_storms_left
 from .timing import check_drills
-from .upkeep import check_holds, check_idle_disks, check_naps
+from .upkeep import check_idle_disks, check_naps
 
-SKEW = 0.25  # Machines' clocks must agree within this.
 DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE, CLEARED: Promise.SPACE}
 
 
@@ -30,7 +30,8 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
     commands: list[Command] = []  # In Unix time.
     for events in records:
         shape = only(Shape, events)[0]
-        history = History([*events, *_shifted(only(Fault, machines or []), shape.epoch)])
+        history = History(with_idle_zeroings_as_reads(
+            [*events, *_shifted(only(Fault, machines or []), shape.epoch)], shape))
         contents = Contents(history, findings)
         for lives in history.lives.values():
             ownership = Ownership(history, lives)
@@ -38,7 +39,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
             fences = ownership.fenced_at()
             for life in lives:
                 contents.check(life, fences)
-        check_errors(history, findings)
+        check_errors(history, shape, findings)
         check_cache_files(history, only(Cached, events), findings)
         check_drills(history, findings)
         check_copies(history, shape, findings)
@@ -47,12 +48,12 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         check_naps(only(Nap, events), history.faults, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
-        _tally(events, history.spoken, shape.epoch, findings)
+        _tally(events, history.spoken, shape, findings)
         commands += [dataclasses.replace(command, start=command.start + shape.epoch,
                                          end=command.end + shape.epoch)
                      for command in history.spoken if machines]
         spans.append(history.commands[-1].end - history.commands[0].start)
-    _tally(machines or [], commands, 0.0, findings)
+    _tally(machines or [], commands, dataclasses.replace(shape, epoch=0.0), findings)
     findings.seconds = max(spans) if machines else sum(spans)
     return findings
 
@@ -64,17 +65,20 @@ def _shifted(faults: list[Fault], epoch: float) -> list[Fault]:
             for fault in faults for skew in [-SKEW if fault.kind == AWAY else SKEW]]
 
 
-def _tally(events: list[Event], commands: list[Command], epoch: float, findings: Findings) -> None:
+def _tally(events: list[Event], commands: list[Command], shape: Shape, findings: Findings) -> None:
     for demand in only(Demand, events):
         promise = DEMANDED_BY.get(demand.what, Promise.PROGRESS)
         findings.check(promise, demand.met, "not met:", demand.what,
                        f"from {demand.start:.3f} to {demand.end:.3f}", demand.detail)
     faults, storms = only(Fault, events), only(Storm, events)
-    outages, room = Outages(faults, commands), Room(commands)
+    outages, room = Outages(faults, commands), Room(commands, shape.copies)
     for storm in storms:
         check_storm(storm, outages, room, findings)
-    check_storms_left(only(Command, events), storms, outages, epoch, findings)
-    findings.faults.update(fault.kind for fault in faults
-                           if fault.kind not in ("absent", AWAY, DRILL))
+    check_storms_left(only(Command, events), storms, outages, shape.epoch, findings)
+    harms = [fault for fault in faults if fault.kind not in ("absent", AWAY, DRILL)]
+    findings.faults.update(fault.kind for fault in harms)
+    findings.faults_in_boots += sum(
+        any(storm.booted and storm.booted < fault.end and fault.start < storm.stopped
+            for storm in storms) for fault in harms)
     for sighting in only(Sighting, events):
         findings.sightings[sighting.what] += sighting.count

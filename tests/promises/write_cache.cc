@@ -9,7 +9,8 @@
 //   cut           no write or sync returns after the answer
 //   restore       those fail, as do all files that are open; answers how many sectors were harmed
 //   fail /PATH    the same harm to a file, or those in a folder, and then I/O errors; `fail` mends
-#define FUSE_USE_VERSION 31
+//   slow MS       each read, write and sync takes that much longer, until `slow 0`
+#define FUSE_USE_VERSION 312
 #include <fcntl.h>
 #include <fuse.h>
 #include <sys/stat.h>
@@ -42,6 +43,10 @@ constexpr std::chrono::microseconds kTimeToLand(500);
 // A cut aims at one of the next writes.
 constexpr uint64_t kMostWritesBeforeCut = 8;
 constexpr std::chrono::milliseconds kLongestAim(100);
+// So that a slow drive still works on many requests at once.
+constexpr unsigned kMostThreads = 128;
+// Beyond this many, the kernel stops the very thread that submits one. Its default is 12.
+constexpr unsigned kMostQueued = 8192;
 
 using Sector = std::array<char, kSectorBytes>;
 
@@ -104,12 +109,14 @@ class Drive {
   }
 
   int read(const Handle& handle, char* data, size_t size, off_t offset) {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
+    dawdle(lock);
     return is_broken(handle) ? -EIO : or_errno(pread(handle.file->fd, data, size, offset));
   }
 
   int write(const Handle& handle, const char* data, size_t size, off_t offset, bool durable) {
     std::unique_lock lock(mutex_);
+    if (!durable) dawdle(lock);
     if (!works(lock, handle)) return -EIO;
     Cached& file = *handle.file;
     const uint64_t number = ++writes_;
@@ -144,6 +151,7 @@ class Drive {
       changed_.wait_for(lock, kLongestAim, [&] { return writes_ >= last_write; });
     }
     powered_ = order != "cut";
+    if (order.starts_with("slow")) delay_ = std::chrono::milliseconds(std::stoi(order.substr(5)));
     changed_.notify_all();
     if (order == "restore") ++era_;
     if (order.starts_with("fail")) failed_ = order == "fail" ? "" : order.substr(5);
@@ -167,12 +175,17 @@ class Drive {
     return !is_broken(handle);
   }
 
+  void dawdle(std::unique_lock<std::mutex>& lock) {
+    changed_.wait_for(lock, delay_, [&] { return delay_.count() == 0; });
+  }
+
   // Makes durable what has been written there so far.
   bool land(std::unique_lock<std::mutex>& lock, const Handle& handle, off_t from, off_t to) {
     const uint64_t last_write = writes_;
     lock.unlock();
     std::this_thread::sleep_for(kTimeToLand);
     lock.lock();
+    dawdle(lock);
     if (!works(lock, handle)) return false;
     handle.file->forget(from, to, last_write);
     return true;
@@ -183,6 +196,7 @@ class Drive {
   std::map<ino_t, std::shared_ptr<Cached>> files_;
   std::mt19937_64 random_{std::random_device()()};
   bool powered_ = true;
+  std::chrono::milliseconds delay_{0};
   std::string failed_;
   uint64_t era_ = 0;  // how often power has been lost
   uint64_t writes_ = 0;
@@ -212,7 +226,8 @@ void pass_names_through(fuse_operations& on) {
 }
 
 void cache_contents(fuse_operations& on) {
-  on.init = [](fuse_conn_info*, fuse_config* config) {
+  on.init = [](fuse_conn_info* connection, fuse_config* config) {
+    connection->max_background = connection->congestion_threshold = kMostQueued;
     config->entry_timeout = config->attr_timeout = config->negative_timeout = 0;
     config->hard_remove = config->use_ino = 1;
     return fuse_get_context()->private_data;
@@ -250,7 +265,9 @@ int main(int count, char** words) {
   if (system == nullptr || fuse_mount(system, std::filesystem::current_path().c_str()) != 0) {
     return 1;
   }
-  std::thread([system] { fuse_loop_mt(system, 0); }).detach();
+  fuse_loop_config* loop = fuse_loop_cfg_create();
+  fuse_loop_cfg_set_max_threads(loop, kMostThreads);
+  std::thread([system, loop] { fuse_loop_mt(system, loop); }).detach();
   std::cout << "mounted\n" << std::flush;
   for (std::string order; std::getline(std::cin, order);) {
     std::cout << drive.obey(order) << '\n' << std::flush;

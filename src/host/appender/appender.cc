@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMostPendingRecords = 512;
 constexpr Duration kResendEvery = 50ms;
+constexpr Duration kHedgedRegardlessAfter = 1s;
 constexpr Duration kWedgedAfter = 5s;
 
 auto preamble(const BootId& boot, const log::RecordHeader& header) {
@@ -81,7 +82,9 @@ uint64_t Appender::window() const {
 }
 
 bool Appender::has_room() const {
+  if (pending_.empty()) return true;
   return pending_bytes_ < std::min(window(), links_.window().bytes()) &&
+         links_.env().now() < pending_.front().sent_at + links_.window().longest_wait() &&
          pending_.size() < kMostPendingRecords;
 }
 
@@ -94,6 +97,8 @@ Seq Appender::append(log::Record record) {
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
   pending.packed = log::pack(record.data);
+  pending.is_light = links_.window().is_crowded() &&
+                     links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
   pending.record = std::move(record);
   launch(pending);
   return numbered();
@@ -148,10 +153,12 @@ void Appender::launch(Pending& pending) {
   header.mark = acknowledged_;
   log::seal(header);
   pending.sent = pending.durable = {};
+  pending.was_judged = false;
   pending.sent_at = links_.env().now();
   pending.hedge_at = pending.sent_at + links_.hedge_delay();
   send_until(pending, copies_);
   pending.first_choices = pending.sent;
+  if (pending.sent[copies_]) probe("appender.diverted");
 }
 
 // Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
@@ -165,8 +172,8 @@ void Appender::send_until(Pending& pending, size_t wanted) {
       const Member& member = members_[i];
       if (pending.sent[i] || !member.reachable()) continue;
       if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
-      member.link->append(preamble(member.boot, pending.record.header), pending.record.data,
-                          pending.packed);
+      pending.passes_queue |= member.link->append(
+          preamble(member.boot, header), pending.record.data, pending.packed, pending.is_light);
       pending.sent.set(i);
     }
   }
@@ -184,16 +191,16 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     link.mark_late();
     if (ack.verdict != log::Verdict::kFull) {
       link.renew_now();
-    } else if (ack.seq == acknowledged_ + 1) {
-      note_front_refused();
+    } else {
+      links_.window().note_refusal(pending_bytes_);
+      if (ack.seq == acknowledged_ + 1) note_front_refused();
     }
     return;
   }
   const Time now = links_.env().now();
   if (pending.durable.none()) {
     pending.first_copy_took = now - pending.sent_at;
-    links_.appending().note_answer(now, pending.first_copy_took);
-    links_.window().note_answer(now, pending.first_copy_took, pending_bytes_);
+    if (!pending.passes_queue) links_.appending().note_answer(now, pending.first_copy_took);
   }
   if (pending.first_choices[index])
     link.note_copy(now, now - pending.sent_at, pending.first_copy_took);
@@ -205,12 +212,13 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     pending.hedge_at = std::max(pending.hedge_at, now + patience);
     return;
   }
+  if (!pending.passes_queue)
+    links_.window().note_answer(now, now - pending.sent_at, pending_bytes_);
+  judge(pending);
   const MemberSet overtaken = pending.first_choices & ~pending.durable;
   NodeId awaited = link.node();
   for (size_t i = 0; i < members_.size(); ++i) {
-    if (!overtaken[i]) continue;
-    members_[i].link->mark_late();
-    awaited = members_[i].link->node();
+    if (overtaken[i]) awaited = members_[i].link->node();
   }
   links_.env().waits().note({.queue = Queue::kLog,
                              .disk = disk_,
@@ -218,6 +226,30 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
                              .began = pending.sent_at,
                              .ended = now});
   advance();
+}
+
+// Once for each record: when it has its copies, or before, if it is late and gets no hedge.
+void Appender::judge(Pending& pending) {
+  if (std::exchange(pending.was_judged, true)) return;
+  double rival_share = 0;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (pending.durable[i]) rival_share = std::max(rival_share, members_[i].link->late_share());
+  }
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (pending.first_choices[i])
+      members_[i].link->note_timeliness(!pending.durable[i], rival_share);
+  }
+}
+
+// With the budget spent, a member that is still answering is waited for.
+bool Appender::is_worth_a_hedge(const Pending& pending, Time now) const {
+  if (links_.appending().has_credit() || now > pending.sent_at + kHedgedRegardlessAfter)
+    return true;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    const bool is_awaited = pending.sent[i] && !pending.durable[i];
+    if (is_awaited && members_[i].link->is_silent(now, links_.hedge_delay())) return true;
+  }
+  return false;
 }
 
 // Logs can fill with records that each lack a copy, or follow one that does. Nothing can destage
@@ -236,13 +268,14 @@ void Appender::advance() {
   while (!pending_.empty() && pending_.front().durable.count() >= copies_) {
     Pending& front = pending_.front();
     log::Record record = std::move(front.record);
+    const MemberSet sent = front.sent;
     front.done.notify_all();
     pending_.pop_front();
     pending_bytes_ -= record.data.size();
     ++acknowledged_;
     front_refused_since_ = kNever;
     wedged_ = false;
-    events_.acknowledged(std::move(record));
+    events_.acknowledged(std::move(record), sent);
   }
   if (!pending_.empty() && pending_.front().sent.count() < copies_) {
     send_until(pending_.front(), copies_);
@@ -271,6 +304,10 @@ Task<> Appender::keep_hedging() {
       const bool all_late =
           pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
       if (pending.hedge_at <= now && all_late) {
+        pending.hedge_at = now + links_.hedge_delay() / 2;
+      } else if (pending.hedge_at <= now && pending.sent.count() == copies_ &&
+                 !is_worth_a_hedge(pending, now)) {
+        judge(pending);
         pending.hedge_at = now + links_.hedge_delay() / 2;
       } else if (pending.hedge_at <= now) {
         probe("appender.hedged");

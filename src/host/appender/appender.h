@@ -5,7 +5,6 @@
 // record is acknowledged. Once numbered, it is sent again and again until then, or until stop().
 #pragma once
 
-#include <bitset>
 #include <deque>
 #include <functional>
 
@@ -16,7 +15,8 @@ namespace millpond::appender {
 class Appender : private Tenant {
  public:
   struct Events {
-    std::function<void(log::Record)> acknowledged;  // in order, before any writer hears of it
+    // In order, before any writer hears of it. A late member of `sent` may have yet to store it.
+    std::function<void(log::Record, MemberSet sent)> acknowledged;
     std::function<void()> fenced;
     std::function<void()> destage_wanted;
   };
@@ -51,8 +51,6 @@ class Appender : private Tenant {
   void stop();
 
  private:
-  using MemberSet = std::bitset<8>;
-
   struct Member {
     std::shared_ptr<NodeLink> link;
     BootId boot;
@@ -69,6 +67,9 @@ class Appender : private Tenant {
     MemberSet sent;  // and not refused
     MemberSet durable;
     MemberSet first_choices;
+    bool is_light = false;
+    bool passes_queue = false;  // so its time says nothing of the queue
+    bool was_judged = false;
     Time sent_at;
     Time hedge_at;
     Duration first_copy_took;
@@ -89,6 +90,8 @@ class Appender : private Tenant {
   void send_until(Pending& pending, size_t wanted);
   void note_front_refused();
   void advance();
+  void judge(Pending& pending);
+  bool is_worth_a_hedge(const Pending& pending, Time now) const;
   Task<> keep_hedging();
   void check_running() const;
 
@@ -102,6 +105,7 @@ class Appender : private Tenant {
   Seq acknowledged_;
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;
+  Appetite appetite_;
   Condition busy_or_idle_;
   Time front_refused_since_ = kNever;
   bool wedged_ = false;

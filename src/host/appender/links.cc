@@ -14,8 +14,10 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kHedgeDelayIfCongested = 250ms;
-// Leaving a log costs every disk an epoch and a destage by value, and so does coming back.
+// Leaving a log costs every disk an epoch and a destage, and so does coming back.
 constexpr Duration kAilingBelievedAfter = 4s;
+// A link that is merely full looks slow or lossy too, until a while after hosts have spared it.
+constexpr Duration kAilingLinkBelievedAfter = 15s;
 constexpr Duration kAilingRememberedFor = 30s;
 
 // It serves only to keep writes going, never as the spare. A log may answer though its node's pool
@@ -84,11 +86,11 @@ bool Links::note_ailments() {
     const pb::NodeView* view = directory().node(at->first);
     const bool ails = view != nullptr && view->ailment() != pb::SOUND;
     if (ails) ailing.until = now + kAilingRememberedFor;
-    // A congested link makes sound nodes look lossy.
-    const bool is_doubtful = ails && view->ailment() == pb::LOSSY && shared_.window.is_congested();
-    if (is_doubtful) ailing.since = now;
-    const bool believed = ailing.is_believed ? now < ailing.until
-                                             : ails && now - ailing.since >= kAilingBelievedAfter;
+    const bool is_link = ails && view->ailment() <= pb::SLOW_LINK;
+    if (is_link && shared_.window.is_crowded()) ailing.since = now;
+    const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;
+    const bool believed =
+        ailing.is_believed ? now < ailing.until : ails && now - ailing.since >= patience;
     changed |= std::exchange(ailing.is_believed, believed) != believed;
     at = ails || believed ? std::next(at) : ailing_.erase(at);
   }
@@ -97,7 +99,7 @@ bool Links::note_ailments() {
 
 Task<> Links::keep_choosing() {
   for (;;) {
-    shared_.window.note_time(env().now());
+    shared_.window.note_time(env().now(), appending_.queued());
     choose();
     std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
     co_await shared_.news.wait_until(next_renewal(env().now()));

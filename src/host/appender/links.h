@@ -2,15 +2,18 @@
 // host's thread.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <memory>
 #include <string>
 
+#include "host/appender/appetite.h"
 #include "host/appender/node_link.h"
 
 namespace millpond::appender {
 
 using LogSet = google::protobuf::RepeatedPtrField<pb::Member>;
+using MemberSet = std::bitset<8>;  // by their places in a log set
 
 bool same_members(const LogSet& a, const LogSet& b);
 
@@ -22,6 +25,7 @@ class Links {
   Env& env() const { return shared_.network.env(); }
   cluster::Directory& directory() const { return shared_.directory; }
   Window& window() { return shared_.window; }
+  Appetites& appetites() { return appetites_; }
   Tenants& tenants() { return shared_.tenants; }
   admission::Credits& credits() { return shared_.credits; }
   int copies() const { return static_cast<int>(directory().view().copies()); }
@@ -54,6 +58,8 @@ class Links {
 
   // How long a record waits for its first choices before it also goes to the spare.
   Duration hedge_delay() const;
+  // Whether most records are queueing just now, even for their first copy.
+  bool has_queue() const { return appending_.queued() > Window::kCrowdedFrom; }
   Hedging& appending() { return appending_; }
   Hedging& fetching() { return fetching_; }
 
@@ -76,6 +82,7 @@ class Links {
     bool is_believed = false;
   };
   std::map<NodeId, Ailing> ailing_;
+  Appetites appetites_;
   LogSet log_set_;
   Condition log_set_changed_;
   Hedging appending_{shared_.network.extras()};

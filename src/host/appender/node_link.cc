@@ -8,11 +8,12 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kSilenceIsFailure = 1s;
-// Changing logs sends everything again, which is the last thing that a congested link needs.
-constexpr Duration kSilenceIfCongested = 10s;
+// Changing logs sends everything again, which is the last thing that a full link needs.
+constexpr Duration kSilenceIfCrowded = 10s;
 constexpr Duration kRenewTimeout = 1s;
-constexpr Duration kAppendTimeout = 3s;
-constexpr Duration kReconnectPause = 100ms;
+constexpr double kRecordsRemembered = 4096;
+constexpr double kLaterThanRivalBy = 4;
+constexpr double kUsualLateShareIfCrowded = 0.06;
 // Allows this host's clock to run a tenth slower than the node's.
 constexpr Duration kUsableLease = log::kLease * 9 / 10;
 
@@ -25,55 +26,81 @@ std::string log_address(const cluster::Directory& directory, NodeId node) {
 }
 
 NodeLink::NodeLink(Shared& shared, NodeId node)
-    : shared_(shared), node_(node), created_(env().now()), tasks_(env()) {
-  router_.on(log::kAcks, [this](const auto& /*from*/, const Bytes& acks) { on_acks(acks); });
-  router_.on(log::kDestageWanted, [this](const auto& /*from*/, const pb::DestageWanted& wanted) {
-    for (const DiskId disk : wanted.disks()) {
-      const auto found = shared_.tenants.find(disk);
-      if (found != shared_.tenants.end()) found->second->on_destage_wanted();
-    }
-  });
-  tasks_.spawn(keep_connected());
+    : shared_(shared),
+      node_(node),
+      created_(env().now()),
+      line_(shared.network, shared.session, events([this] { on_reconnect(); })),
+      tasks_(env()) {
   tasks_.spawn(keep_renewing());
 }
 
-NodeLink::~NodeLink() {
-  shared_.credits.set_grant(node_, {});
-  if (connection_) connection_->close();
+NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
+
+Line::Events NodeLink::events(std::function<void()> reconnected) {
+  const auto destage = [this](DiskId disk) {
+    const auto found = shared_.tenants.find(disk);
+    if (found != shared_.tenants.end()) found->second->on_destage_wanted();
+  };
+  return {.address = [this] { return address(); },
+          .answered = [this](const log::Ack& ack) { on_ack(ack); },
+          .destage_wanted = destage,
+          .reconnected = std::move(reconnected)};
 }
 
 bool NodeLink::alive() const {
   const Time now = env().now();
   const pb::NodeView* view = shared_.directory.node(node_);
-  const bool is_excused = shared_.window.is_congested() && view != nullptr && view->up();
-  return accepting_ && now < heard_ + (is_excused ? kSilenceIfCongested : kSilenceIsFailure);
+  // A node that has been given up stays so until it answers.
+  const bool is_excused =
+      shared_.window.crowded_since() < heard_ + kSilenceIsFailure && view != nullptr && view->up();
+  return accepting_ && now < heard_ + (is_excused ? kSilenceIfCrowded : kSilenceIsFailure);
 }
 
 bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSilenceIsFailure; }
 
 bool NodeLink::lagging(Time now, Duration patience) const {
-  return shared_.ailing_spare == node_ || standing_.is_avoided(now) ||
-         (unanswered_ > 0 && now > progress_ + patience);
+  return shared_.ailing_spare == node_ || standing_.is_avoided(now) || is_silent(now, patience);
+}
+
+bool NodeLink::is_silent(Time now, Duration patience) const {
+  return line_.is_silent(now, patience) || (express_ && express_->is_silent(now, patience));
+}
+
+// What goes round a log must be sent to its node at destage after all. So lateness that is common
+// to the nodes is held against none.
+void NodeLink::note_timeliness(bool is_late, double rival_late_share) {
+  late_share_ += ((is_late ? 1 : 0) - late_share_) / kRecordsRemembered;
+  const double usual = shared_.window.is_crowded() ? kUsualLateShareIfCrowded : 0;
+  if (is_late && late_share_ > kLaterThanRivalBy * std::max(rival_late_share, usual)) mark_late();
 }
 
 void NodeLink::mark_late() {
-  if (standing_.failed(env().now())) probe("appender.node_late");
+  if (!standing_.failed(env().now())) return;
+  probe("appender.node_late");
+  shared_.directory.suspect(node_);
 }
 
 void NodeLink::note_copy(Time now, Duration took, Duration rival) {
-  if (shared_.window.is_congested()) return;
-  if (standing_.answered(now, took, rival)) probe("appender.node_slow");
+  if (shared_.window.is_crowded()) return;
+  if (!standing_.answered(now, took, rival)) return;
+  probe("appender.node_slow");
+  shared_.directory.suspect(node_);
 }
 
-void NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed) {
-  if (unanswered_++ == 0) progress_ = env().now();
+bool NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed, bool is_light) {
+  if (is_light && !express_) {
+    // Its first connection has lost nothing, and must not make every disk send its records again.
+    express_.emplace(shared_.network, shared_.session, events([this] {
+                       if (!express_->connected()) on_reconnect();
+                     }));
+  }
+  const bool passes =
+      is_light && express_->connected() && express_->unanswered() < line_.unanswered();
+  if (passes) probe("appender.passed_queue");
   const bool packs = unpacks_ && !packed.empty();
-  connection_->notify_bytes((packs ? log::kAppendPacked : log::kAppend).id, preamble,
-                            {packs ? packed : data});
-}
-
-void NodeLink::release(const pb::Release& release) {
-  if (connected()) connection_->notify(log::kRelease, release);
+  (passes ? *express_ : line_)
+      .append((packs ? log::kAppendPacked : log::kAppend).id, preamble, packs ? packed : data);
+  return passes;
 }
 
 void NodeLink::renew_now() {
@@ -100,6 +127,7 @@ Task<> NodeLink::renew() {
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
   request.set_waiting(shared_.credits.are_waited_for());
+  request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   for (const auto& [disk, tenant] : shared_.tenants) {
     if (!tenant->uses(*this)) continue;
     pb::Tenure& tenure = *request.add_disks();
@@ -135,41 +163,14 @@ Task<> NodeLink::renew() {
   }
 }
 
-Task<> NodeLink::keep_connected() {
-  for (;;) {
-    co_await attempt(watch_connection());
-    if (connection_) set_connection(nullptr);
-    co_await env().sleep(kReconnectPause);
-  }
-}
-
-Task<> NodeLink::watch_connection() {
-  set_connection(co_await shared_.network.connect(address(), &router_));
-  while (connected() && (unanswered_ == 0 || env().now() < progress_ + kAppendTimeout)) {
-    if (unanswered_ > 0) {
-      pb::StillHere here;
-      here.set_session(shared_.session);
-      connection_->notify(log::kStillHere, here);
-    }
-    co_await env().sleep_until(next_renewal(env().now()));
-  }
-}
-
-void NodeLink::set_connection(std::shared_ptr<rpc::Connection> connection) {
-  if (connection_) connection_->close();
-  connection_ = std::move(connection);
-  unanswered_ = 0;
+void NodeLink::on_reconnect() {
   for (const auto& [disk, tenant] : shared_.tenants) tenant->on_reconnect(*this);
 }
 
-void NodeLink::on_acks(const Bytes& message) {
-  progress_ = env().now();
-  for (const log::Ack& ack : log::decode_acks(message)) {
-    if (unanswered_ > 0) --unanswered_;
-    if (ack.verdict == log::Verdict::kDurable) heard_ = progress_;
-    const auto found = shared_.tenants.find(ack.disk);
-    if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
-  }
+void NodeLink::on_ack(const log::Ack& ack) {
+  if (ack.verdict == log::Verdict::kDurable) heard_ = env().now();
+  const auto found = shared_.tenants.find(ack.disk);
+  if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
 }
 
 }  // namespace millpond::appender

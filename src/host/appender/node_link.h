@@ -1,12 +1,14 @@
 // A host's link to one node's log, shared by all its disks and owned by the host's thread.
 //
 // Appends and renewals use separate connections, so that a deep queue of writes cannot cost a
-// lease or make the host look silent.
+// lease or make the host look silent. While the host is crowded, its light disks get a connection
+// of their own too, and so pass that queue.
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <string>
 
+#include "host/appender/line.h"
 #include "host/appender/tenant.h"
 #include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
@@ -16,13 +18,6 @@
 #include "storage/admission/credits.h"
 
 namespace millpond::appender {
-
-inline constexpr Duration kRenewEvery = 200ms;
-
-// All of a host's periodic work falls on the same instants, and so shares its wake-ups.
-inline Time next_renewal(Time now) {
-  return now - now.time_since_epoch() % kRenewEvery + kRenewEvery;
-}
 
 // Throws kUnavailable if the directory does not know the node.
 std::string log_address(const cluster::Directory& directory, NodeId node);
@@ -53,17 +48,22 @@ class NodeLink {
   bool alive() const;
   // Too new to tell whether it is alive.
   bool untried() const;
-  bool connected() const { return connection_ && connection_->is_open(); }
-  // It has been late or slow recently, or has answered no append for `patience`.
+  bool connected() const { return line_.connected(); }
+  // It has been late or slow recently, or is silent.
   bool lagging(Time now, Duration patience) const;
+  bool is_silent(Time now, Duration patience) const;
+  // Of the records for which it has lately been a first choice.
+  double late_share() const { return late_share_; }
+  void note_timeliness(bool is_late, double rival_late_share);
   // Makes it lag for a while: for longer if this keeps happening.
   void mark_late();
   // It has made a copy of a record, whose first copy took `rival`.
   void note_copy(Time now, Duration took, Duration rival);
 
-  // `preamble` is the boot id and the record's header. `packed` may be empty.
-  void append(ByteSpan preamble, const Bytes& data, const Bytes& packed);
-  void release(const pb::Release& release);
+  // `preamble` is the boot id and the record's header. `packed` may be empty. Returns whether the
+  // record passes the queue of the others, as only a light disk's may.
+  bool append(ByteSpan preamble, const Bytes& data, const Bytes& packed, bool is_light);
+  void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
 
  private:
@@ -72,10 +72,9 @@ class NodeLink {
 
   Task<> keep_renewing();
   Task<> renew();
-  Task<> keep_connected();
-  Task<> watch_connection();
-  void set_connection(std::shared_ptr<rpc::Connection> connection);
-  void on_acks(const Bytes& message);
+  Line::Events events(std::function<void()> reconnected);
+  void on_ack(const log::Ack& ack);
+  void on_reconnect();
 
   Shared& shared_;
   const NodeId node_;
@@ -90,12 +89,11 @@ class NodeLink {
   bool renewal_wanted_ = false;
   Condition renewal_due_;
 
-  rpc::Router router_;
-  std::shared_ptr<rpc::Connection> connection_;
-  uint64_t unanswered_ = 0;
-  Time progress_;  // the last answer, or the first append after a time with none unanswered
+  double late_share_ = 0;
   Standing standing_{50ms, 10s};
 
+  Line line_;
+  std::optional<Line> express_;
   TaskGroup tasks_;
 };
 

@@ -18,6 +18,18 @@ constexpr int64_t kUnqueuedRisesSlowerBy = 10'000;
 
 }  // namespace
 
+Duration Window::longest_wait() const { return unqueued_ + kTolerableQueue; }
+
+void Window::note_time(Time now, Duration queued) {
+  if (queued > kCrowdedFrom) crowded_until_ = now + kCongestionRemembered;
+  crowded_since_ = now < crowded_until_ ? std::min(crowded_since_, now) : kNever;
+  is_congested_ = is_crowded() && now < congested_until_;
+}
+
+void Window::note_refusal(uint64_t pending_bytes) {
+  bytes_ = std::clamp<uint64_t>(pending_bytes / 2, 1, bytes_);
+}
+
 void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   quickest_ = std::min(quickest_, took);
   most_pending_ = std::max(most_pending_, pending_bytes);
@@ -35,9 +47,7 @@ void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   probe("appender.window_shrunk");
   const bool is_far_over = quickest - unqueued_ > 2 * kTolerableQueue;
   bytes_ = std::max<uint64_t>(is_far_over ? used / 2 : used * 3 / 4, 1);
-  if (!std::exchange(has_shrunk_, true)) return;
-  congested_until_ = now + kCongestionRemembered;
-  is_congested_ = true;
+  if (std::exchange(has_shrunk_, true)) congested_until_ = now + kCongestionRemembered;
 }
 
 }  // namespace millpond::appender

@@ -13,21 +13,33 @@ namespace millpond::appender {
 class Window {
  public:
   static constexpr uint64_t kMostBytes = 8 * kMiB;
+  static constexpr Duration kCrowdedFrom = 10ms;
 
   uint64_t bytes() const { return bytes_; }
-  // Whether it has had to shrink twice running in the last few seconds.
+  // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
+  // before the window could.
+  Duration longest_wait() const;
+  // Whether most first copies have queued in the last few seconds. One slow node cannot cause this.
+  bool is_crowded() const { return crowded_since_ != kNever; }
+  Time crowded_since() const { return crowded_since_; }
+  // Whether the window has had to shrink twice running, too.
   bool is_congested() const { return is_congested_; }
-  // Call it a few times a second.
-  void note_time(Time now) { is_congested_ = now < congested_until_; }
+  // Call it a few times a second, with what a first copy usually waits.
+  void note_time(Time now, Duration queued);
 
-  // The first copy of a record, from a disk that had `pending_bytes` unacknowledged.
+  // The last copy that a record needed, from a disk that had `pending_bytes` unacknowledged.
   void note_answer(Time now, Duration took, uint64_t pending_bytes);
+  // A full log has refused a record. It keeps room for each disk's first unacknowledged one, while
+  // later ones that it takes cannot be released before that one, and fill it further.
+  void note_refusal(uint64_t pending_bytes);
 
  private:
   uint64_t bytes_ = kMostBytes;
   Duration unqueued_ = 1h;  // what an answer takes with no queue
   bool is_congested_ = false;
   Time congested_until_ = Time::min();
+  Time crowded_since_ = kNever;
+  Time crowded_until_ = Time::min();
 
   bool has_shrunk_ = false;  // in the last round
   Time round_began_;

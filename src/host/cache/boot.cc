@@ -24,6 +24,10 @@ constexpr int64_t kSecondsToRenew = 86400;
 // A boot that stopped at this fraction of another was none.
 constexpr uint64_t kStuntedShare = 8;
 
+bool is_over(const pb::Boot& boot, int64_t unix_seconds) {
+  return boot.reported() + kLongestLull / 1s < unix_seconds;
+}
+
 }  // namespace
 
 Boot::Boot(Library& library, std::shared_ptr<Image> image)
@@ -47,9 +51,15 @@ Boot::Boot(Library& library, std::shared_ptr<Image> image)
 
 bool Boot::is_needed(const pb::Image& image, int64_t unix_seconds) {
   const auto is_done = [&](const pb::Boot& boot) {
-    return !boot.inherited() && boot.reported() + kLongestLull / 1s < unix_seconds;
+    return !boot.inherited() && is_over(boot, unix_seconds);
   };
   return std::ranges::count_if(image.boots(), is_done) < images::kMostBoots;
+}
+
+bool Boot::has_one_over(const pb::Image& image, int64_t unix_seconds) {
+  return std::ranges::any_of(image.boots(), [&](const pb::Boot& boot) {
+    return boot.inherited() || is_over(boot, unix_seconds);
+  });
 }
 
 void Boot::note_read(map::BlockRange range) {
@@ -95,9 +105,19 @@ Task<> Boot::watch(std::shared_ptr<Boot> boot) {
       boot->end();
     }
     last = boot->ended_;
+    if (boot->is_crowded_out()) boot->stop_recording();
     if (boot->has_news() && !co_await attempt(boot->report())) boot->stop_recording();
   }
   boot->stop_recording();
+}
+
+// Other boots of this storm have taken every place.
+bool Boot::is_crowded_out() const {
+  const int64_t now = library_.env.unix_seconds();
+  const auto is_rival = [&](const pb::Boot& boot) {
+    return !boot.inherited() && !is_over(boot, now) && boot.id() != id_;
+  };
+  return std::ranges::count_if(image_->record.boots(), is_rival) >= images::kMostBoots;
 }
 
 bool Boot::has_news() const {
@@ -121,7 +141,7 @@ std::optional<int> Boot::vacancy_in(const pb::Image& image) const {
   int64_t latest = 0;
   for (int i = 0; i < boots.size(); ++i) {
     latest = std::max(latest, boots[i].reported());
-    if (!boots[i].inherited() && boots[i].reported() + kLongestLull / 1s < now &&
+    if (!boots[i].inherited() && is_over(boots[i], now) &&
         boots[i].blocks() * kStuntedShare < trail_->blocks()) {
       return i;
     }
@@ -137,7 +157,7 @@ Task<> Boot::report() {
   const pb::BootPart part = encode_part(std::span(trail_->ranges()).subspan(reported_ranges_));
   const meta::Key<pb::Image> key = images::records() / image_->layer;
   for (;;) {
-    meta::Reader reader(library_.meta);
+    meta::Reader reader(library_.meta, meta::Urgency::kAtLeisure);
     std::optional<meta::Versioned<pb::Image>> image = co_await reader.get(key);
     if (!image) throw Error(Code::kNotFound, "the image is gone");
     auto& boots = *image->record.mutable_boots();

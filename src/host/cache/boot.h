@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/cache/library.h"
+#include "host/cache/sequels.h"
 
 namespace millpond::cache {
 
@@ -14,16 +15,20 @@ class Boot {
   static Task<> watch(std::shared_ptr<Boot> boot);
 
   void note_read(map::BlockRange range);
+  Sequels& sequels() { return sequels_; }
   void end();
   bool has_ended() const { return ended_; }
 
   // Whether the image has too few boots of its own, or one that is still being reported.
   static bool is_needed(const pb::Image& image, int64_t unix_seconds);
+  // Whether the image's boot set rests on a whole boot.
+  static bool has_one_over(const pb::Image& image, int64_t unix_seconds);
 
  private:
   // Which of the image's boots this one should replace, or their number to be added after them.
   std::optional<int> vacancy_in(const pb::Image& image) const;
   bool may_be_a_scan(map::BlockRange range);
+  bool is_crowded_out() const;
   bool has_news() const;
   Task<> report();
   void stop_recording();
@@ -36,6 +41,7 @@ class Boot {
   Time read_at_;  // roughly
   bool ended_ = false;
   Condition ending_;
+  Sequels sequels_;
 
   std::optional<Trail> trail_;  // only a few boots on a host have one
   map::BlockRange run_;         // the latest reads, while each began where the last ended

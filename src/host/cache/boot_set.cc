@@ -2,16 +2,9 @@
 
 #include <bit>
 
+#include "host/cache/rows.h"
+
 namespace millpond::cache {
-namespace {
-
-constexpr uint64_t kRowBlocks = 64;
-
-uint64_t bits(uint64_t first, uint64_t count) {
-  return (count == kRowBlocks ? ~uint64_t{0} : (uint64_t{1} << count) - 1) << first;
-}
-
-}  // namespace
 
 void Trail::add(map::BlockRange range) {
   add(range, [](map::BlockRange /*known*/) {});
@@ -19,8 +12,7 @@ void Trail::add(map::BlockRange range) {
 
 void Trail::add(map::BlockRange range, absl::FunctionRef<void(map::BlockRange)> known) {
   for (uint64_t block = range.first; block < range.end();) {
-    const auto [entry, is_new] = rows_.try_emplace(block / kRowBlocks);
-    Row& row = entry->second;
+    Row& row = rows_[block / kRowBlocks];
     const uint64_t at = block % kRowBlocks;
     const uint64_t rest = row.blocks >> at;
     const bool had = (rest & 1) != 0;
@@ -31,7 +23,8 @@ void Trail::add(map::BlockRange range, absl::FunctionRef<void(map::BlockRange)> 
     } else {
       row.blocks |= bits(at, part.count);
       append(part);
-      if (is_new) row.first_range = ranges_.size() - 1;
+      const auto last = static_cast<uint32_t>(ranges_.size() - 1);
+      if (row.ranges.empty() || row.ranges.back() != last) row.ranges.push_back(last);
     }
     block = part.end();
   }
@@ -49,8 +42,11 @@ void Trail::append(map::BlockRange range) {
 
 std::optional<uint32_t> Trail::place_of(uint64_t block) const {
   const auto row = rows_.find(block / kRowBlocks);
-  if (row == rows_.end() || (row->second.blocks & bits(block % kRowBlocks, 1)) == 0) return {};
-  return row->second.first_range;
+  if (row == rows_.end()) return {};
+  for (const uint32_t index : row->second.ranges) {
+    if (ranges_[index].first <= block && block < ranges_[index].end()) return index;
+  }
+  return {};
 }
 
 pb::BootPart encode_part(std::span<const map::BlockRange> ranges) {

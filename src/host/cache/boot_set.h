@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -28,13 +29,13 @@ class Trail {
 
   const std::vector<map::BlockRange>& ranges() const { return ranges_; }
   uint64_t blocks() const { return blocks_; }
-  // If it has `block`: the index of the first range in that neighbourhood.
+  // If it has `block`: the index of its range.
   std::optional<uint32_t> place_of(uint64_t block) const;
 
  private:
   struct Row {
-    uint64_t blocks = 0;  // a bit for each
-    uint32_t first_range = 0;
+    uint64_t blocks = 0;                      // a bit for each
+    absl::InlinedVector<uint32_t, 4> ranges;  // those that touch it
   };
 
   void append(map::BlockRange range);

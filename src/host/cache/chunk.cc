@@ -71,20 +71,23 @@ Chunk Chunk::pack(std::vector<Fetched> pieces, Provenance provenance, bool favou
   for (const Fetched& piece : pieces) bytes += piece.blocks.data.size();
   Chunk chunk{{.provenance = provenance, .favoured = favoured}, Bytes::allocate_aligned(bytes)};
   std::vector<ChunkHeader::Run>& runs = chunk.header.runs;
-  uint8_t* at = chunk.data.mutable_data();
+  std::vector<uint32_t>& checksums = chunk.header.checksums;
   for (const auto& [address, blocks] : pieces) {
-    const uint64_t tag = blocks.seal(0).tag();
-    if (runs.empty() || runs.back().segment != address.segment ||
-        runs.back().slot + runs.back().count != address.slot ||
-        runs.back().tag + runs.back().count != tag) {
-      runs.push_back({address.segment, tag, address.slot});
-    }
-    runs.back().count += blocks.count();
     for (uint32_t i = 0; i < blocks.count(); ++i) {
-      chunk.header.checksums.push_back(blocks.seal(i).checksum);
+      const pool::Seal seal = blocks.seal(i);
+      if (runs.empty() || runs.back().segment != address.segment ||
+          runs.back().slot + runs.back().count != address.slot + i ||
+          runs.back().tag + runs.back().count != seal.tag()) {
+        if (runs.size() == kMostChunkRuns) break;
+        runs.push_back({address.segment, seal.tag(), address.slot + i});
+      }
+      ++runs.back().count;
+      std::ranges::copy(blocks.block(i),
+                        chunk.data.mutable_data() + checksums.size() * kBlockBytes);
+      checksums.push_back(seal.checksum);
     }
-    at = std::copy_n(blocks.data.data(), blocks.data.size(), at);
   }
+  chunk.data = chunk.data.slice(0, checksums.size() * kBlockBytes);
   return chunk;
 }
 

@@ -46,7 +46,8 @@ struct Fetched {
 };
 
 struct Chunk {
-  // In order of address, so that neighbours make one run. `pieces` must fit.
+  // In order of address, so that neighbours make one run. It leaves out the blocks for which the
+  // header has no run left.
   static Chunk pack(std::vector<Fetched> pieces, Provenance provenance, bool favoured);
 
   ChunkHeader header;

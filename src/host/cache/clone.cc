@@ -6,7 +6,7 @@ namespace millpond::cache {
 namespace {
 
 constexpr size_t kMostStrays = 16384;
-constexpr uint32_t kNearRanges = 64;
+constexpr uint32_t kNearRanges = 16;
 // Memory keeps a shorter read even if it is not favoured.
 constexpr uint64_t kLongReadBlocks = 64;
 
@@ -27,16 +27,35 @@ Clone::~Clone() {
 }
 
 void Clone::begin_boot() {
+  library_.bustle.note_boot();
   boot_ = std::make_shared<Boot>(library_, image_);
   library_.tasks.spawn(Boot::watch(boot_));
 }
 
 void Clone::note_read(map::BlockRange range) {
-  ++library_.guest_reads;
+  library_.bustle.note_read();
   if (!image_) return;
   if (boot_ && boot_->has_ended()) boot_.reset();
   if (!boot_ && (!std::exchange(has_read_, true) || range.first == 0)) begin_boot();
-  if (boot_) boot_->note_read(range);
+  if (!boot_) return;
+  boot_->note_read(range);
+  const bool was_spent = image_->allowance.left() <= 0;
+  image_->allowance.note_read(range);
+  if (was_spent) wake_warmer();
+  if (boot_->sequels().note_read(library_, image_, range)) note_stray(range);
+}
+
+void Clone::note_stray(map::BlockRange range) {
+  if (library_.file_expected && !image_->record.memory_only() &&
+      image_->strays.size() < kMostStrays) {
+    image_->strays.push_back(range);
+  }
+}
+
+void Clone::wake_warmer() {
+  if (image_->allowance.left() > 0 && !image_->loading.is_through(image_->wanted())) {
+    library_.changed.notify_all();
+  }
 }
 
 pool::Favour Clone::note_miss(map::BlockRange range) {
@@ -44,16 +63,19 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
   if (const std::optional<uint32_t> place = image_->wanted().place_of(range.first);
       place && !image_->whole) {
     // One stray read says nothing of where the boot has got to.
-    if (*place - std::exchange(missed_at_, *place) + kNearRanges <= 2 * kNearRanges) {
-      image_->loading.jump_to(*place);
+    const bool in_order =
+        *place - std::exchange(missed_at_, *place) + kNearRanges <= 2 * kNearRanges;
+    if (in_order) image_->loading.jump_to(*place + 1);
+    // Nothing says yet that clones which read in other orders will all read the same.
+    if (in_order || Boot::has_one_over(image_->record, library_.env.unix_seconds())) {
+      image_->allowance.note_missed_chance(range.count);
+      image_->overtaken = true;
+      wake_warmer();
     }
-    image_->overtaken = true;
-    if (!image_->loading.is_through(image_->wanted())) library_.changed.notify_all();
     return pool::Favour::kYes;
   }
-  if (library_.file_expected && image_->strays.size() < kMostStrays) {
-    image_->strays.push_back(range);
-  }
+  note_stray(range);
+  if (image_->is_image()) boot_->sequels().note_miss(library_, image_);
   // While the set is being learnt, this is most likely a part of it that is yet to be reported.
   if (range.count < kLongReadBlocks ||
       !Boot::is_needed(image_->record, library_.env.unix_seconds())) {

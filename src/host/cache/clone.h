@@ -29,6 +29,8 @@ class Clone {
 
  private:
   void begin_boot();
+  void wake_warmer();
+  void note_stray(map::BlockRange range);
 
   Library& library_;
   std::shared_ptr<Image> image_;

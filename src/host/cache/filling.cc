@@ -47,6 +47,11 @@ Task<Steps> locate(const map::Chain& chain, map::BlockRange range) {
   for (const auto& [blocks, address] : co_await chain.lookup(range)) {
     if (address) steps.push_back({*address, static_cast<uint32_t>(blocks.count)});
   }
+  if (!chain.has_patches()) co_return steps;
+  // Patches' tags do not follow on, so each takes a run of a chunk.
+  for (const auto& [blocks, address] : co_await chain.lookup(map::patches_of(range))) {
+    for (uint32_t i = 0; address && i < blocks.count; ++i) steps.push_back({*address + i, 1});
+  }
   co_return steps;
 }
 
@@ -61,19 +66,34 @@ void split(const CacheFile* file, pool::Step step, absl::FunctionRef<void(pool::
   }
 }
 
-Task<std::vector<Fetched>> fetch(pool::Client& pool, const Steps& wanted, Haul& haul) {
+Task<std::vector<Fetched>> fetch(Library& library, const Image& image, const Steps& wanted,
+                                 Haul& haul) {
   Steps steps;
   for (const auto& [address, count, unused] : wanted) {
     for (uint32_t done = 0; done < count; done += kLongestStep) {
       steps.push_back({address + done, std::min(kLongestStep, count - done)});
     }
-    haul.from_nodes += count;
+    haul.fetched += count;
   }
-  std::vector<pool::SealedRun> runs = co_await pool.fetch(steps, pool::Purpose::kUpkeep);
   std::vector<Fetched> fetched;
   fetched.reserve(steps.size());
-  for (size_t i = 0; i < steps.size(); ++i)
+  if (const std::shared_ptr<Squad> squad = image.squad;
+      squad && library.env.now() < image.urged_until) {
+    std::vector<pool::SealedRun> runs = co_await squad->fetch(library, image, steps);
+    Steps rest;
+    for (size_t i = 0; i < steps.size(); ++i) {
+      if (runs[i].count() == 0) {
+        rest.push_back(steps[i]);
+      } else {
+        fetched.push_back({steps[i].address, std::move(runs[i])});
+      }
+    }
+    steps = std::move(rest);
+  }
+  std::vector<pool::SealedRun> runs = co_await library.fetch_from_nodes(steps);
+  for (size_t i = 0; i < steps.size(); ++i) {
     fetched.push_back({steps[i].address, std::move(runs[i])});
+  }
   co_return fetched;
 }
 
@@ -86,7 +106,7 @@ Task<> load_from_file(Library& library, pool::Step step, Steps& lost) {
 // What one chunk is to hold, and the file lacks.
 class Order {
  public:
-  explicit Order(Library& library) : library_(library) {}
+  Order(Library& library, const Image& image) : library_(library), image_(image) {}
 
   // False if not all of it fits.
   bool add(pool::Step step, bool favour) {
@@ -118,7 +138,7 @@ class Order {
       if (!take_from_memory(step, pieces) && may_fetch) missing.push_back(step);
     }
     Haul haul;
-    for (Fetched& piece : co_await fetch(library_.pool, missing, haul)) {
+    for (Fetched& piece : co_await fetch(library_, image_, missing, haul)) {
       pieces.push_back(std::move(piece));
     }
     if (pieces.empty()) co_return haul;
@@ -145,6 +165,7 @@ class Order {
   }
 
   Library& library_;
+  const Image& image_;
   Steps steps_;
   uint32_t blocks_ = 0;
 };
@@ -177,15 +198,18 @@ bool give_way_to(Library& library, const Image& image) {
 
 }  // namespace
 
-Task<Haul> load_some(Library& library, Image& image, uint32_t most) {
+Task<Haul> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched) {
   Visits visits(image, image.loading);
   const map::Chain chain = co_await library.chain_of(image);
   pool::ExtentCache& memory = library.pool.cache();
   Haul haul;
   Steps remote;
   std::vector<Task<>> local;
-  for (uint32_t blocks = 0; blocks < most && visits.has_next();) {
-    for (const pool::Step& step : co_await locate(chain, visits.next())) {
+  for (uint64_t blocks = 0;
+       blocks < most && blocks - haul.from_file < most_fetched && visits.has_next();) {
+    const map::BlockRange range = visits.next();
+    const size_t before = remote.size();
+    for (const pool::Step& step : co_await locate(chain, range)) {
       memory.favour(step.address, step.count);
       const auto [skip, count] = memory.gap(step.address, step.count);
       blocks += count;
@@ -195,9 +219,10 @@ Task<Haul> load_some(Library& library, Image& image, uint32_t most) {
         local.push_back(load_from_file(library, part, remote));
       });
     }
+    if (remote.size() > before) image.allowance.expect(range);
   }
   co_await run_all(library.env, std::move(local), kFileReadsAtOnce);
-  for (const auto& [address, blocks] : co_await fetch(library.pool, remote, haul)) {
+  for (const auto& [address, blocks] : co_await fetch(library, image, remote, haul)) {
     memory.insert(address, blocks, pool::Favour::kYes);
   }
   visits.succeed();
@@ -208,7 +233,7 @@ Task<Haul> store_some(Library& library, Image& image) {
   Visits visits(image, image.storing);
   const Provenance provenance = library.provenance_of(image);
   const map::Chain chain = co_await library.chain_of(image);
-  Order order(library);
+  Order order(library, image);
   bool fits = true;
   while (fits && visits.has_next()) {
     for (const pool::Step& step : co_await locate(chain, visits.next())) {
@@ -234,7 +259,7 @@ Task<Haul> store_strays(Library& library, Image& image) {
   }
   const Provenance provenance = library.provenance_of(image);
   const map::Chain chain = co_await library.chain_of(image);
-  Order order(library);
+  Order order(library, image);
   for (size_t ranges = 0; ranges < kMostRangesInAStep && !image.strays.empty(); ++ranges) {
     bool fits = true;
     for (const pool::Step& step : co_await locate(chain, image.strays.front())) {

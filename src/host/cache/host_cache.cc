@@ -40,7 +40,9 @@ pb::CacheReport HostCache::report() const {
   report.set_read_bytes(counts.all * kBlockBytes);
   report.set_file_read_bytes(counts.from_local_copies * kBlockBytes);
   report.set_node_read_bytes(counts.from_nodes * kBlockBytes);
-  report.set_fetched_ahead_bytes(warmer_.fetched_blocks() * kBlockBytes);
+  report.set_fetched_ahead_bytes(counts.ahead * kBlockBytes);
+  report.set_from_hosts_bytes(library_.taken_blocks * kBlockBytes);
+  report.set_to_hosts_bytes(library_.given_blocks * kBlockBytes);
   report.set_memory_bytes(library_.pool.cache().held_bytes());
   report.set_memory_capacity_bytes(library_.pool.cache().capacity_bytes());
   if (library_.file) {
@@ -63,6 +65,11 @@ Task<pb::WarmProgress> HostCache::warm(pb::WarmOrder order) {
     image->file_is_full = false;
   }
   image->used_at = asked;
+  if (order.squad_size() < 2) {
+    image->squad.reset();
+  } else if (!image->squad || !image->squad->is_of(order)) {
+    image->squad = std::make_shared<Squad>(order);
+  }
   const bool informed = library_.looked_from >= image->urged_at && image->is_image() &&
                         (library_.file || !library_.file_expected || !file_failure_.empty());
   if (!informed) library_.look_soon();

@@ -27,6 +27,7 @@ class HostCache {
 
   pb::CacheReport report() const;
   Task<pb::WarmProgress> warm(pb::WarmOrder order);
+  Task<Rope> share(pb::ShareRequest request) { return give_share(library_, std::move(request)); }
 
  private:
   Task<> open_file(std::string path, uint64_t size);

@@ -4,7 +4,9 @@
 #include <deque>
 #include <map>
 
+#include "host/cache/allowance.h"
 #include "host/cache/boot_set.h"
+#include "host/cache/squad.h"
 #include "protocol/images/images.h"
 #include "runtime/io/backoff.h"
 #include "storage/map/chain.h"
@@ -69,12 +71,15 @@ struct Image {
   std::optional<Time> used_at;  // when a clone last left, or an operator asked for it
   Time urged_at = Time::min();
   Time urged_until = Time::min();   // an operator is waiting
+  std::shared_ptr<Squad> squad;     // for that long
   Time lively_until = Time::min();  // its record may change at any moment, and a clone here cares
 
   uint64_t booted_blocks = 0;          // read by the clone here that is furthest in its boot
-  uint64_t fetched_blocks = 0;         // fetched ahead since the host was last quiet
   bool overtaken = false;              // since the last step, a clone has missed a block of the set
   std::deque<map::BlockRange> strays;  // read at boot, and not in the set
+
+  Allowance allowance{{.for_a_use = 112, .for_a_miss = 200}};  // for the set
+  Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for sequels
 
   uint64_t starts = 0;
   Pass loading;  // into memory

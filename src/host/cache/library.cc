@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/mix.h"
+#include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::cache {
@@ -16,9 +17,16 @@ constexpr Duration kLiveliness = 10s;
 constexpr Duration kAtHomeFor = 7 * 24h;
 // An image that is being learnt is having its first storm, which is no time to fetch it unasked.
 constexpr int64_t kSecondsToSettle = 600;
-constexpr size_t kPartsAtOnce = 16;
+constexpr size_t kPartsAtOnce = 64;
 
 }  // namespace
+
+struct Library::DuePart {
+  Image& image;
+  uint64_t boot;
+  uint32_t part;
+  bool believed;  // without a second boot's word
+};
 
 std::shared_ptr<Image> Library::image_of(LayerId layer) {
   std::shared_ptr<Image>& image = images[layer];
@@ -84,15 +92,19 @@ Task<> Library::follow_records() {
 
 Task<> Library::look() {
   const Time start = env.now();
-  meta::Reader reader(meta);
-  const auto cluster = co_await reader.get(meta::cluster_key());
-  if (!cluster) co_return;
+  meta::Reader reader(meta, meta::Urgency::kAtLeisure);
+  co_await catalogue_.update(reader);
+  if (catalogue_.cluster() == nullptr) co_return;
+  pb::Cluster cluster;
+  meta::decode_value(*catalogue_.cluster(), cluster);
   std::map<LayerId, pb::Image> records;
-  for (auto& [record, revision] : co_await reader.list(images::records())) {
-    records[record.layer()] = record;
+  for (const pb::Entry& entry : catalogue_.entries()) {
+    pb::Image record;
+    meta::decode_value(entry, record);
+    records[record.layer()].Swap(&record);
   }
 
-  const uint64_t store = mix(cluster->record.id(), cluster->record.store_id());
+  const uint64_t store = mix(cluster.id(), cluster.store_id());
   if (store_ != 0 && (store != store_ || reader.revision() < revision_)) {
     probe("cache.metadata_went_back");
     spdlog::warn("the metadata has been replaced or restored: emptying the cache");
@@ -115,7 +127,14 @@ Task<> Library::look() {
   for (const auto& [layer, image] : images) {
     if (is_wanted(*image)) wanted.push_back(image);
   }
-  for (const std::shared_ptr<Image>& image : wanted) co_await count_boots(reader, *image);
+  std::vector<DuePart> due;
+  for (const std::shared_ptr<Image>& image : wanted) {
+    if (image->record.boots().empty() && !image->whole && env.now() < image->urged_until) {
+      co_await want_whole(*image);
+    }
+    list_due_parts(*image, due);
+  }
+  for (const auto piece : in_pieces(due, kPartsAtOnce)) co_await count_parts(reader, piece);
   looked_from = start;
 }
 
@@ -150,6 +169,8 @@ void Library::take_record(Image& image, pb::Image record) {
     image.chain.reset();
     image.start_over();
   }
+  // They were noted while it was not yet an image.
+  if (record.memory_only()) image.strays.clear();
   image.record = std::move(record);
 }
 
@@ -164,10 +185,7 @@ void Library::forget_boots(Image& image) {
   image.start_over();
 }
 
-Task<> Library::count_boots(meta::Reader& reader, Image& image) {
-  if (image.record.boots().empty() && !image.whole && env.now() < image.urged_until) {
-    co_await want_whole(image);
-  }
+void Library::list_due_parts(Image& image, std::vector<DuePart>& due) {
   const auto& boots = image.record.boots();
   const auto furthest = std::ranges::max_element(boots, {}, &pb::Boot::blocks);
   for (const pb::Boot& boot : boots) {
@@ -175,20 +193,26 @@ Task<> Library::count_boots(meta::Reader& reader, Image& image) {
     if (fresh && image.clones > 0) image.lively_until = env.now() + kLiveliness / 2;
     // Clones that are close behind the leader cannot wait for a second boot to agree with it.
     const bool leads = fresh && &boot == &*furthest && image.booted_blocks > 0;
-    uint32_t& counted = image.parts_counted[boot.id()];
-    while (counted < std::min(boot.parts(), images::kMostParts)) {
-      std::vector<meta::Key<pb::BootPart>> keys;
-      for (uint32_t part = counted; part < boot.parts() && keys.size() < kPartsAtOnce; ++part) {
-        keys.push_back(images::part_key(image.layer, boot.id(), part));
-      }
-      for (const auto& part : co_await reader.get_all(std::move(keys))) {
-        if (part) image.boot_set.count(part->record, leads || boots.size() == 1);
-        ++counted;
-        co_await env.sleep(0ns);
-      }
-      changed.notify_all();
+    const uint32_t parts = std::min(boot.parts(), images::kMostParts);
+    for (uint32_t part = image.parts_counted[boot.id()]; part < parts; ++part) {
+      due.push_back({image, boot.id(), part, leads || boots.size() == 1});
     }
   }
+}
+
+Task<> Library::count_parts(meta::Reader& reader, std::span<const DuePart> due) {
+  std::vector<meta::Key<pb::BootPart>> keys;
+  keys.reserve(due.size());
+  for (const DuePart& each : due) {
+    keys.push_back(images::part_key(each.image.layer, each.boot, each.part));
+  }
+  const auto parts = co_await reader.get_all(std::move(keys));
+  for (size_t i = 0; i < due.size(); ++i) {
+    if (parts[i]) due[i].image.boot_set.count(parts[i]->record, due[i].believed);
+    ++due[i].image.parts_counted[due[i].boot];
+    co_await env.sleep(0ns);
+  }
+  changed.notify_all();
 }
 
 // As much as the larger of the two caches could hold.
@@ -206,6 +230,12 @@ Task<> Library::want_whole(Image& image) {
     co_await env.sleep(0ns);
   }
   image.whole = true;
+}
+
+Task<std::vector<pool::SealedRun>> Library::fetch_from_nodes(std::vector<pool::Step> steps) {
+  std::vector<pool::SealedRun> runs = co_await pool.fetch(std::move(steps), pool::Purpose::kUpkeep);
+  for (const pool::SealedRun& run : runs) pool.counts().ahead += run.count();
+  co_return runs;
 }
 
 Task<map::Chain> Library::chain_of(Image& image) {

@@ -4,10 +4,13 @@
 
 #include <memory>
 #include <set>
+#include <span>
 
+#include "host/cache/bustle.h"
 #include "host/cache/cache_file.h"
 #include "host/cache/image.h"
 #include "protocol/admin/client.h"
+#include "protocol/images/catalogue.h"
 
 namespace millpond::cache {
 
@@ -44,6 +47,8 @@ struct Library {
   }
   // Loads it if need be.
   Task<map::Chain> chain_of(Image& image);
+  // In bulk, with no guest waiting.
+  Task<std::vector<pool::SealedRun>> fetch_from_nodes(std::vector<pool::Step> steps);
 
   rpc::Network& network;
   Env& env;
@@ -57,8 +62,11 @@ struct Library {
   std::unique_ptr<CacheFile> file;  // null until there is one that may be used
   bool file_expected = false;
   bool favours_outdated = false;  // memory may favour blocks that are in no boot set
-  uint64_t guest_reads = 0;
+  Bustle bustle{env};
   int recorders = 0;
+  Semaphore sharing;          // held while a share is fetched for a squad
+  uint64_t taken_blocks = 0;  // from other hosts
+  uint64_t given_blocks = 0;
   Time looked_from = Time::min();  // when the last look that succeeded began
   Condition changed;               // there may be something new to fetch
 
@@ -66,10 +74,13 @@ struct Library {
   Task<> look();
   void take_record(Image& image, pb::Image record);
   void forget_boots(Image& image);
-  Task<> count_boots(meta::Reader& reader, Image& image);
+  struct DuePart;
+  void list_due_parts(Image& image, std::vector<DuePart>& due);
+  Task<> count_parts(meta::Reader& reader, std::span<const DuePart> due);
   Task<> want_whole(Image& image);
   void check_file();
 
+  images::Catalogue catalogue_;
   uint64_t store_ = 0;
   Revision revision_ = 0;
   std::unique_ptr<CacheFile> unchecked_;

@@ -9,19 +9,18 @@ namespace millpond::cache {
 namespace {
 
 constexpr Duration kSampleTime = 100ms;
-constexpr double kBusyReadsPerSecond = 300;
-// A host is quiet once it has not been busy for this long.
-constexpr Duration kCalm = 1s;
 // A host that is never quiet still fills its file, at a chunk in each kTrickle.
 constexpr Duration kLongBusy = 2min;
 constexpr Duration kTrickle = 250ms;
+// Writing to the file in a storm pays only if several more clones will read it there.
+constexpr int kClonesToStore = 4;
 constexpr Duration kStepTimeout = 20s;
 // How often it works out afresh which blocks memory should favour.
 constexpr Duration kLeastFavourInterval = 10s;
 constexpr Duration kMostFavourInterval = 1h;
-// While busy it fetches this much of an image, and a quarter more than its leading clone has read.
-constexpr uint64_t kHeadStartBlocks = kMiB / kBlockBytes;
-// No more than 250 MiB a second comes from the nodes.
+// A shorter one would save no messages.
+constexpr int64_t kShortestStep = 32;
+// No more than 250 MiB a second is fetched.
 constexpr Duration kLeastTimePerBlock = 16us;
 // A step that took longer than this has waited in some queue.
 constexpr Duration kSlowStep = 20ms;
@@ -29,11 +28,7 @@ constexpr Duration kSlowStep = 20ms;
 }  // namespace
 
 Warmer::Warmer(Library& library)
-    : library_(library),
-      env_(library.env),
-      sampled_at_(env_.now()),
-      quiet_at_(env_.now()),
-      favoured_at_(env_.now()) {}
+    : library_(library), env_(library.env), quiet_at_(env_.now()), favoured_at_(env_.now()) {}
 
 Task<> Warmer::run() {
   for (;;) {
@@ -57,13 +52,7 @@ Task<> Warmer::run() {
 
 void Warmer::take_stock() {
   const Time now = env_.now();
-  if (now - sampled_at_ >= kSampleTime) {
-    const uint64_t reads =
-        library_.guest_reads - std::exchange(sampled_reads_, library_.guest_reads);
-    const double seconds = in_seconds(now - std::exchange(sampled_at_, now));
-    if (static_cast<double>(reads) > kBusyReadsPerSecond * seconds) busy_at_ = now;
-  }
-  busy_ = now < busy_at_ + kCalm;
+  busy_ = library_.bustle.is_busy();
   if (busy_) return;
   quiet_at_ = now;
 
@@ -79,7 +68,8 @@ void Warmer::take_stock() {
     if (outdated) image->loading = {};
     if (lost) image->storing = {};
     if (outdated || (library_.file && library_.file->has_room())) image->file_is_full = false;
-    image->booted_blocks = image->fetched_blocks = 0;
+    image->booted_blocks = 0;
+    image->allowance.renew();
   }
 }
 
@@ -95,6 +85,7 @@ bool Warmer::can_load(const Image& image) const {
 }
 
 bool Warmer::can_store(const Image& image) const {
+  if (image.record.memory_only()) return false;
   return library_.file && !image.storing.is_through(image.wanted()) && !image.file_is_full &&
          !file_failures_.is_avoided(env_.now());
 }
@@ -104,8 +95,7 @@ bool Warmer::is_finished(const Image& image) const { return !can_load(image) && 
 bool Warmer::should(const Image& image, Work work) const {
   const Time now = env_.now();
   const bool free = !busy_ || now < image.urged_until;
-  const bool earned = image.booted_blocks > 0 &&
-                      image.fetched_blocks < kHeadStartBlocks + image.booted_blocks * 5 / 4;
+  const bool earned = image.booted_blocks > 0 && image.allowance.left() > 0;
   const bool trickle = now - quiet_at_ > kLongBusy && now > stored_at_ + kTrickle;
   switch (work) {
     case Work::kLoad:
@@ -113,7 +103,8 @@ bool Warmer::should(const Image& image, Work work) const {
       return can_load(image) && (free || earned) &&
              (library_.file || !library_.file_expected || now - library_.started > 5s);
     case Work::kStore:
-      return can_store(image) && (free || trickle || (earned && !memory_has_room()));
+      return can_store(image) &&
+             (free || trickle || (earned && !memory_has_room() && image.clones >= kClonesToStore));
     case Work::kStoreStrays:
       return library_.file && !image.strays.empty() && (!busy_ || trickle) &&
              !file_failures_.is_avoided(now);
@@ -130,8 +121,8 @@ std::optional<Warmer::Job> Warmer::choose() const {
     for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreStrays}) {
       if (!should(*image, work)) continue;
       const bool in_use = image->clones > 0 || env_.now() < image->urged_until;
-      const auto lead = static_cast<int64_t>(image->fetched_blocks - image->booted_blocks);
-      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, !image->overtaken, lead);
+      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, !image->overtaken,
+                            -image->allowance.left());
       if (!best || rank < best_rank) {
         best = {image, work};
         best_rank = rank;
@@ -144,19 +135,20 @@ std::optional<Warmer::Job> Warmer::choose() const {
 Task<> Warmer::do_job(Job job) {
   Image& image = *job.image;
   // Smaller steps hold the thread for less long.
-  const auto most = static_cast<uint32_t>(
-      library_.network.extras().ahead(busy_ ? kChunkBlocks / 2 : kChunkBlocks));
+  const uint64_t most = library_.network.extras().ahead(busy_ ? kChunkBlocks / 2 : kChunkBlocks);
+  const bool rationed = busy_ && env_.now() >= image.urged_until;
+  const uint64_t fetched = rationed ? std::max(image.allowance.left(), kShortestStep) : most;
   if (most == 0) {
     co_await env_.sleep(kSampleTime);
     co_return;
   }
   const bool overtaken = std::exchange(image.overtaken, false);
   const Time start = env_.now();
-  const Result<Haul> haul =
-      co_await attempt(with_timeout(env_, kStepTimeout,
-                                    job.work == Work::kLoad    ? load_some(library_, image, most)
-                                    : job.work == Work::kStore ? store_some(library_, image)
-                                                               : store_strays(library_, image)));
+  const Result<Haul> haul = co_await attempt(
+      with_timeout(env_, kStepTimeout,
+                   job.work == Work::kLoad    ? load_some(library_, image, most, fetched)
+                   : job.work == Work::kStore ? store_some(library_, image)
+                                              : store_strays(library_, image)));
   const Time now = env_.now();
   image.failure = haul ? "" : haul.error().what();
   if (!haul) {
@@ -171,8 +163,7 @@ Task<> Warmer::do_job(Job job) {
     co_return;
   }
   image.failures.pardon(now);
-  image.fetched_blocks += haul->from_nodes;
-  fetched_blocks_ += haul->from_nodes;
+  image.allowance.spend(haul->fetched);
   if (haul->stored > 0) {
     stored_at_ = now;
     file_failures_.pardon(now);
@@ -183,10 +174,10 @@ Task<> Warmer::do_job(Job job) {
   const Duration took = now - start;
   int rests = took > kSlowStep ? 3 : 1;
   if (busy_ && haul->stored > 0) rests *= 4;
-  if (!busy_ && haul->from_nodes == 0) rests = 0;
+  if (!busy_ && haul->fetched == 0) rests = 0;
   // Guests would otherwise ask for the same blocks one read at a time.
   if (overtaken && job.work == Work::kLoad && took <= kSlowStep) rests = 0;
-  const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->from_nodes) - took;
+  const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->fetched) - took;
   co_await env_.sleep(std::min<Duration>(std::max(rests * took, least), 1s));
 }
 

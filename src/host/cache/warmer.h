@@ -19,7 +19,6 @@ class Warmer {
   bool is_finished(const Image& image) const;
   // Why the file's last write failed, if it did.
   const std::string& file_failure() const { return file_failure_; }
-  uint64_t fetched_blocks() const { return fetched_blocks_; }
 
  private:
   enum class Work : uint8_t { kLoad, kStore, kStoreStrays };
@@ -41,16 +40,12 @@ class Warmer {
   Library& library_;
   Env& env_;
   bool busy_ = false;
-  Time sampled_at_;
-  uint64_t sampled_reads_ = 0;
   Time quiet_at_;
-  Time busy_at_ = Time::min();
   Time favoured_at_;
   Time stored_at_ = Time::min();
   uint64_t losses_ = 0;
   Penalty file_failures_{1s, 10min};
   std::string file_failure_;
-  uint64_t fetched_blocks_ = 0;
 };
 
 }  // namespace millpond::cache

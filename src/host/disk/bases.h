@@ -11,7 +11,9 @@ namespace millpond::disk {
 
 // The contents of `blocks`, which are in order. It works through them a few hundred at a time, and
 // lets the loop turn in between. It gives a block up only after some seconds without a good copy.
+// Blocks that are still as `image` has them are left unread.
 Task<std::vector<Remains>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
-                                      std::span<const uint64_t> blocks);
+                                      const map::Chain& image, std::span<const uint64_t> blocks,
+                                      Missing missing);
 
 }  // namespace millpond::disk

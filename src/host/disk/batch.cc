@@ -33,9 +33,9 @@ class Assembler {
   void add(Piece part) {
     const TailRecord& record = survivors_.records.at(part.seq);
     const uint64_t block = part.offset / kBlockBytes;
-    if (!patched_.data.empty() && patched_.tag != block) close_patched();
+    if (!open_.data.empty() && open_.tag != block) close_block();
     if (part.length < kBlockBytes) {
-      patch(block, part, record);
+      fill_in(block, part, record);
     } else if (record.zero) {
       add_zeros({block, part.length / kBlockBytes});
     } else {
@@ -44,23 +44,42 @@ class Assembler {
   }
 
   Batch finish() {
-    if (!patched_.data.empty()) close_patched();
+    if (!open_.data.empty()) close_block();
     return std::move(batch_);
   }
 
  private:
-  void patch(uint64_t block, Piece part, const TailRecord& record) {
-    if (patched_.data.empty()) {
+  void fill_in(uint64_t block, Piece part, const TailRecord& record) {
+    if (open_.data.empty()) {
       const std::vector<uint64_t>& partial = survivors_.partial_blocks;
       const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
       const Remains* base = has_base ? &bases_[next_base_++] : nullptr;
-      patched_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
+      open_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
       lost_ = has_base ? base->lost : 0;
+      is_logged_ = lost_ == 0 && (!has_base || base->data == zero_block_);
+      is_patch_ = has_base && base->is_unread;
+      if (is_patch_) lost_ = pool::kAllSectors;
     }
     const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
-    std::memcpy(patched_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
+    std::memcpy(open_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
     lost_ &= ~pool::sectors_of(part.offset, part.length);
-    if (!record.zero) number_of(record);
+    if (!record.zero) add_source(part, record);
+  }
+
+  // A node can piece a block together from zeros, and all that one or two records have of it.
+  void add_source(Piece part, const TailRecord& record) {
+    const uint32_t number = number_of(record);
+    const uint64_t start = round_down(part.offset, kBlockBytes);
+    std::optional<pool::Source>& source = open_.source;
+    if (part.offset != std::max(start, record.range.offset) ||
+        part.end() != std::min(start + kBlockBytes, record.range.end()) ||
+        (source && source->second)) {
+      is_logged_ = false;
+    } else if (source) {
+      source->second = number;
+    } else {
+      source = {.record = number, .is_pieced = true};
+    }
   }
 
   // Checks the record when it is first used. Its blocks' checksums then stand for the guest's.
@@ -76,10 +95,11 @@ class Assembler {
     return number->second;
   }
 
-  void close_patched() {
-    patched_.checksum = checksum(patched_.data);
-    patched_.tag = pool::tag_of(patched_.tag, lost_);
-    add_block(std::exchange(patched_, {}), lost_ == 0);
+  void close_block() {
+    if (!is_logged_) open_.source.reset();
+    open_.checksum = checksum(open_.data);
+    open_.tag = pool::tag_of(open_.tag + (is_patch_ ? pool::kFirstPatch : 0), lost_);
+    add_block(std::exchange(open_, {}), is_patch_ || lost_ == 0);
   }
 
   void add_whole(Piece part, const TailRecord& record) {
@@ -87,7 +107,8 @@ class Assembler {
     for (uint64_t at = part.offset; at < part.end(); at += kBlockBytes) {
       const uint64_t block = at / kBlockBytes;
       add_block({block, record.data_of({at, kBlockBytes}),
-                 batch_.records[number].parts[block - record.range.offset / kBlockBytes], number},
+                 batch_.records[number].parts[block - record.range.offset / kBlockBytes],
+                 pool::Source{number}},
                 record.range.length <= kLongestCachedWrite);
     }
   }
@@ -109,8 +130,10 @@ class Assembler {
   const uint32_t zero_checksum_ = checksum(zero_block_);
   absl::flat_hash_map<Seq, uint32_t> numbers_;
   size_t next_base_ = 0;
-  pool::Block patched_;
+  pool::Block open_;        // the block that parts are being put into
   pool::Sectors lost_ = 0;  // of it
+  bool is_patch_ = false;
+  bool is_logged_ = false;  // it is nothing but its source
   Batch batch_;
 };
 
@@ -143,9 +166,13 @@ Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases) {
 
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments) {
   map::Extents data;
+  map::Extents patches;
   for (size_t i = 0; i < batch.blocks.size(); ++i) {
-    map::append(data, {{pool::block_of(batch.blocks[i].tag), 1}, address_of(segments, i)});
+    const uint64_t number = pool::block_of(batch.blocks[i].tag);
+    map::append(number < pool::kFirstPatch ? data : patches,
+                {{number, 1}, address_of(segments, i)});
   }
+  data.insert(data.end(), patches.begin(), patches.end());
   return map::overlay(batch.zeros, data);
 }
 

@@ -1,4 +1,5 @@
-// Turns a run of log records into whole blocks. Pure logic, which runs off the disk's thread.
+// Turns a run of log records into whole blocks and patches. Pure logic, which runs off the disk's
+// thread.
 #pragma once
 
 #include <map>
@@ -25,7 +26,7 @@ struct Batch {
   std::vector<pool::Block> blocks;  // in order, and none of them all zeros
   std::vector<bool> cacheable;      // for each block: it is worth a place in the cache
   map::Extents zeros;
-  std::vector<pool::LoggedRecord> records;  // by pool::Block::record
+  std::vector<pool::LoggedRecord> records;  // by pool::Source::record
 };
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.

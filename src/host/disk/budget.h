@@ -24,6 +24,8 @@ struct Budget {
   // What a storm takes of the shares that are not for blocks.
   uint64_t heap() const { return std::min(tails / 2, 256 * kMiB); }
   uint64_t destaging() const { return 2 * batch; }
+  // The shortest write that may go straight to the pool. The cleaner would merge smaller segments.
+  uint64_t least_straight() const { return std::clamp(batch / 8, kBlockBytes, 512 * kKiB); }
 
   uint64_t blocks;
   uint64_t pages;

@@ -26,14 +26,16 @@ struct TailMemory {
 
 struct Totals {
   uint64_t written_bytes = 0;
+  uint64_t straight_bytes = 0;
   uint64_t destaged_bytes = 0;
   uint64_t cleaned_bytes = 0;
 };
 
 struct Context {
-  Context(rpc::Network& network, cluster::Directory& directory, meta::Client meta_client,
+  Context(rpc::Network& network, cluster::Directory& thread_directory, meta::Client meta_client,
           std::string host_name, SessionId host_session, uint64_t memory_bytes)
       : env(network.env()),
+        directory(thread_directory),
         meta(meta_client),
         host(std::move(host_name)),
         session(host_session),
@@ -50,6 +52,7 @@ struct Context {
         slow(network, directory) {}
 
   Env& env;
+  cluster::Directory& directory;
   const meta::Client meta;
   const std::string host;
   const SessionId session;

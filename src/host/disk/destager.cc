@@ -3,10 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "host/disk/bases.h"
+#include "host/disk/obstacles.h"
+#include "host/disk/patches.h"
+#include "host/disk/pointer.h"
+#include "host/disk/whereabouts.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
-#include "storage/pool/origin.h"
 
 namespace millpond::disk {
 namespace {
@@ -35,12 +39,13 @@ constexpr Duration kMostRetryPause = 1s;
 
 }  // namespace
 
-Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail,
+Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
                    std::function<void()> on_progress)
     : context_(context),
       tenure_(tenure),
       stack_(stack),
       tail_(tail),
+      straight_(straight),
       on_progress_(std::move(on_progress)) {}
 
 void Destager::hurry() {
@@ -51,6 +56,7 @@ void Destager::hurry() {
 void Destager::on_record() {
   last_record_ = context_.env.now();
   if (oldest_due_ == kNever) {
+    oldest_record_ = last_record_;
     oldest_due_ = last_record_ + kLeastAge + Duration(context_.env.random() % kLeastAge.count());
     wake_.notify_all();
   } else if (is_pressing()) {
@@ -72,6 +78,7 @@ bool Destager::is_pressing() const {
 }
 
 Time Destager::due_at() const {
+  if (tail_.size() > 0 && context_.pool_guard.wants_destage()) return oldest_record_ + kIdleTime;
   if (tail_.written_bytes() + tail_.zeroed_bytes() < kWorthIdleDestage) return oldest_due_;
   return std::min(oldest_due_, last_record_ + kIdleTime);
 }
@@ -103,6 +110,7 @@ Task<> Destager::run() {
         !tenure_.has_ended()) {
       spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
     }
+    if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
     co_await backoff.wait(env);
   }
 }
@@ -111,6 +119,11 @@ std::optional<Error> Destager::obstacle() const {
   // Long enough for the cleaner to make room, if it can.
   constexpr Duration kLastingFailure = 5s;
   if (!failure_ || context_.env.now() - failing_since_ < kLastingFailure) return {};
+  // Newer views have not cured it, and missing blocks of data would have been given up by now.
+  if (failure_->code() == Code::kStale &&
+      context_.env.now() - failing_since_ > 2 * kLastingFailure) {
+    return Error(Code::kDamaged, "data is missing: {}", failure_->what());
+  }
   if (failure_->code() != Code::kNoSpace && failure_->code() != Code::kDamaged) return {};
   return failure_;
 }
@@ -161,8 +174,11 @@ Seq Destager::batch_end(Seq after, uint64_t most_bytes) const {
   const Seq limit =
       std::min(cuts.empty() ? tail_.last() : cuts[0].through(), after + kBatchRecords);
   Seq end = after;
+  PointedBlocks pointed;
   for (uint64_t bytes = 0; end < limit && bytes < most_bytes;) {
-    const TailRecord& record = tail_.at(++end);
+    const TailRecord& record = tail_.at(end + 1);
+    if (!pointed.try_add(record)) break;
+    ++end;
     bytes += record.block_bytes() + kBatchBytesPerRecord;
   }
   return end;
@@ -193,37 +209,58 @@ Task<> Destager::destage(Flight& flight) {
     throw Error(earlier.error());
   }
   co_await remember(batch, segments);
-  map::LayerMap map = *stack_.view()->top;
-  if (map::Extents changes = extents_of(batch, segments); !changes.empty()) {
-    map = co_await map.apply(std::move(changes), writer);
-  }
+  const std::shared_ptr<const LayerView> view = stack_.view();
+  map::Extents changes = extents_of(batch, segments);
+  if (!flight.pointed.empty()) changes = map::overlay(flight.pointed, changes);
+  changes = co_await hide_patches(context_.pages, *view, std::move(changes));
+  const map::LayerMap map = co_await view->top->apply(std::move(changes), writer);
   if (!co_await commit(flight, map, writer)) {
     probe("disk.destage_conflict");
     writer.discard();
     throw Error(Code::kBusy, "a placement group changed during the batch");
   }
 
-  context_.totals.destaged_bytes += batch.blocks.size() * kBlockBytes;
+  context_.totals.destaged_bytes +=
+      (batch.blocks.size() + map::count_data(flight.pointed)) * kBlockBytes;
   oldest_due_ = kNever;
   if (tail_.size() > 0) on_record();
   on_progress_();
 }
 
-Task<Batch> Destager::build(const Flight& flight) {
+// A missing segment has usually been moved by the cleaner. It is lost only if the chain that names
+// it is still the present one afterwards, since no segment is deleted while a map names it.
+Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks) {
+  const std::shared_ptr<const LayerView> view = stack_.view();
+  const bool may_patch = context_.directory.view().level() >= cluster::kSectorsLevel;
+  const map::Chain image = view->below.from(may_patch ? tenure_.record().origin_layer() : 0);
+  const bool again = failure_ && failure_->code() == Code::kStale;
+  std::vector<Remains> bases = co_await read_bases(
+      context_.env, context_.pool, *view, image, blocks, again ? Missing::kLost : Missing::kStale);
+  if (again && std::ranges::any_of(bases, &Remains::lost)) {
+    co_await stack_.reload(nullptr);
+    if (stack_.view()->below != view->below) {
+      probe("disk.base_moved_again");
+      throw Error(Code::kStale, "the cleaner keeps moving the blocks under a write");
+    }
+  }
+  co_return bases;
+}
+
+Task<Batch> Destager::build(Flight& flight) {
   std::vector<TailRecord> records;
   records.reserve(*flight.end - flight.after);
   for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) records.push_back(tail_.at(seq));
   if (records.empty()) co_return {};
   Survivors survivors = co_await compute(
       context_.env, [records = std::move(records)] { return find_survivors(records); });
+  flight.pointed = take_pointers(survivors);
   co_await load_data(context_, tenure_, survivors.records);
 
   std::vector<Remains> bases;
   if (!survivors.partial_blocks.empty()) {
     // What lies under them may be in the batch before.
     co_await flight.earlier.get();
-    const std::shared_ptr<const LayerView> view = stack_.view();
-    bases = co_await read_bases(context_.env, context_.pool, *view, survivors.partial_blocks);
+    bases = co_await read_below(survivors.partial_blocks);
   }
   co_return co_await compute(context_.env,
                              [survivors = std::move(survivors), bases = std::move(bases)] {
@@ -231,18 +268,8 @@ Task<Batch> Destager::build(const Flight& flight) {
                              });
 }
 
-// Only a clone's data stays where it was logged. Any other disk may become an image, which all
-// hosts read, and so is spread over all nodes: only the copies that happen to fall on its logs are
-// named.
 Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
-  const pb::Disk& disk = tenure_.record();
-  pool::Origin origin{
-      .disk = disk.id(), .records = std::move(batch.records), .stays = !disk.origin().empty()};
-  if (!disk.epochs().empty()) {
-    for (const pb::Member& member : disk.epochs().rbegin()->members()) {
-      if (std::ssize(origin.logs) < context_.links.copies()) origin.logs.push_back(member.node());
-    }
-  }
+  const pool::Origin origin = origin_of(batch, tail_, tenure_.record());
   std::vector<Task<pool::Address>> writes;
   for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
     const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
@@ -274,6 +301,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     writer.prepare_commit(transaction, layer);
     // A sweep would take the next batch's segments for garbage.
     if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);
+    straight_.raise_floor(disk, layer);
     if (finishes_layer) {
       disk.mutable_cuts()->DeleteSubrange(0, 1);
       layer.clear_disk();

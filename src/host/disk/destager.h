@@ -10,6 +10,7 @@
 
 #include "host/disk/batch.h"
 #include "host/disk/stack.h"
+#include "host/disk/straight.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::disk {
@@ -17,7 +18,7 @@ namespace millpond::disk {
 class Destager {
  public:
   // `on_progress` runs after each batch.
-  Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail,
+  Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
            std::function<void()> on_progress);
 
   // Runs until the tenure ends.
@@ -48,6 +49,7 @@ class Destager {
     uint32_t floor = 0;      // none of its segments has a lower counter
     Promise<> earlier;       // the commit of everything through `after`
     Promise<> committed;
+    map::Extents pointed;  // what its pointers add to the map
   };
 
   bool is_pressing() const;
@@ -59,7 +61,8 @@ class Destager {
   void launch(TaskGroup& tasks);
   Task<> fly(Flight& flight);
   Task<> destage(Flight& flight);
-  Task<Batch> build(const Flight& flight);
+  Task<Batch> build(Flight& flight);
+  Task<std::vector<Remains>> read_below(std::span<const uint64_t> blocks);
   Task<std::vector<pool::Address>> write(Batch& batch, pool::Writer& writer);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
   Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
@@ -68,6 +71,7 @@ class Destager {
   Tenure& tenure_;
   Stack& stack_;
   Tail& tail_;
+  Straight& straight_;
   std::function<void()> on_progress_;
 
   Semaphore writing_{kMostFlights};
@@ -76,6 +80,7 @@ class Destager {
   std::optional<Error> failure_;
   Time failing_since_ = kNever;
   Time oldest_due_ = kNever;
+  Time oldest_record_;
   Time last_record_;
   Condition wake_;
 };

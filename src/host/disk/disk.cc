@@ -17,7 +17,8 @@ Disk::Disk(Context& context, Claim claim)
       meter_(context.env, record(), context.reads, context.writes, &context.slow),
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
-      destager_(context, tenure_, stack_, tail_, [this] { on_destaged(); }),
+      straight_(context, tenure_, stack_),
+      destager_(context, tenure_, stack_, tail_, straight_, [this] { on_destaged(); }),
       reading_{context, tenure_, stack_, tail_},
       tasks_(context.env) {}
 
@@ -26,6 +27,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era) {
   Recovered recovered;
   if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss, era);
   for (const log::Record& record : recovered.records) tail_.add(record);
+  straight_.inherit(tail_.last());
   co_await stack_.reload(nullptr);
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
@@ -35,10 +37,9 @@ Task<> Disk::open(bool accept_loss, meta::Era era) {
   turnstile_.set_limits(record().limits());
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
-      appender::Appender::Events{
-          .acknowledged = [this](log::Record done) { on_acknowledged(std::move(done)); },
-          .fenced = [this] { tenure_.end_by_takeover(); },
-          .destage_wanted = [this] { destager_.hurry(); }});
+      appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
+                                 .fenced = [this] { tenure_.end_by_takeover(); },
+                                 .destage_wanted = [this] { destager_.hurry(); }});
   // Recovered records may have lost a copy along with their host.
   destager_.hurry();
   tasks_.spawn(keep_epoch_current());
@@ -66,8 +67,10 @@ Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
 
 Task<> Disk::write(uint64_t offset, Bytes data, admission::Position position) {
   Meter::Request request = meter_.begin_write();
-  Seq last = 0;
-  for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
+  const Straight::Share queued = straight_.note_write(offset, data.size());
+  const bool goes_straight = straight_.suits(offset, data.size());
+  Seq last = goes_straight ? co_await append_straight(offset, data, request, position) : 0;
+  for (uint64_t done = 0; !goes_straight && done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
     last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
                            request,
@@ -77,47 +80,43 @@ Task<> Disk::write(uint64_t offset, Bytes data, admission::Position position) {
   request.finish(data.size());
 }
 
-Task<> Disk::zero(uint64_t offset, uint64_t length) {
-  Meter::Request request = meter_.begin_write();
-  const auto zeroing = [&](uint64_t from, uint64_t to) {
-    return append({.header = {.offset = from, .length = to - from, .kind = log::Kind::kZero}},
-                  request);
-  };
-  const Result<Seq> seq = co_await attempt(zeroing(offset, offset + length));
-  if (!seq && seq.error().code() == Code::kNoSpace && length > log::kMaxRecordBytes) {
-    // Only its ends need room, and the rest may be what makes some.
-    co_await appender_->wait_for(
-        co_await zeroing(round_up(offset, kBlockBytes), round_down(offset + length, kBlockBytes)));
-  }
-  co_await appender_->wait_for(unwrap(seq));
-  request.finish(0);
-}
-
-Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position) {
-  if (!turnstile_.try_admit_write(record.header)) {
-    co_await turnstile_.admit_write(record.header, position);
+Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position,
+                       admission::Need need) {
+  if (!turnstile_.try_admit_write(record.header, need)) {
+    co_await turnstile_.admit_write(record.header, position, need);
     request.note_admitted();
   }
-  std::optional<TimedWait> timed;
-  while (!tenure_.has_ended() && (paused_ || !appender_->has_room() || destager_.tail_is_full())) {
-    if (!timed)
-      timed.emplace(context_.env, Wait{.queue = Queue::kTail, .disk = this->record().id()});
+  if (!can_number()) co_await await_number(request);
+  check_staying(position.before);
+  co_return appender_->append(std::move(record));
+}
+
+bool Disk::can_number() const {
+  return tenure_.has_ended() || (!paused_ && appender_->has_room() && !destager_.tail_is_full());
+}
+
+Task<> Disk::await_number(Meter::Request& request) {
+  const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
+  while (!can_number()) {
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full();
     co_await progress_.wait();
     if (backpressure) request.note_admitted();
   }
-  // A request that is partly numbered can be neither refused nor finished.
-  if (leaving_) {
-    throw Error(position.before == 0 ? Code::kDenied : Code::kFenced,
-                "the disk is leaving this host");
-  }
-  co_return appender_->append(std::move(record));
 }
 
-void Disk::on_acknowledged(log::Record record) {
-  context_.totals.written_bytes += record.data.size();
-  tail_.add(std::move(record));
+// A request that is partly numbered can be neither refused nor finished.
+void Disk::check_staying(uint64_t bytes_numbered) const {
+  if (!leaving_) return;
+  throw Error(bytes_numbered == 0 ? Code::kDenied : Code::kFenced, "the disk is leaving this host");
+}
+
+void Disk::on_acknowledged(log::Record record, appender::MemberSet holders) {
+  context_.totals.written_bytes +=
+      record.header.kind == log::Kind::kZero ? 0 : record.header.length;
+  if (record.header.kind == log::Kind::kPointer)
+    context_.totals.straight_bytes += record.header.length;
+  tail_.add(std::move(record), holders);
   destager_.on_record();
   progress_.notify_all();
 }
@@ -213,6 +212,9 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
     transaction.erase(meta::owned_by(context_.host) / disk.id());
     pb::Layer layer = stack_.filling().record;
     meta::next_term(layer);
+    // No pointer is left in any log, and none will be numbered.
+    layer.set_straight_term(layer.term());
+    layer.clear_straight_floor();
     stack_.put_filling(transaction, layer);
   };
   for (;;) {
@@ -274,8 +276,29 @@ Task<> Disk::replace_epoch() {
     disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
   };
   co_await tenure_.commit(lock, meta::Urgency::kNormal, end_previous);
-  // The old epoch's records may be down to one copy, and destage is the log's only repair.
-  destager_.hurry();
+  tasks_.spawn(restore_copies(end));
+}
+
+// An old epoch's records may be down to one copy, and destage is the log's only repair. If all the
+// disks of a dead node did that at once, their guests would wait behind it. So busy ones take
+// turns, and one whose turn finds the host's writes queueing draws another.
+Task<> Disk::restore_copies(Seq through) {
+  constexpr double kBytesASecond = 512 * kKiB;
+  constexpr Duration kLongestSpread = 20s;
+  Env& env = context_.env;
+  const Duration spread = std::min(
+      from_seconds(static_cast<double>(context_.tails.used) / kBytesASecond), kLongestSpread);
+  const Time latest = env.now() + kLongestSpread;
+  const auto draw = [&](Duration within) {
+    return std::min(env.now() + Duration(env.random() % (within.count() + 1)), latest);
+  };
+  Time turn = draw(spread);
+  for (Seq seen = 0; env.now() < turn && std::exchange(seen, tail_.last()) != tail_.last();) {
+    co_await env.sleep_until(std::min(turn, env.now() + 1s));
+    if (env.now() >= turn && context_.links.has_queue())
+      turn = draw(std::max(latest - env.now(), 0ns));
+  }
+  if (tail_.destaged() < through) destager_.hurry();
 }
 
 }  // namespace millpond::disk

@@ -68,16 +68,26 @@ class Disk {
   }
 
  private:
-  Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {});
+  Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {},
+                   admission::Need need = admission::Need::kData);
+  Task<> zero_sparingly(Piece range, Meter::Request& request, admission::Position position = {});
+  Task<> append_zeroing(Piece range, Meter::Request& request, admission::Position position,
+                        admission::Need need);
+  Task<Seq> append_straight(uint64_t offset, Bytes data, Meter::Request& request,
+                            admission::Position position);
+  bool can_number() const;
+  Task<> await_number(Meter::Request& request);
+  void check_staying(uint64_t bytes_numbered) const;
   Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
   Task<Tenure::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
   Task<> settle_shared_cut(const Tenure::Lock& lock);
   void on_destaged();
-  void on_acknowledged(log::Record record);
+  void on_acknowledged(log::Record record, appender::MemberSet holders);
   void on_end();
   Task<> keep_epoch_current();
   Task<> replace_epoch();
+  Task<> restore_copies(Seq through);
 
   Context& context_;
   const bool needs_recovery_;
@@ -89,6 +99,7 @@ class Disk {
   Stack stack_;
   const LayerId detour_ = stack_.detour();
   Tail tail_;
+  Straight straight_;
   Destager destager_;
   Reading reading_;
   std::optional<appender::Appender> appender_;

@@ -26,6 +26,10 @@ Task<Tenure::Lock> Disk::lock_for_cut() {
 
 Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era,
                       Time cut_by) {
+  const Straight::Share no_pointers = straight_.pause();
+  while (appender_->acknowledged() < straight_.last_pointer() && !has_ended() &&
+         co_await progress_.wait_until(cut_by)) {
+  }
   const Tenure::Lock lock = co_await lock_for_cut();
   pb::Layer next;
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
@@ -54,6 +58,7 @@ Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::E
 }
 
 Task<> Disk::share_cut(SharedCut cut) {
+  const Straight::Share no_pointers = straight_.pause();
   const Tenure::Lock lock = co_await lock_for_cut();
   const Time deadline = context_.env.now() + kLongestLock;
   cut.locked.set();

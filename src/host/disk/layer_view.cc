@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/disk/patches.h"
 #include "host/disk/salvage.h"
 #include "runtime/io/task_group.h"
 
@@ -26,6 +27,11 @@ void append_zeros(Rope& rope, uint64_t blocks) {
   }
 }
 
+template <class T>
+Task<> assign(T& to, Task<T> task) {
+  to = co_await std::move(task);
+}
+
 // From the whole blocks that a range of bytes touches.
 void trim(Rope& rope, uint64_t offset, uint64_t length) {
   const uint64_t excess = round_up(offset + length, kBlockBytes) - (offset + length);
@@ -47,7 +53,6 @@ Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   co_return extents;
 }
 
-// Only a block that the range covers in part can be of use with lost sectors.
 bool LayerView::try_locate(map::BlockRange range, map::Extents& extents) const {
   extents.clear();
   if (range.count > kMostBlocksAtOnce || (top && !top->try_lookup(range, extents))) return false;
@@ -60,17 +65,51 @@ bool LayerView::try_locate(map::BlockRange range, map::Extents& extents) const {
   return true;
 }
 
+Task<map::Extents> LayerView::locate_patches(map::BlockRange range) const {
+  if (!has_patches()) co_return {};
+  co_return co_await locate(map::patches_of(range));
+}
+
+bool LayerView::try_locate_patches(map::BlockRange range, map::Extents& entries) const {
+  entries.clear();
+  if (below.has_patches()) return try_locate(map::patches_of(range), entries);
+  if (top && top->has_patches() && !top->try_lookup(map::patches_of(range), entries)) return false;
+  std::erase_if(entries, is_zeros);
+  return true;
+}
+
+// A block with lost sectors can be of use only with a patch, or if the range covers it in part.
 Task<Rope> LayerView::read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                            pool::Favour favour) const {
-  if ((offset | length) % kBlockBytes == 0) return read_intact(env, pool, offset, length, favour);
-  return read_or_salvage(env, pool, offset, length, favour);
+  map::Extents patches;
+  const bool plain = try_locate_patches(blocks_of(offset, length), patches) && patches.empty();
+  Task<Rope> read = plain ? read_intact(env, pool, offset, length, favour)
+                          : read_patched(env, pool, offset, length, favour);
+  if (plain && (offset | length) % kBlockBytes == 0) return read;
+  return read_or_salvage(env, pool, offset, length, std::move(read));
 }
 
 Task<Rope> LayerView::read_or_salvage(Env& env, pool::Client& pool, uint64_t offset,
-                                      uint64_t length, pool::Favour favour) const {
-  Result<Rope> read = co_await attempt(read_intact(env, pool, offset, length, favour));
-  if (read || read.error().code() != Code::kDamaged) co_return unwrap(std::move(read));
-  co_return co_await salvage_range(env, pool, *this, offset, length);
+                                      uint64_t length, Task<Rope> read) const {
+  Result<Rope> data = co_await attempt(std::move(read));
+  // What a patch has is right even if the block under it is missing, be that for good or not.
+  const Missing missing = has_patches() ? Missing::kLost : Missing::kStale;
+  if (data || !means_lost(data.error(), missing)) co_return unwrap(std::move(data));
+  Result<Rope> rest = co_await attempt(salvage_range(env, pool, *this, offset, length, missing));
+  co_return unwrap(std::move(rest || data.error().code() != Code::kStale ? rest : data));
+}
+
+Task<Rope> LayerView::read_patched(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                                   pool::Favour favour) const {
+  map::Extents entries = co_await locate_patches(blocks_of(offset, length));
+  if (entries.empty()) co_return co_await read_intact(env, pool, offset, length, favour);
+  Rope data;
+  Patches patches;
+  std::vector<Task<>> both;
+  both.push_back(assign(data, read_intact(env, pool, offset, length, favour)));
+  both.push_back(assign(patches, read_patches(env, pool, std::move(entries))));
+  co_await run_all(env, std::move(both));
+  co_return Rope{with_patches(data, offset, patches)};
 }
 
 Task<Rope> LayerView::read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
@@ -115,7 +154,14 @@ std::optional<Rope> LayerView::try_read(pool::Client& pool, uint64_t offset, uin
   }
   append_zeros(rope, range.end() - block);
   trim(rope, offset, length);
-  pool.counts().all += map::count_data(scratch);
+  const uint64_t blocks = map::count_data(scratch);
+  Patches patches;
+  if (blocks > 0 &&
+      !(try_locate_patches(range, scratch) && try_read_patches(pool, scratch, patches))) {
+    return {};
+  }
+  pool.counts().all += blocks + patches.size();
+  if (!patches.empty()) rope = {with_patches(rope, offset, patches)};
   return rope;
 }
 

@@ -21,6 +21,11 @@ struct LayerView {
   // The same at once, if the maps that it needs are cached.
   bool try_locate(map::BlockRange range, map::Extents& extents) const;
 
+  // Where the patches of the blocks in `range` are: see patches.h.
+  bool has_patches() const { return (top && top->has_patches()) || below.has_patches(); }
+  Task<map::Extents> locate_patches(map::BlockRange range) const;
+  bool try_locate_patches(map::BlockRange range, map::Extents& entries) const;
+
   // Both read for a guest.
   Task<Rope> read(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                   pool::Favour favour = pool::Favour::kNo) const;
@@ -31,8 +36,10 @@ struct LayerView {
  private:
   Task<Rope> read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                          pool::Favour favour) const;
+  Task<Rope> read_patched(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+                          pool::Favour favour) const;
   Task<Rope> read_or_salvage(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
-                             pool::Favour favour) const;
+                             Task<Rope> read) const;
 };
 
 // The blocks that a range of bytes touches.

@@ -2,6 +2,7 @@
 
 #include "host/disk/fresh_view.h"
 #include "host/disk/log_data.h"
+#include "host/disk/pointer.h"
 
 namespace millpond::disk {
 namespace {
@@ -30,7 +31,8 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
     if (is_new && record->second.is_spoiled()) record->second.data = {};
   }
   co_await load_data(reading.context, reading.tenure, records);
-  if (const TailRecord& only = records.begin()->second; pieces[0].length == length && !only.zero) {
+  if (const TailRecord& only = records.begin()->second;
+      pieces[0].length == length && !only.data.empty()) {
     co_return Rope{only.data_of(pieces[0])};
   }
 
@@ -52,6 +54,8 @@ Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces piec
     uint8_t* at = result.mutable_data() + (piece.offset - offset);
     if (const TailRecord& record = records.at(piece.seq); record.zero) {
       std::memset(at, 0, piece.length);
+    } else if (record.pointed) {
+      co_await read_pointed(reading.context.pool, record, piece, at);
     } else {
       std::memcpy(at, record.data_of(piece).data(), piece.length);
     }

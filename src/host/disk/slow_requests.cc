@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/cluster/methods.h"
+#include "protocol/control/slow.h"
 #include "protocol/log/protocol.h"
 #include "protocol/pool/protocol.h"
 
@@ -19,7 +20,7 @@ bool serves_reads(uint16_t method) {
          method == cluster::kRead.id;
 }
 
-bool can_hold_up(const Wait& wait, DiskId disk, bool write) {
+bool can_hold_up(const Wait& wait, DiskId disk, bool write, uint64_t bytes) {
   switch (wait.queue) {
     case Queue::kThread:
     case Queue::kWaking:
@@ -29,7 +30,8 @@ bool can_hold_up(const Wait& wait, DiskId disk, bool write) {
     case Queue::kDriveRead:
       return !write;
     case Queue::kCall:
-      return !write && serves_reads(wait.method);
+      if (!write) return serves_reads(wait.method);
+      return wait.method == pool::kWriteStraight.id && bytes > log::kMaxRecordBytes;
     case Queue::kLimit:
       return wait.disk == disk;
     case Queue::kLease:
@@ -97,7 +99,8 @@ void SlowRequests::keep(const pb::Disk& disk, bool write, uint64_t bytes, Time b
     if (wait.queue == Queue::kThread || wait.queue == Queue::kWaking) {
       candidate.stalls.push_back(wait);
     } else if (wait.ended <= reached + kShortestStep && reached > began &&
-               candidate.path.size() < kMostWaitsInPath && can_hold_up(wait, disk.id(), write)) {
+               candidate.path.size() < kMostWaitsInPath &&
+               can_hold_up(wait, disk.id(), write, bytes)) {
       wait.ended = std::min(wait.ended, reached);
       reached = wait.began = std::max(wait.began, began);
       candidate.path.push_back(wait);
@@ -129,7 +132,10 @@ Task<> SlowRequests::explain(Candidate candidate) {
   Time reached = candidate.ended;
   for (const Wait& wait : candidate.path) {
     explain_gap(wait.ended, std::exchange(reached, wait.began));
-    if (wait.queue == Queue::kCall || wait.queue == Queue::kLog) {
+    if (wait.queue == Queue::kCall && wait.method == cluster::kRead.id) {
+      add_step(request, control::kMetadataQueue, network_.address_of(wait.peer),
+               wait.ended - wait.began);
+    } else if (wait.queue == Queue::kCall || wait.queue == Queue::kLog) {
       co_await explain_remote(candidate, wait);
     } else {
       add_step(request, words_for(wait.queue), {}, wait.ended - wait.began);
@@ -158,7 +164,8 @@ Task<> SlowRequests::explain_remote(Candidate& candidate, Wait wait) {
     take_step(candidate.request, queue, where, time, left);
   };
   if (testimony) {
-    const Queue drive = is_append ? Queue::kDriveWrite : Queue::kDriveRead;
+    const bool writes = is_append || wait.method == pool::kWriteStraight.id;
+    const Queue drive = writes ? Queue::kDriveWrite : Queue::kDriveRead;
     // A thread that stalls makes its drive and its handlers look slow, but not the other way round.
     for (const Queue queue : {Queue::kThread, Queue::kWaking}) {
       take(queue, machine, testimony->in(queue));

@@ -1,9 +1,17 @@
 #include "host/disk/stack.h"
 
+#include "host/disk/obstacles.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::disk {
+namespace {
+
+// The views of a deep chain take long to build, and until then guests can read through the old one.
+constexpr Duration kMostPreparation = 500ms;
+
+}  // namespace
 
 Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers)
     : context_(context), tenure_(tenure), layers_(std::move(layers)) {
@@ -19,20 +27,24 @@ LayerId Stack::detour() const {
 
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   const Tenure::Lock lock = co_await tenure_.lock();
-  if (!stale || view_->loads == stale->loads) co_await load(lock);
+  if (!stale || view_->loads == stale->loads) co_await load(lock, 0ns);
 }
 
 Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
   if (!view_->below.predates(layers)) co_return;
   const Tenure::Lock lock = co_await tenure_.lock();
-  if (view_->below.predates(layers)) co_await load(lock);
+  if (view_->below.predates(layers)) co_await load(lock, kMostPreparation);
 }
 
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
 // whatever the cleaner has dropped from it as hidden is hidden by the map that we hold.
-Task<> Stack::load(const Tenure::Lock& lock) {
+Task<> Stack::load(const Tenure::Lock& lock, Duration preparation) {
   map::Chain chain = co_await load_chain(context_, filling().record.parent(),
                                          [&] { return tenure_.refresh(lock); });
+  if (preparation > 0ns) {
+    co_await attempt(
+        with_timeout(context_.env, preparation, chain.prepare_to_replace(view_->below)));
+  }
   ++loads_;
   set_view({context_.pages, filling().record}, std::move(chain));
 }
@@ -48,7 +60,7 @@ Task<> Stack::replace(const Tenure::Lock& lock, VersionedLayer layer) {
     co_return update(std::move(layer), std::move(map));
   }
   layers_.front() = std::move(layer);
-  if (const Result<> loaded = co_await attempt(load(lock)); !loaded) {
+  if (const Result<> loaded = co_await attempt(load(lock, kMostPreparation)); !loaded) {
     // The old view still reads right, but nothing may be built on it.
     tenure_.end(Error(Code::kUndecided, "{}", loaded.error().what()));
     tenure_.check();
@@ -74,13 +86,15 @@ void Stack::start_filling() {
 
 Task<map::Chain> load_chain(Context& context, LayerId layer,
                             std::function<Task<meta::Reader>()> begin_reading) {
-  for (Backoff backoff(5ms, 200ms);;) {
+  constexpr Duration kMostPause = 200ms;
+  for (Backoff backoff(5ms, kMostPause);;) {
     meta::Reader reader = co_await begin_reading();
     Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
     if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
       co_return unwrap(std::move(chain));
     }
     probe("disk.waited_for_parent");
+    if (backoff.pause() == kMostPause) co_await require_no_obstacle(reader, layer);
     co_await backoff.wait(context.env);
   }
 }

@@ -49,7 +49,7 @@ class Stack {
   void finish(const VersionedLayer& layer);
 
  private:
-  Task<> load(const Tenure::Lock& lock);
+  Task<> load(const Tenure::Lock& lock, Duration preparation);
   void set_view(map::LayerMap top, map::Chain below);
   void start_filling();
 

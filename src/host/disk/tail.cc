@@ -1,10 +1,12 @@
 #include "host/disk/tail.h"
 
+#include "host/disk/pointer.h"
+
 namespace millpond::disk {
 namespace {
 
 // A record's entries in the queue and in the overlay, and its buffer's header.
-constexpr uint64_t kRecordBytes = 160;
+constexpr uint64_t kRecordBytes = 176;
 // However small a host is, its writes outlast a few seconds in which one node holds up destage.
 constexpr uint64_t kLeastRecords = 8192;
 
@@ -19,14 +21,21 @@ bool Tail::has_too_many_records() const {
          size() * memory_.holders >= memory_.records;
 }
 
-void Tail::add(log::Record record) {
+void Tail::add(log::Record record, appender::MemberSet holders) {
   const log::RecordHeader& header = record.header;
   CHECK(header.seq == last() + 1);
+  std::shared_ptr<const map::Extents> pointed;
+  if (header.kind == log::Kind::kPointer) {
+    pointed = std::make_shared<const map::Extents>(follow_pointer(record));
+    record.data = {};
+  }
   TailRecord& added =
       records_.emplace_back(TailRecord{.range = {header.offset, header.length, header.seq},
                                        .zero = header.kind == log::Kind::kZero,
                                        .checksum = header.data_checksum,
-                                       .epoch = header.epoch});
+                                       .epoch = header.epoch,
+                                       .holders = holders,
+                                       .pointed = std::move(pointed)});
   overlay_.add(added.range);
   (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;
   block_bytes_ += added.block_bytes();

@@ -15,11 +15,13 @@ struct TailRecord {
   bool zero = false;
   uint32_t checksum = 0;  // taken when the guest's bytes arrived
   log::EpochId epoch = 0;
+  appender::MemberSet holders;  // those of the epoch that were sent it
   Bytes data;
+  std::shared_ptr<const map::Extents> pointed;  // a pointer has these, and no data
 
-  bool only_in_log() const { return !zero && data.empty(); }
+  bool only_in_log() const { return !zero && !pointed && data.empty(); }
   bool is_spoiled() const { return !data.empty() && millpond::checksum(data) != checksum; }
-  uint64_t block_bytes() const { return zero ? 0 : round_up(range.length, kBlockBytes); }
+  uint64_t block_bytes() const { return zero || pointed ? 0 : round_up(range.length, kBlockBytes); }
   // The data of a piece of this record.
   Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
 };
@@ -45,8 +47,9 @@ class Tail {
   const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
   Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
 
-  // The next record in the sequence. A write may come without its data.
-  void add(log::Record record);
+  // The next record in the sequence. A write may come without its data, unlike a pointer. Any
+  // member may hold one that a takeover has found.
+  void add(log::Record record, appender::MemberSet holders = appender::MemberSet().set());
   void drop_through(Seq seq);
   // Leaves to the log whatever data is spoiled, and says whether any was. Slow.
   bool drop_spoiled_data();

@@ -51,7 +51,8 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
         co_await appender::survey(context.links, context.meta, disk, unreadable, bytes_read);
     std::map<Seq, uint64_t> wanted;
     for (const log::RecordHeader& header : history.records) {
-      if (header.data_bytes() > 0 && (verify || header.seq > history.mark)) {
+      const bool is_needed = header.seq > history.mark || header.kind == log::Kind::kPointer;
+      if (header.data_bytes() > 0 && (verify || is_needed)) {
         wanted.emplace(header.seq, header.data_bytes());
       }
     }
@@ -83,7 +84,7 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
   const Time started = context.env.now();
   Condition progress;
   appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
-                              {.acknowledged = [&](const log::Record&) { progress.notify_all(); },
+                              {.acknowledged = [&](const auto&...) { progress.notify_all(); },
                                .fenced = [&] { tenure.end_by_takeover(); },
                                .destage_wanted = [] {}});
   for (log::Record record : recovered.records) {

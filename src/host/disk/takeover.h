@@ -26,7 +26,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
 // A disk's history since its last destage.
 struct Recovered {
   Seq mark = 0;
-  std::vector<log::Record> records;  // those past the mark have their data
+  std::vector<log::Record> records;  // pointers, and those past the mark, have their data
 };
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then

@@ -21,7 +21,7 @@ struct Limits {
   // While the connections hold this much as their own, each is down to the least.
   uint64_t all_own_bytes = 64 * kMiB;
   uint64_t least_own_bytes = 68 * kKiB;
-  uint64_t borrowed_bytes = 16 * kMiB;
+  uint64_t borrowed_bytes = 32 * kMiB;
   uint64_t shared_bytes = 64 * kMiB;
 
   // How long the server waits for a client: for each step of the handshake, and for it to take its

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/disk/obstacles.h"
 #include "host/role/client.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/migration.h"
@@ -76,6 +77,16 @@ std::shared_ptr<Attachment> Attachments::find(const std::string& name) const {
     if (attachment->serving() && attachment->surely_has_name(name)) return attachment;
   }
   return nullptr;
+}
+
+std::optional<Seq> Attachments::last_record(const pb::Disk& disk) const {
+  if (disk.epochs().empty()) return disk.destaged();
+  const auto found = held_.find(disk.id());
+  if (found == held_.end() || found->second->is_opening() ||
+      found->second->disk->record().term() != disk.term()) {
+    return std::nullopt;
+  }
+  return found->second->disk->numbered();
 }
 
 Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wish wish) {
@@ -368,10 +379,14 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
     if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
       co_return std::nullopt;
   }
+  const LayerId top = disk.layer();
   const Edit joined = unless_it_throws(edit);
   Result<std::optional<disk::Claim>> claim = co_await attempt(disk::claim(
       context_, reader, std::move(*seen), order.has_unbar_before(), meta::era_of(order), joined));
-  if (!claim && claim.error().code() == Code::kBusy) held_.at(order.disk())->awaits_image = true;
+  if (!claim && claim.error().code() == Code::kBusy) {
+    co_await disk::require_no_obstacle(reader, top);
+    held_.at(order.disk())->awaits_image = true;
+  }
   co_return unwrap(std::move(claim));
 }
 

@@ -35,6 +35,9 @@ class Attachments {
   std::shared_ptr<Attachment> find(DiskId disk) const;
   std::shared_ptr<Attachment> find(const std::string& name) const;
 
+  // The number of a disk's last record, unless its log is elsewhere or still to be recovered.
+  std::optional<Seq> last_record(const pb::Disk& disk) const;
+
   // Gives the disk, serving. The work goes on if the caller is cancelled.
   Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Wish wish = {});
   // As attach, but throws kStale unless the metadata names this host as the owner.

@@ -67,7 +67,7 @@ class DiskExport : public nbd::Export {
   }
   Task<> as_writer(Task<> change) {
     if (attachment_->yielded()) return refuse<void>();
-    writes_ = writes_ || holds_.try_begin_writing(*use_, disk().record());
+    writes_ = writes_ || holds_.try_begin_writing(*use_, disk());
     return writes_ ? std::move(change) : once_writer(std::move(change));
   }
   Task<> once_writer(Task<> change) {

@@ -175,11 +175,11 @@ Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
                                                  std::shared_ptr<Holds::Use> use,
                                                  Promise<> unwanted) {
   const Attachments::Edit grant =
-      holds_.tidying([arrival, name = seen.record.name()](pb::Disk& record) {
+      holds_.tidying([this, arrival, name = seen.record.name()](pb::Disk& record) {
         if (arrival.migration != 0) return end_visit(record, arrival);
         // A rename passes on to the name's next disk only the holds that it finds.
         if (record.name() != name) throw Error(Code::kStale, "the disk has been renamed");
-        grant_hold(record, arrival);
+        grant_hold(record, arrival, attachments_.last_record(record));
       });
   pb::AttachOrder order;
   order.set_disk(seen.record.id());

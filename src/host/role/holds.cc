@@ -79,8 +79,7 @@ void Holds::tidy(pb::Disk& disk) const {
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {
     const Presence* presence = find(disk.id(), hold.client());
-    if (presence == nullptr || presence->connections > 0) continue;
-    if (presence->parting != nbd::Parting::kCutOff) meta::suspend(disk, hold);
+    if (presence != nullptr && !presence->stays()) meta::suspend(disk, hold);
   }
 }
 
@@ -137,7 +136,8 @@ Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence) {
     const bool lost =
         known != nullptr && known->state() != pb::Hold::RENAMED && !meta::is_live(record, *known);
     if (record.owner() != context_.host || lost || presence->has_let_go()) return;
-    pb::Hold& hold = add_hold(record, presence->who);
+    pb::Hold& hold = add_hold(record, presence->who, attachments_.last_record(record));
+    if (hold.state() == pb::Hold::SUSPENDED && presence->stays()) hold.set_state(pb::Hold::HELD);
     if (presence->refused) hold.set_role(pb::Hold::REFUSED);
     if (presence->wrote) make_writer(record, presence->who.client());
   };
@@ -145,16 +145,16 @@ Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence) {
   presence->unrecorded = false;
 }
 
-// After a restart of this host nobody knows whether the recorded writer has written.
-const pb::Hold* Holds::find_rival(const pb::Disk& disk, const Presence& presence) const {
+// After a restart of this host, only `last` tells whether the recorded writer has written.
+const pb::Hold* Holds::find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const {
   for (const auto& other : disks_.at(disk.id())->present) {
     const pb::Hold* hold = meta::find_hold(disk, other->who.client());
-    const bool holds = hold == nullptr ? other->unrecorded : meta::stands(disk, *hold);
-    const bool stays = other->connections > 0 || other->parting == nbd::Parting::kCutOff;
-    if (other.get() != &presence && other->wrote && holds && stays) return &other->who;
+    const bool pending = other->unrecorded && (hold == nullptr || meta::is_live(disk, *hold));
+    const bool holds = pending || (hold != nullptr && meta::stands(disk, *hold));
+    if (other.get() != &presence && other->wrote && holds && other->stays()) return &other->who;
   }
   for (const pb::Hold& hold : disk.holds()) {
-    if (hold.role() != pb::Hold::WRITER || !meta::stands(disk, hold)) continue;
+    if (!may_have_written(hold, last) || !meta::stands(disk, hold)) continue;
     const Presence* other = find(disk.id(), hold.client());
     if (other == &presence || (other != nullptr && (other->untouched || other->has_let_go()))) {
       continue;
@@ -164,11 +164,13 @@ const pb::Hold* Holds::find_rival(const pb::Disk& disk, const Presence& presence
   return nullptr;
 }
 
-bool Holds::try_begin_writing(const Use& use, const pb::Disk& disk) {
+bool Holds::try_begin_writing(const Use& use, const disk::Disk& disk) {
   Presence& presence = *use.presence_;
   if (presence.refused || use.tenants_->choosing_writer.held() > 0) return false;
-  if (!is_writer(disk, presence.who.client()) || find_rival(disk, presence) != nullptr)
+  if (!is_writer(disk.record(), presence.who.client(), disk.numbered()) ||
+      find_rival(disk.record(), disk.numbered(), presence) != nullptr) {
     return false;
+  }
   presence.wrote = true;
   presence.untouched = false;
   return true;
@@ -197,7 +199,7 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
       throw Error(Code::kDenied, "another client was writing disk {}: start this one afresh",
                   disk.record().name());
     }
-    const pb::Hold* rival = find_rival(disk.record(), *presence);
+    const pb::Hold* rival = find_rival(disk.record(), disk.numbered(), *presence);
     if (rival == nullptr) break;
     if (context_.env.now() < deadline) continue;
     probe("host.second_writer_refused");
@@ -208,11 +210,11 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
   }
   if (presence->unrecorded) {
     tasks_.spawn(commit_presence(disk.record().id(), presence));
-  } else if (!is_writer(disk.record(), client)) {
+  } else if (!is_writer(disk.record(), client, disk.numbered())) {
     probe("host.writer_changed");
     co_await disk.amend(tidying([&](pb::Disk& record) {
       // A writer whose hold was suspended may have come back ahead of this commit.
-      if (presence->connections == 0 || find_rival(record, *presence) != nullptr) {
+      if (presence->connections == 0 || find_rival(record, disk.numbered(), *presence) != nullptr) {
         throw Error(Code::kStale, "the clients of disk {} have changed", record.name());
       }
       make_writer(record, client);

@@ -52,7 +52,7 @@ class Holds {
 
   // One of these before a connection's first write. The first is the usual way, and fails if a
   // commit or a wait may be needed. The second throws kDenied if another client is the writer.
-  bool try_begin_writing(const Use& use, const pb::Disk& disk);
+  bool try_begin_writing(const Use& use, const disk::Disk& disk);
   Task<> begin_writing(const Use& use, std::shared_ptr<Attachment> attachment);
 
   // Throws kBusy unless the disk's record, once tidied, has no hold of this host that stands.
@@ -62,6 +62,8 @@ class Holds {
  private:
   struct Presence {
     bool has_let_go() const;
+    // A connection that this host ended does not end a hold.
+    bool stays() const { return connections > 0 || parting == nbd::Parting::kCutOff; }
 
     pb::Hold who;
     int connections = 0;
@@ -85,7 +87,7 @@ class Holds {
   void tidy(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence);
-  const pb::Hold* find_rival(const pb::Disk& disk, const Presence& presence) const;
+  const pb::Hold* find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const;
   Task<> choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Presence> presence,
                        std::shared_ptr<Attachment> attachment);
 

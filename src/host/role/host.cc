@@ -5,6 +5,7 @@
 #include "host/nbd/server.h"
 #include "host/role/orders.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/control/slow.h"
 
@@ -32,6 +33,7 @@ class Host {
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
     orders_.router().on(images::kWarm, std::bind_front(&cache::HostCache::warm, &context_.cache));
+    orders_.router().on(images::kShare, std::bind_front(&cache::HostCache::share, &context_.cache));
   }
 
   Task<> run(Promise<> stop) {
@@ -64,6 +66,7 @@ class Host {
     record.set_address(control->address());
     record.set_socket(options_.socket);
     record.set_takes_detours(true);
+    record.set_level(cluster::kOwnLevel);
     co_await uplink_.register_host(record);
     tasks_.spawn(uplink_.stay_registered(std::move(record)));
     if (options_.commit_memory) context_.pool.cache().commit_memory();
@@ -84,6 +87,7 @@ class Host {
     report.set_map_bytes(context_.pages.used_bytes());
     report.set_written_bytes(context_.totals.written_bytes);
     report.set_destaged_bytes(context_.totals.destaged_bytes);
+    report.set_straight_bytes(context_.totals.straight_bytes);
     report.set_cleaned_bytes(context_.totals.cleaned_bytes);
     for (const auto& [node, sighting] : context_.links.directory().sightings()) {
       *report.add_sightings() = sighting;

@@ -2,13 +2,12 @@
 
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::host {
 namespace {
 
-// Short at first, since the owner may be frozen, and then longer, since it may be throttling.
-constexpr Duration kLeastPatience = 1s;
-constexpr Duration kMostPatience = 1min;
+constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
 
@@ -42,29 +41,46 @@ Task<std::string> Visit::find_owner() {
   co_return "";
 }
 
+// An owner that is throttling the disk charges it for every request, so a slow one is not asked
+// again.
+template <class Reply>
+Task<Result<Reply>> Visit::call_while_owner(rpc::Method<pb::VisitOrder, Reply> method,
+                                            pb::VisitOrder order) {
+  Env& env = network_.env();
+  const std::string asked = owner_;
+  std::optional<Result<Reply>> reply;
+  Condition answered;
+  TaskGroup call(env);
+  call.spawn(deliver(network_.peer(asked).call(method, order, Duration::max()), reply, answered));
+  while (!reply && !co_await answered.wait_until(env.now() + kLookAgainAfter)) {
+    const Result<std::string> owner =
+        co_await attempt(with_timeout(env, kLookAgainAfter, find_owner()));
+    const bool has_moved = owner ? *owner != asked : owner.error().code() != Code::kUnavailable;
+    if (!has_moved || reply) continue;
+    const Error moved(Code::kStale, "the disk has moved");
+    co_return std::unexpected(moved);
+  }
+  co_return std::move(*reply);
+}
+
 template <class Reply>
 Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t offset,
                              uint64_t length) {
-  Env& env = network_.env();
   pb::VisitOrder order;
   order.set_disk(disk_);
   order.set_migration(migration_);
   order.set_offset(offset);
   order.set_length(length);
-  Backoff patience(kLeastPatience, kMostPatience);
   for (Backoff backoff(kLeastPause, kMostPause);;) {
     if (owner_.empty()) owner_ = co_await find_owner();
     if (!owner_.empty()) {
-      const Time deadline = env.now() + patience.pause();
-      Result<Reply> reply =
-          co_await attempt(network_.peer(owner_).call(method, order, patience.pause()));
+      Result<Reply> reply = co_await call_while_owner(method, order);
       const Code code = reply ? Code{} : reply.error().code();
       if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided) {
         co_return unwrap(std::move(reply));
       }
       probe("host.visitor_lost_owner");
       owner_.clear();
-      if (env.now() >= deadline) patience.next();
     }
     co_await network_.extras().before_retry(backoff);
   }

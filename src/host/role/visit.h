@@ -36,6 +36,9 @@ class Visit : public nbd::Export {
   template <class Reply>
   Task<Reply> ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t offset,
                         uint64_t length);
+  template <class Reply>
+  Task<Result<Reply>> call_while_owner(rpc::Method<pb::VisitOrder, Reply> method,
+                                       pb::VisitOrder order);
   Task<std::string> find_owner();
   Task<> arrive();
 

@@ -95,7 +95,7 @@ std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& c
 }
 
 // The first to come is taken for the writer, so that its first write needs no commit.
-pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who) {
+pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last) {
   if (live_hold(disk, who.client()) != nullptr) return *meta::find_hold(disk, who.client());
   meta::erase_holds(
       disk, [&](const pb::Hold& hold) { return meta::is_same(hold.client(), who.client()); });
@@ -103,14 +103,18 @@ pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who) {
       std::ranges::any_of(disk.holds(), std::bind_front(is_held_by_writer, std::cref(disk)));
   pb::Hold& hold = *disk.add_holds() = who;
   hold.set_role(has_writer ? pb::Hold::READER : pb::Hold::WRITER);
+  if (!has_writer && last) hold.set_unwritten_at(*last);
   hold.set_incarnation(disk.intent());
   hold.set_passed_bar(meta::is_barred(disk, who.client().host()));
   return hold;
 }
 
-void grant_hold(pb::Disk& disk, const Arrival& arrival) {
+void grant_hold(pb::Disk& disk, const Arrival& arrival, std::optional<Seq> last) {
   check_welcome(disk, arrival);
   const pb::Client& client = arrival.who.client();
+  if (!last && live_hold(disk, client) == nullptr) {
+    throw Error(Code::kStale, "the disk's log has not been recovered");
+  }
   for (pb::Hold& other : *disk.mutable_holds()) {
     const std::string& host = other.client().host();
     if (is_in_the_way(disk, other, client)) {
@@ -122,7 +126,7 @@ void grant_hold(pb::Disk& disk, const Arrival& arrival) {
     }
   }
   meta::bar_displaced(disk, client.host());
-  pb::Hold& hold = add_hold(disk, arrival.who);
+  pb::Hold& hold = add_hold(disk, arrival.who, last);
   if (hold.state() != pb::Hold::HELD) hold.clear_migration();
   hold.set_state(pb::Hold::HELD);
 }
@@ -134,7 +138,7 @@ void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
     throw Error(Code::kStale, "the migration has changed");
   }
   *disk.mutable_migration()->mutable_client() = client;
-  pb::Hold& hold = add_hold(disk, arrival.who);
+  pb::Hold& hold = add_hold(disk, arrival.who, std::nullopt);
   hold.set_state(pb::Hold::VISITING);
   hold.set_role(pb::Hold::READER);
   hold.set_migration(arrival.migration);
@@ -157,9 +161,15 @@ void end_visit(pb::Disk& disk, const Arrival& arrival) {
   }
 }
 
-bool is_writer(const pb::Disk& disk, const pb::Client& client) {
+bool may_have_written(const pb::Hold& hold, Seq last) {
+  return hold.role() == pb::Hold::WRITER &&
+         (!hold.has_unwritten_at() || last > hold.unwritten_at());
+}
+
+// Records that were never acknowledged can be lost with their host, and their numbers used again.
+bool is_writer(const pb::Disk& disk, const pb::Client& client, Seq last) {
   const pb::Hold* own = live_hold(disk, client);
-  return own != nullptr && own->role() == pb::Hold::WRITER &&
+  return own != nullptr && may_have_written(*own, last + 1) &&
          std::ranges::none_of(disk.holds(), [&](const pb::Hold& hold) {
            return &hold != own && hold.state() == pb::Hold::SUSPENDED;
          });
@@ -168,6 +178,7 @@ bool is_writer(const pb::Disk& disk, const pb::Client& client) {
 void make_writer(pb::Disk& disk, const pb::Client& client) {
   if (live_hold(disk, client) == nullptr) throw Error(Code::kStale, "the hold has been taken");
   for (pb::Hold& hold : *disk.mutable_holds()) {
+    hold.clear_unwritten_at();
     if (meta::is_same(hold.client(), client)) {
       hold.set_role(pb::Hold::WRITER);
       continue;

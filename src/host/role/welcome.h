@@ -2,9 +2,11 @@
 // protocol/meta/holds.h. These only read and edit a record: Holds commits it.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "protocol/meta/records.pb.h"
+#include "runtime/base/ids.h"
 
 namespace millpond::host {
 
@@ -30,14 +32,17 @@ bool would_visit(const pb::Disk& disk, const pb::Client& client, int64_t now);
 std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& client);
 
 // All three check the welcome first. The first two throw kStale if the record has moved on.
-void grant_hold(pb::Disk& disk, const Arrival& arrival);
+// `last` is the number of the disk's last record. A newcomer is given no hold until that is known.
+void grant_hold(pb::Disk& disk, const Arrival& arrival, std::optional<Seq> last);
 void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now);
 void end_visit(pb::Disk& disk, const Arrival& arrival);
 
 // Records a client that is being served already.
-pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who);
-// Whether make_writer would change nothing.
-bool is_writer(const pb::Disk& disk, const pb::Client& client);
+pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last);
+// False of the recorded writer only if the disk has had no record since it came.
+bool may_have_written(const pb::Hold& hold, Seq last);
+// Whether the record would show the client as the writer if it wrote now, with no commit.
+bool is_writer(const pb::Disk& disk, const pb::Client& client, Seq last);
 void make_writer(pb::Disk& disk, const pb::Client& client);
 
 }  // namespace millpond::host

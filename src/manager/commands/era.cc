@@ -6,11 +6,11 @@ namespace millpond::manager {
 
 Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
   const bool checks = request.revision() == 0 && request.ranges_size() < meta::kMaxOperations;
-  if (checks) request.add_ranges()->set_begin(meta::era_key().text);
+  if (checks) request.add_ranges()->set_begin(key_);
   pb::ReadReply reply = co_await store_.read(std::move(request));
   if (!checks) co_return reply;
   const auto& found = reply.results().rbegin()->entries();
-  if ((found.empty() ? 0 : found[0].revision()) != era_) {
+  if ((found.empty() ? 0 : found[0].revision()) != revision_) {
     probe("manager.era_over");
     throw Error(Code::kFenced, "the command was interrupted by a manager's failure; try again");
   }
@@ -20,8 +20,8 @@ Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
 
 Task<pb::CommitReply> EraStore::commit(pb::CommitRequest request) {
   pb::Compare& compare = *request.add_compares();
-  compare.set_key(meta::era_key().text);
-  compare.set_revision(era_);
+  compare.set_key(key_);
+  compare.set_revision(revision_);
   return store_.commit(std::move(request));
 }
 

@@ -9,14 +9,21 @@ namespace millpond::manager {
 // latest revision throw kFenced.
 class EraStore : public meta::Store {
  public:
-  EraStore(meta::Store& store, Revision era) : store_(store), era_(era) {}
+  EraStore(meta::Store& store, Revision era)
+      : store_(store),
+        key_(meta::era_key(meta::calendar_of(era)).text),
+        revision_(meta::revision_of(era)) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
+    return store_.changed_keys(std::move(query));
+  }
 
  private:
   meta::Store& store_;
-  Revision era_;
+  std::string key_;
+  Revision revision_;
 };
 
 }  // namespace millpond::manager

@@ -5,7 +5,7 @@
 namespace millpond::manager {
 namespace {
 
-// The new era that follows cuts every command short, so an unreachable host must not cause many.
+// The new era that follows cuts other commands short, so an unreachable host must not cause many.
 constexpr Duration kDoubtPause = 500ms;
 
 }  // namespace

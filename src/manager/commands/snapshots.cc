@@ -220,8 +220,8 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
   // Any host may be exporting them.
   const std::vector ids(disks.begin(), disks.end());
   std::vector<Task<>> nudges;
-  for (const pb::Host& host : context.hosts.serving()) {
-    nudges.push_back(context.hosts.nudge(host.name(), ids));
+  for (const pb::Host* host : context.hosts.serving()) {
+    nudges.push_back(context.hosts.nudge(host->name(), ids));
   }
   co_await run_all(context.env(), std::move(nudges), kParallelCalls);
   co_return outcomes;

@@ -7,13 +7,14 @@ constexpr Duration kWaitForAbsentee = 250ms;
 
 }  // namespace
 
-Attendance::Attendance(Env& env, const Options& options) : env_(env) {
+Attendance::Attendance(Env& env, const Options& options)
+    : env_(env), rounds_(env, [this] { return call_all(); }) {
   for (const std::string& endpoint : options.endpoints) {
     attendees_.emplace_back(env, endpoint, options.credentials);
   }
 }
 
-Task<std::vector<meta::Store::Member>> Attendance::take() {
+Task<std::vector<meta::Store::Member>> Attendance::call_all() {
   std::vector<Task<meta::Store::Member>> calls;
   calls.reserve(attendees_.size());
   for (Attendee& attendee : attendees_) calls.push_back(call(attendee));

@@ -5,6 +5,7 @@
 
 #include "manager/etcd/membership.h"
 #include "protocol/meta/store.h"
+#include "runtime/io/shuttle.h"
 
 namespace millpond::etcd {
 
@@ -13,7 +14,7 @@ class Attendance {
   Attendance(Env& env, const Options& options);
 
   // A member that has just fallen silent costs this a timeout. After that it is hardly waited for.
-  Task<std::vector<meta::Store::Member>> take();
+  Task<std::vector<meta::Store::Member>> take() { return rounds_.next(); }
 
  private:
   struct Attendee {
@@ -28,10 +29,13 @@ class Attendance {
     TaskGroup search;  // the one question to it while it is down
   };
 
+  Task<std::vector<meta::Store::Member>> call_all();
   Task<meta::Store::Member> call(Attendee& attendee);
 
   Env& env_;
   std::deque<Attendee> attendees_;
+  // Questions at once would each need a connection, whose handshake takes this thread milliseconds.
+  Shuttle<std::vector<meta::Store::Member>> rounds_;
 };
 
 }  // namespace millpond::etcd

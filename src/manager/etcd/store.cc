@@ -27,6 +27,7 @@ constexpr size_t kInlineBytes = 64 * kKiB;
 // A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
 // guest waits for an ordinary commit, so a few of those wait this long for company.
 constexpr Duration kCommitSpacing = 20ms;
+constexpr Duration kLeisurelySpacing = 40ms;
 constexpr size_t kEnoughCompany = 16;
 constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
 
@@ -227,6 +228,7 @@ class EtcdStore final : public meta::Store {
   }
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    if (request.can_wait()) return leisurely_reads_.submit(std::move(request));
     auto& lane = request.urgent() ? urgent_reads_ : reads_;
     return lane.submit(std::move(request));
   }
@@ -257,6 +259,7 @@ class EtcdStore final : public meta::Store {
   }
 
   Shared shared_;
+  Lane<ReadBatch> leisurely_reads_{shared_, kTimeout, kLeisurelySpacing};
   Lane<ReadBatch> reads_{shared_, kTimeout};
   Lane<ReadBatch> urgent_reads_{shared_, kUrgentTimeout};
   Lane<CommitBatch> commits_{shared_, kTimeout, kCommitSpacing};

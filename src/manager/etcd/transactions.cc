@@ -60,6 +60,13 @@ void decode_range(wire::Outcome& outcome, size_t prefix_size, pb::RangeResult& r
   }
 }
 
+// To erase what is absent is no change, and makes no revision.
+bool made_changes(const wire::Outcome& commit) {
+  return std::ranges::any_of(commit.nested().outcomes(), [](const wire::Outcome& operation) {
+    return operation.has_put() || operation.erase().count() != 0;
+  });
+}
+
 void encode_commit(const std::string& prefix, const pb::CommitRequest& request,
                    wire::Transaction& transaction) {
   for (const pb::Compare& compare : request.compares()) {
@@ -165,11 +172,13 @@ std::string CommitBatch::encode(const std::string& prefix) const {
 Answer<pb::CommitReply> CommitBatch::decode(const std::string& /*prefix*/,
                                             const std::string& bytes) const {
   const auto fill = [](const wire::Verdict& verdict, Answer<Reply>& answer) {
+    const auto makers = std::ranges::count_if(verdict.outcomes(), made_changes);
     for (const wire::Outcome& outcome : verdict.outcomes()) {
       if (!outcome.has_nested()) throw Error(Code::kUnavailable, "etcd's answer lacks a commit");
       Reply& reply = answer.replies.emplace_back();
       reply.set_applied(outcome.nested().succeeded());
       reply.set_revision(answer.revision);
+      if (made_changes(outcome)) reply.set_makers(makers);
     }
   };
   return decode_answer<Reply>(bytes, requests_.size(), fill);

@@ -1,65 +1,107 @@
 #include "manager/health/census.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+
+#include "protocol/meta/obstacle.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::manager {
 namespace {
 
-constexpr int kReuseFactor = 10;
-constexpr Duration kWorthReusing = 50ms;
+// Well within the time for which the managers' ledgers reach back. What has changed since is
+// read while somebody waits.
+constexpr Duration kFollowInterval = 1s;
+constexpr int kRestPerReading = 5;
 
 }  // namespace
 
-void Census::Tally::add(const pb::Disk& disk) {
-  if (disks++ == 0 || disk.name() < example) example = disk.name();
+bool Census::Tally::add(const std::string& name) {
+  if (disks++ != 0 && example <= name) return false;
+  example = name;
+  return true;
 }
 
-Census::Living Census::living() const {
-  Living living;
-  for (const pb::Node& node : context_.roster.records().nodes) {
-    if (context_.liveness.node_up(node.boot())) living.first.insert(node.boot());
-  }
-  for (const auto& [name, host] : context_.roster.records().hosts) {
-    if (context_.liveness.host_up(host.session())) living.second.insert(host.session());
-  }
-  return living;
+Census::Census(Context& context)
+    : context_(context),
+      updates_(context.env(), [this] { return read_changes(); }),
+      tasks_(context.env()) {
+  tasks_.spawn(keep_following());
 }
 
-Task<Census::Count> Census::take() {
-  const Semaphore::Permit turn = co_await turn_.acquire();
-  Living now_living = living();
-  const Time began = context_.env().now();
-  if (began < good_until_ && now_living == counted_among_) co_return count_;
+Task<> Census::keep_following() {
+  Env& env = context_.env();
+  for (bool read_all_before = false;;) {
+    co_await env.sleep(kFollowInterval);
+    const Time began = env.now();
+    const uint64_t readings = readings_;
+    if (!co_await attempt(update())) continue;
+    // Twice in a row means that the ledgers are of no use for now.
+    const bool read_all = readings_ != readings;
+    read_all_before = read_all && !read_all_before;
+    if (read_all && !read_all_before) co_await env.sleep(kRestPerReading * (env.now() - began));
+  }
+}
 
-  const auto& [boots, sessions] = now_living;
-  const auto is_whole = [&](const pb::Epoch& epoch) {
-    return std::ranges::all_of(epoch.members(),
-                               [&](const pb::Member& each) { return boots.contains(each.boot()); });
-  };
-  Count count;
+Task<> Census::read_changes() {
   meta::Reader reader(context_.meta);
-  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    std::set<NodeId> members;
-    for (const pb::Epoch& epoch : disk.epochs()) {
-      for (const pb::Member& member : epoch.members()) members.insert(member.node());
-    }
-    for (const NodeId node : members) ++count.log_disks[node];
-    if (!disk.loss().empty()) {
-      count.lost.add(disk);
-      if (count.lost.example == disk.name()) count.loss = disk.loss();
-      return;
-    }
-    if (!std::ranges::all_of(disk.epochs(), is_whole)) count.exposed.add(disk);
-    if (!disk.owner().empty() && !sessions.contains(disk.owner_session())) count.stranded.add(disk);
-  });
+  const bool read_all = co_await reader.follow(
+      meta::disks().text, read_at_, [this] { ++readings_; }, std::bind_front(&Census::take, this));
+  if (!read_all) co_return;
+  probe("manager.census_read_all");
+  absl::erase_if(disks_, [this](const auto& each) { return each.second.reading != readings_; });
+}
 
-  const Duration took = context_.env().now() - began;
-  // Trouble is expected to pass, and somebody is waiting to hear that it has.
-  const bool calm = count.exposed.disks + count.stranded.disks + count.lost.disks == 0 &&
-                    std::ranges::none_of(context_.roster.records().nodes, &pb::Node::draining);
-  good_until_ = took < kWorthReusing ? began : began + took * (calm ? kReuseFactor : 2);
-  counted_among_ = std::move(now_living);
-  co_return count_ = count;
+void Census::take(const pb::Entry& entry) {
+  if (entry.revision() == 0) {
+    disks_.erase(entry.key());
+    return;
+  }
+  meta::decode_value(entry, record_);
+  Summary& disk = disks_[entry.key()];
+  disk.reading = readings_;
+  disk.name = record_.name();
+  disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
+  disk.lost = !record_.loss().empty();
+  disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
+  disk.logs.clear();
+  for (const pb::Epoch& epoch : record_.epochs()) {
+    for (const pb::Member& member : epoch.members()) {
+      const std::pair log(member.node(), absl::HashOf(member.boot()));
+      if (std::ranges::count(disk.logs, log) == 0) disk.logs.push_back(log);
+    }
+  }
+  std::ranges::sort(disk.logs);
+}
+
+Census::Count Census::count() const {
+  absl::flat_hash_set<size_t> boots;
+  for (const pb::Node& node : context_.roster.records().nodes) {
+    if (context_.liveness.node_up(node.boot())) boots.insert(absl::HashOf(node.boot()));
+  }
+  absl::flat_hash_set<SessionId> sessions;
+  for (const auto& [name, host] : context_.roster.records().hosts) {
+    if (context_.liveness.host_up(host.session())) sessions.insert(host.session());
+  }
+  const auto is_up = [&](const auto& log) { return boots.contains(log.second); };
+
+  Count count;
+  for (const auto& [key, disk] : disks_) {
+    for (size_t i = 0; i < disk.logs.size(); ++i) {
+      const NodeId node = disk.logs[i].first;
+      if (i == 0 || disk.logs[i - 1].first != node) ++count.log_disks[node];
+    }
+    if (disk.lost) {
+      if (count.lost.add(disk.name)) count.loss = disk.trouble;
+      continue;
+    }
+    if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
+    if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
+    if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);
+  }
+  return count;
 }
 
 }  // namespace millpond::manager

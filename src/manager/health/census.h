@@ -1,25 +1,27 @@
 // What the records of all disks say about the cluster's health.
 #pragma once
 
-#include <map>
-#include <set>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "manager/commands/context.h"
-#include "runtime/io/sync.h"
+#include "runtime/io/shuttle.h"
 
 namespace millpond::manager {
 
-// Reading every disk is costly at a large site, so while the same nodes and hosts are up a count is
-// reused for many times as long as it took.
+// Reading every disk takes seconds at a large site. So it keeps the little that it needs of each,
+// and follows their changes, whether or not anybody asks.
 class Census {
  public:
   struct Tally {
     size_t disks = 0;
     std::string example;  // the name of one
 
-    void add(const pb::Disk& disk);
+    // Returns whether it is now the example.
+    bool add(const std::string& name);
   };
 
   struct Count {
@@ -27,22 +29,39 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
-    std::map<NodeId, uint32_t> log_disks;  // how many disks have an epoch that names each node
+    Tally stuck;  // its log cannot be destaged
+    std::string obstacle;
+    absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
   };
 
-  explicit Census(Context& context) : context_(context) {}
+  explicit Census(Context& context);
 
-  Task<Count> take();
+  // Reads the records as they are after this call. That begins at once, awaited or not.
+  Task<std::monostate> update() { return updates_.next(); }
+  // Of the records that were last read, and the nodes and hosts that are up now.
+  Count count() const;
 
  private:
-  using Living = std::pair<std::set<BootId>, std::set<SessionId>>;
-  Living living() const;
+  struct Summary {
+    std::string name;
+    std::optional<SessionId> owner;
+    absl::InlinedVector<std::pair<NodeId, size_t>, 3> logs;  // with a hash of the boot; sorted
+    bool lost = false;
+    std::string trouble;   // the loss, or else the obstacle
+    uint64_t reading = 0;  // the last that found it
+  };
+
+  Task<> keep_following();
+  Task<> read_changes();
+  void take(const pb::Entry& entry);
 
   Context& context_;
-  Semaphore turn_;
-  Living counted_among_;
-  Count count_;
-  Time good_until_ = Time::min();
+  meta::Bookmark read_at_;
+  uint64_t readings_ = 0;                            // of all the records
+  absl::flat_hash_map<std::string, Summary> disks_;  // by key
+  pb::Disk record_;                                  // parsing into it again reuses its memory
+  Shuttle<> updates_;
+  TaskGroup tasks_;
 };
 
 }  // namespace millpond::manager

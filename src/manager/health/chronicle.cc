@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "manager/repair/assessment.h"
 #include "storage/admission/pool_guard.h"
 
@@ -9,6 +11,7 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kInterval = 1s;
+constexpr Duration kRestPerGroup = 2ms;
 constexpr Duration kLinger = 30s;
 // So that a process that is just registering, or a manager that was paused, earns no line.
 constexpr int kSightingsToTell = 2;
@@ -17,7 +20,8 @@ constexpr int kSightingsToTell = 2;
 
 Task<> Chronicle::run() {
   for (;;) {
-    co_await context_.env().sleep(kInterval);
+    const int groups = context_.overview.directory().view().groups_size();
+    co_await context_.env().sleep(std::max(kInterval, kRestPerGroup * groups));
     if (!context_.liveness.settled() || !context_.overview.informed()) continue;
     const Time began = context_.env().now();
     look();
@@ -58,7 +62,7 @@ void Chronicle::look() {
 
   const pb::ClusterView& view = context_.overview.directory().view();
   if (view.groups().empty()) return;
-  if (admission::pool_slack(view).value_or(1) <= 0) {
+  if (admission::is_full(view)) {
     see("the pool is full: writes are refused", "the pool has room again", kLinger);
   }
   if (!repair::assess(view, liveness.last_pool_reports()).whole) {

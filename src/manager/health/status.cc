@@ -11,6 +11,7 @@
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/pool/protocol.h"
+#include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/pool_guard.h"
 
@@ -18,6 +19,8 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+// A report mostly waits for heartbeats, and a few askers should not wait for each other's too.
+constexpr Shuttle<pb::ClusterStatus>::Pace kPace{.at_once = 4};
 constexpr uint64_t kWarnBelowPercent = 20;
 constexpr const char* kNoMembers =
     "etcd does not answer, and has not since this manager started, so it knows no node or host";
@@ -120,8 +123,11 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
   if (slack) status.set_writable_bytes(std::max<int64_t>(*slack, 0));
   const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
   const uint64_t usable = status.pool().capacity_bytes() / view.copies();
-  if (slack && *slack <= 0) {
+  if (admission::is_full(view)) {
     add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+  } else if (slack && *slack <= 0) {
+    add(status, Problem::DEGRADED, "writes are waiting for destage",
+        "the rest of the pool is kept for what is in the logs", remedy);
   } else if (slack && std::cmp_less(*slack, usable / 100 * kWarnBelowPercent)) {
     add(status, Problem::WARNING, "the pool is nearly full",
         fmt::format("writes will be refused after {} more", human_size(*slack)), remedy);
@@ -153,6 +159,12 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
         count.loss,
         "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
   }
+  if (count.stuck.disks != 0) {
+    add(status, Problem::DEGRADED, "the log cannot be destaged for " + disks_text(count.stuck),
+        count.obstacle,
+        "make room, or run `millpond check`; a disk that has lost its map must be reset or "
+        "removed");
+  }
   if (count.exposed.disks != 0) {
     add(status, Problem::DEGRADED, "recent writes lack a copy on " + disks_text(count.exposed),
         "a node that had them in its log has stopped or restarted",
@@ -166,7 +178,14 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
 
 }  // namespace
 
-Task<pb::ClusterStatus> Status::answer(pb::StatusRequest request) {
+Task<pb::ClusterStatus> Status::answer(const pb::StatusRequest& request) {
+  const auto work = [this, request] { return compose(request); };
+  const std::pair kind(request.hosts_only(), request.even_without_members());
+  return reports_.try_emplace(kind, context_.env(), work, kPace).first->second.next();
+}
+
+Task<pb::ClusterStatus> Status::compose(pb::StatusRequest request) {
+  probe("manager.status_composed");
   for (;;) {
     pb::ClusterStatus status =
         co_await (request.hosts_only() ? report_hosts() : report(request.even_without_members()));
@@ -180,6 +199,7 @@ Task<pb::ClusterStatus> Status::answer(pb::StatusRequest request) {
 Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   const Time asked = context_.env().now();
   std::optional<std::string> outage = context_.liveness.settled() ? store_.outage() : std::nullopt;
+  Task<std::monostate> disks_read = census_.update();
   if (!outage) {
     const Result<> refreshed = co_await attempt(context_.roster.refresh(kOperatorPatience));
     if (!refreshed) outage = store_.outage().value_or(refreshed.error().what());
@@ -188,16 +208,16 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     throw Error(Code::kUnavailable, "{}; see `millpond status`", kNoMembers);
   }
   pb::ClusterStatus status;
-  if (!outage) judge_etcd(status, co_await store_.members());
+  if (!outage) {
+    judge_etcd(status, co_await store_.members());
+    if (const auto read = co_await attempt(std::move(disks_read)); !read)
+      outage = read.error().what();
+  }
   co_await await_heartbeats(asked);
 
   std::optional<Census::Count> count;
-  try {
-    if (!outage) judge_disks(status, count.emplace(co_await census_.take()));
-  } catch (const Error& error) {
-    outage = error.what();
-  }
-  const Diagnoses diagnoses = diagnose(context_.roster.records(), context_.liveness);
+  if (!outage) judge_disks(status, count.emplace(census_.count()));
+  const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
   if (outage) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
@@ -291,7 +311,15 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
           "too few nodes hear from it", "check the network between it and the nodes");
     }
   }
+  if (status.hosts().empty() && context_.roster.records().revision != 0) {
+    add(status, Problem::WARNING, "the cluster has no host yet", "only a host serves disks",
+        "start one with `millpond host`");
+  }
   if (down.empty()) return;
+  if (std::ssize(down) == status.hosts_size()) {
+    add(status, Problem::UNAVAILABLE, "no disk can be served", "no host is up",
+        "start one with `millpond host`");
+  }
   add(status, Problem::WARNING,
       fmt::format("{} {} down", names_text("host", down), down.size() == 1 ? "is" : "are"),
       "no heartbeats arrive", "start what is down, or forget it with `millpond host remove`");

@@ -1,9 +1,11 @@
 // The cluster's health, as `millpond status` tells it.
 #pragma once
 
-#include "manager/health/census.h"
+#include <map>
 
+#include "manager/health/census.h"
 #include "manager/membership/failover.h"
+#include "runtime/io/shuttle.h"
 
 namespace millpond::manager {
 
@@ -12,9 +14,11 @@ class Status {
   Status(Context& context, WatchedStore& store, const Peers& peers, const Failover& failover)
       : context_(context), store_(store), peers_(peers), failover_(failover), census_(context) {}
 
-  Task<pb::ClusterStatus> answer(pb::StatusRequest request);
+  // A crowd of askers, as after an outage, shares a few reports.
+  Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
 
  private:
+  Task<pb::ClusterStatus> compose(pb::StatusRequest request);
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
   // question. That takes a quarter of a second, or two seconds just after a failure.
   Task<pb::ClusterStatus> report(bool even_without_members);
@@ -29,6 +33,7 @@ class Status {
   const Peers& peers_;
   const Failover& failover_;
   Census census_;
+  std::map<std::pair<bool, bool>, Shuttle<pb::ClusterStatus>> reports_;  // by what is asked
 };
 
 }  // namespace millpond::manager

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <algorithm>
 
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
@@ -11,8 +11,6 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kUpkeepInterval = 3s;
-// Counting clones reads every disk's record. It may take a tenth of the time.
-constexpr int kRestPerCount = 9;
 
 using Lineage = std::vector<meta::Versioned<pb::Layer>>;
 
@@ -82,7 +80,7 @@ Task<> inherit(meta::Reader& reader, pb::Image forebear, pb::Image& image,
 }  // namespace
 
 Librarian::Librarian(meta::Client meta, rpc::Router& router, std::function<bool(LayerId)> is_mine)
-    : meta_(meta), is_mine_(std::move(is_mine)) {
+    : meta_(meta), is_mine_(std::move(is_mine)), clones_(meta) {
   router.on(images::kFind, std::bind_front(&Librarian::find, this));
   router.on(images::kName, std::bind_front(&Librarian::name, this));
 }
@@ -92,37 +90,14 @@ Task<pb::ImagesDone> Librarian::find(pb::FindImagesRequest request) {
   const Semaphore::Permit turn = co_await counting_.acquire();
   for (const LayerId layer : request.layers()) {
     if (images_.contains(layer)) continue;
-    if (counted_from_ < asked) co_await count_clones();
-    const auto clones = clones_.find(layer);
-    if (clones == clones_.end() || clones->second.count < clones->second.needed) continue;
-    const auto made = co_await attempt(make(layer, clones->second.name, clones->second.size));
+    co_await clones_.count_unless_since(asked);
+    const CloneCount::Family* family = clones_.many_of(layer);
+    if (family == nullptr) continue;
+    const auto made = co_await attempt(
+        make(layer, family->origin, family->size, !clones_.is_of_original(*family)));
     if (!made && made.error().code() != Code::kNotFound) throw Error(made.error());
   }
   co_return {};
-}
-
-Task<> Librarian::count_clones() {
-  if (meta_.env.now() < next_count_) co_await meta_.env.sleep_until(next_count_);
-  const Time start = meta_.env.now();
-  std::map<LayerId, Clones> all;
-  std::set<std::string> originals;  // the disks that are no clones
-  meta::Reader reader(meta_);
-  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.origin_layer() == 0) {
-      originals.insert(disk.name());
-      return;
-    }
-    Clones& clones = all[disk.origin_layer()];
-    if (++clones.count == 1) clones.name = disk.origin();
-    clones.size = std::max(clones.size, disk.size());
-  });
-  for (auto& [layer, clones] : all) {
-    const bool is_original = originals.contains(clones.name.substr(0, clones.name.find('@')));
-    clones.needed = is_original ? images::kManyClones : images::kManyClonesOfAClone;
-  }
-  clones_ = std::move(all);
-  counted_from_ = start;
-  next_count_ = meta_.env.now() + kRestPerCount * (meta_.env.now() - start);
 }
 
 Task<pb::Image> Librarian::name(pb::NameImageRequest request) {
@@ -133,14 +108,23 @@ Task<pb::Image> Librarian::name(pb::NameImageRequest request) {
   meta::Reader reader(meta_);
   const auto disk = co_await meta::find_disk(reader, path.disk);
   const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
-  co_return co_await make(snapshot.record.layer(), request.snapshot(), snapshot.record.size());
+  co_return co_await make(snapshot.record.layer(), request.snapshot(), snapshot.record.size(),
+                          false);
 }
 
-Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size) {
+Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size, bool memory_only) {
   const meta::Key<pb::Image> key = images::records() / layer;
   for (;;) {
     meta::Reader reader(meta_);
-    if (const auto present = co_await reader.get(key)) co_return images_[layer] = present->record;
+    meta::Transaction transaction(meta_);
+    if (auto present = co_await reader.get(key)) {
+      if (memory_only || !present->record.memory_only()) co_return images_[layer] = present->record;
+      present->record.clear_memory_only();
+      transaction.expect(key, present->revision);
+      transaction.put(key, present->record);
+      co_await transaction.commit();
+      continue;
+    }
     const Lineage lineage = co_await read_lineage(reader, layer);
     if (lineage.empty()) throw Error(Code::kNotFound, "{} has been removed", name);
 
@@ -150,7 +134,7 @@ Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size) 
     image.set_name(name);
     image.set_size(size);
     image.set_moved(last_change(lineage));
-    meta::Transaction transaction(meta_);
+    image.set_memory_only(memory_only);
     if (auto forebear = co_await find_forebear(reader, lineage)) {
       co_await inherit(reader, std::move(*forebear), image, transaction);
     }
@@ -172,8 +156,19 @@ Task<> Librarian::look_after_all() {
   const std::vector<meta::Versioned<pb::Image>> all = co_await reader.list(images::records());
   images_.clear();
   for (const auto& [image, revision] : all) images_[image.layer()] = image;
+  if (all.empty()) co_return;
+
+  const auto changed = co_await reader.changed_keys(meta::layers().text, looked_at_);
+  const auto has_changed = [&](LayerId layer) {
+    return !changed || std::ranges::binary_search(*changed, (meta::layers() / layer).text);
+  };
+  std::erase_if(current_, [&](const auto& each) {
+    return !images_.contains(each.first) || std::ranges::any_of(each.second, has_changed);
+  });
+  looked_at_ = co_await reader.bookmark();
   for (const auto& image : all) {
-    if (is_mine_(image.record.layer())) co_await look_after(reader, image);
+    const LayerId layer = image.record.layer();
+    if (is_mine_(layer) && !current_.contains(layer)) co_await look_after(reader, image);
   }
 }
 
@@ -182,7 +177,10 @@ Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> im
   auto& [record, revision] = image;
   const meta::Key<pb::Image> key = images::records() / record.layer();
   const Lineage lineage = co_await read_lineage(reader, record.layer());
-  if (!lineage.empty() && last_change(lineage) == record.moved()) co_return;
+  if (!lineage.empty() && last_change(lineage) == record.moved()) {
+    for (const auto& layer : lineage) current_[record.layer()].push_back(layer.record.id());
+    co_return;
+  }
   for (bool done = false; !done;) {
     meta::Transaction transaction(meta_);
     transaction.expect(key, revision);
@@ -206,6 +204,7 @@ void Librarian::describe(pb::ClusterStatus& status) const {
     pb::ImageStatus& entry = *status.add_images();
     entry.set_name(image.name());
     entry.set_boots(image.boots_size());
+    entry.set_memory_only(image.memory_only());
     for (const pb::HostStatus& host : status.hosts()) {
       if (host.up() && std::ranges::count(host.cache().warm(), layer) > 0) {
         entry.add_warm_on(host.name());

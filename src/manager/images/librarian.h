@@ -4,7 +4,9 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
+#include "manager/images/clone_count.h"
 #include "protocol/admin/admin.pb.h"
 #include "protocol/images/images.h"
 #include "runtime/io/sync.h"
@@ -23,17 +25,9 @@ class Librarian {
   void describe(pb::ClusterStatus& status) const;
 
  private:
-  struct Clones {
-    int count = 0;
-    int needed = 0;  // to make it an image
-    std::string name;
-    uint64_t size = 0;
-  };
-
   Task<pb::ImagesDone> find(pb::FindImagesRequest request);
   Task<pb::Image> name(pb::NameImageRequest request);
-  Task<> count_clones();
-  Task<pb::Image> make(LayerId layer, std::string name, uint64_t size);
+  Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
   Task<> look_after_all();
   Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image);
 
@@ -41,9 +35,10 @@ class Librarian {
   std::function<bool(LayerId)> is_mine_;
   std::map<LayerId, pb::Image> images_;  // as last seen
   Semaphore counting_;
-  std::map<LayerId, Clones> clones_;
-  Time counted_from_ = Time::min();
-  Time next_count_ = Time::min();
+  CloneCount clones_;
+  // The lineages of the images whose records were up to date then.
+  meta::Bookmark looked_at_;
+  std::map<LayerId, std::vector<LayerId>> current_;
 };
 
 }  // namespace millpond::manager

@@ -13,6 +13,9 @@ namespace {
 
 // Nodes are compared, so that a busy cluster is not a slow one. Below its least, a figure is noise.
 constexpr int kSlowDriveFactor = 8;
+// A drive looks quicker merely because hosts spare it.
+constexpr int kQuickerToClearBy = 2;
+constexpr Duration kDoubtLasts = 1min;
 struct Measure {
   const char* what;
   Duration least;
@@ -28,6 +31,7 @@ struct Testimony {
   std::array<uint32_t, pb::Ailment_ARRAYSIZE> votes{};
   std::vector<Duration> round_trips;
   uint32_t late_permille = 0;
+  std::vector<uint64_t> narrow_speeds;
 };
 
 void hear_host(const pb::HostReport& host, std::map<NodeId, Testimony>& testimonies,
@@ -45,6 +49,8 @@ void hear_host(const pb::HostReport& host, std::map<NodeId, Testimony>& testimon
     ++testimony.watchers;
     ++testimony.votes[sighting.ailment()];
     if (!cut) testimony.round_trips.emplace_back(sighting.round_trip_microseconds() * 1us);
+    if (const uint64_t speed = sighting.narrow_bytes_per_second())
+      testimony.narrow_speeds.push_back(speed);
     testimony.late_permille = std::max(testimony.late_permille, sighting.late_permille());
   }
 }
@@ -76,6 +82,11 @@ void judge_link(Diagnosis& diagnosis, const Testimony& testimony) {
     find(diagnosis, pb::LOSSY,
          fmt::format("{} get up to {:.1f}% of its answers very late", seen_by(pb::LOSSY),
                      testimony.late_permille / 10.0));
+  } else if (testimony.narrow_speeds.size() * 4 >= testimony.watchers) {
+    // Only those that write to its log have had reason to measure it.
+    find(diagnosis, pb::SLOW_LINK,
+         fmt::format("its link carries about {:.1f} MiB/s for a host, far less than other nodes'",
+                     static_cast<double>(median(testimony.narrow_speeds)) / kMiB));
   }
 }
 
@@ -96,7 +107,7 @@ void judge_drives(Diagnosis& diagnosis, const pb::LogReport& log, const pb::Pool
   }
 }
 
-void compare_drives(const std::map<NodeId, DriveTimes>& times, Diagnoses& diagnoses) {
+void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnoses& diagnoses) {
   for (size_t i = 0; i < kMeasures.size(); ++i) {
     std::vector<Duration> all;
     all.reserve(times.size());
@@ -106,8 +117,13 @@ void compare_drives(const std::map<NodeId, DriveTimes>& times, Diagnoses& diagno
     if (i + 1 != kMeasures.size()) std::erase(all, 0ns);
     const Duration usual = median(std::move(all));
     for (const auto& [node, own] : times) {
-      if (own[i] < std::max(kMeasures[i].least, kSlowDriveFactor * usual)) continue;
-      find(diagnoses.at(node), pb::SLOW_DRIVE,
+      Diagnosis& diagnosis = diagnoses.at(node);
+      const bool was_slow = now < diagnosis.doubted_until;
+      if (own[i] * (was_slow ? kQuickerToClearBy : 1) <
+          std::max(kMeasures[i].least, kSlowDriveFactor * usual))
+        continue;
+      diagnosis.doubted_until = now + kDoubtLasts;
+      find(diagnosis, pb::SLOW_DRIVE,
            fmt::format("{} takes {:.0f} ms, against {:.1f} ms on other nodes", kMeasures[i].what,
                        in_ms(own[i]), in_ms(usual)));
     }
@@ -116,7 +132,8 @@ void compare_drives(const std::map<NodeId, DriveTimes>& times, Diagnoses& diagno
 
 }  // namespace
 
-Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness) {
+Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
+                   const Diagnoses& before, Time now) {
   Diagnoses running;
   Diagnoses down;
   std::map<NodeId, DriveTimes> times;
@@ -136,9 +153,10 @@ Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness) {
                                                 pool->report.drive().segment_microseconds() * 1us};
     Diagnosis& diagnosis = running[node.id()];
     diagnosis.drive_write = std::max(own[0], own[1]);
+    if (before.contains(node.id())) diagnosis.doubted_until = before.at(node.id()).doubted_until;
     judge_drives(diagnosis, log->report, pool->report);
   }
-  compare_drives(times, running);
+  compare_drives(times, now, running);
 
   std::map<NodeId, Testimony> testimonies;
   for (const auto& [name, host] : records.hosts) {

@@ -19,11 +19,13 @@ struct Diagnosis {
   std::optional<Duration> round_trip;  // the median of the hosts that watch it
   Duration drive_write{};              // of its slower drive
   bool file_system_full = false;
+  Time doubted_until = Time::min();  // a drive was slow, and less will do to find it so again
 };
 
 using Diagnoses = std::map<NodeId, Diagnosis>;
 
 // It has every node on record. Of those that are down, one whose drive has failed is STALLED.
-Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness);
+Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
+                   const Diagnoses& before, Time now);
 
 }  // namespace millpond::manager

@@ -113,6 +113,7 @@ Task<> Failover::look_at(std::string host) {
 Task<bool> Failover::evacuate(std::string host) {
   meta::Reader reader(meta_, meta::Urgency::kUrgent);
   const auto owned = co_await reader.list(meta::owned_by(host));
+  if (owned.empty()) co_return true;
   const bool standing_in = meta_.env.now() - losses_.at(host).noticed >= kStandInDelay;
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& [ref, revision] : owned) {
@@ -121,6 +122,7 @@ Task<bool> Failover::evacuate(std::string host) {
     }
   }
   auto records = co_await reader.get_all(std::move(keys));
+  if (records.empty()) co_return false;
   const pb::Host* record = roster_.host(host);
   if (record != nullptr && liveness_.is_restarting(*record)) co_return false;
   std::vector<pb::Disk> disks;
@@ -140,8 +142,7 @@ Task<bool> Failover::evacuate(std::string host) {
     last.running = true;
     tasks_.spawn(move(std::move(disks[i]), targets[i]));
   }
-  const bool owns_nothing = owned.empty();
-  co_return owns_nothing;
+  co_return false;
 }
 
 bool Failover::admit(DiskId disk, SessionId owner) {

@@ -1,7 +1,10 @@
 #include "manager/membership/hosts.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
-#include <tuple>
+#include <map>
+#include <optional>
 
 #include "protocol/meta/barring.h"
 
@@ -14,6 +17,27 @@ constexpr Duration kNudgeTimeout = 1s;
 // By when a disk that was placed shows in its host's heartbeats.
 constexpr Duration kLoadLag = 2s;
 constexpr size_t kRememberedImages = 64;
+
+// Candidates by their load when last looked at. That may have risen since, but not fallen.
+using Ranking = absl::btree_set<std::pair<uint32_t, size_t>>;
+
+// The least loaded of those with the least objection. Those that are no longer `fit` are dropped.
+std::optional<size_t> least_loaded(Ranking& ranking, const auto& load, const auto& fit,
+                                   const auto& objection) {
+  std::optional<size_t> best;
+  for (auto at = ranking.begin(); at != ranking.end() && (!best || objection(*best) != 0);) {
+    const auto [known, candidate] = *at;
+    if (load(candidate) != known || !fit(candidate)) {
+      ranking.erase(at);
+      if (fit(candidate)) ranking.emplace(load(candidate), candidate);
+      at = ranking.upper_bound({known, candidate});
+      continue;
+    }
+    if (!best || objection(candidate) < objection(*best)) best = candidate;
+    ++at;
+  }
+  return best;
+}
 
 }  // namespace
 
@@ -37,16 +61,16 @@ bool Hosts::is_silent(SessionId session) const {
   return voice != Liveness::Voice::kHeard;
 }
 
-std::vector<pb::Host> Hosts::serving() const {
+std::vector<const pb::Host*> Hosts::serving() const {
   const uint32_t copies = roster_.records().cluster.copies();
   const Duration witnessed = liveness_.witnessed_for(copies);
-  std::vector<pb::Host> hosts;
+  std::vector<const pb::Host*> hosts;
   for (const auto& [name, host] : roster_.records().hosts) {
     if (!liveness_.host_up(host.session())) continue;
     const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
     const Heard<pb::HostReport>& heard = *liveness_.host(host.session());
     const bool starting = voice == Liveness::Voice::kUnheard && heard.last - heard.since < kSilence;
-    if (voice == Liveness::Voice::kHeard || starting) hosts.push_back(host);
+    if (voice == Liveness::Voice::kHeard || starting) hosts.push_back(&host);
   }
   return hosts;
 }
@@ -62,33 +86,49 @@ Hosts::Load& Hosts::load_of(const pb::Host& host) {
 
 std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
   if (disks.empty()) return {};
-  const std::vector<pb::Host> hosts = serving();
+  const std::vector<const pb::Host*> hosts = serving();
   if (hosts.empty()) {
     throw Error(Code::kUnavailable, "no host is up; start one with `millpond host`");
   }
-  std::vector<std::pair<const pb::Host*, Load*>> candidates;
+  std::vector<Load*> loads;
   uint64_t total = disks.size();
-  for (const pb::Host& host : hosts) {
-    total += candidates.emplace_back(&host, &load_of(host)).second->expected;
-  }
+  for (const pb::Host* host : hosts) total += loads.emplace_back(&load_of(*host))->expected;
   // Rounded up, it would leave the same host short in the share of every manager.
   const uint64_t level = total / hosts.size();
+  const auto load = [&](size_t candidate) { return loads[candidate]->expected; };
+  const auto rank = [&](const auto& fit) {
+    Ranking ranking;
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      if (fit(i)) ranking.emplace(load(i), i);
+    }
+    return ranking;
+  };
+  const auto any = [](size_t /*candidate*/) { return true; };
 
+  Ranking all = rank(any);
+  std::map<LayerId, Ranking> sharers;
   std::vector<std::string> chosen;
   for (const pb::Disk& disk : disks) {
     const LayerId image = disk.origin_layer();
-    const auto cost = [&](const auto& candidate) {
-      const auto& [host, load] = candidate;
-      const bool shares = image != 0 && load->expected < level && load->images.contains(image);
-      return std::tuple(host->session() == disk.owner_session(),
-                        meta::is_barred(disk, host->name()), !shares, load->expected);
+    const auto shares = [&](size_t candidate) {
+      return image != 0 && load(candidate) < level && loads[candidate]->images.contains(image);
     };
-    const auto [host, load] = std::ranges::min(candidates, {}, cost);
-    ++load->expected;
-    load->expected_until = network_.env().now() + kLoadLag;
-    if (load->images.size() == kRememberedImages) load->images.clear();
-    load->images.insert(image);
-    chosen.push_back(host->name());
+    const auto objection = [&](size_t candidate) {
+      const pb::Host& host = *hosts[candidate];
+      return (host.session() == disk.owner_session() ? 2 : 0) +
+             (meta::is_barred(disk, host.name()) ? 1 : 0);
+    };
+    if (!sharers.contains(image)) sharers[image] = rank(shares);
+    const std::optional<size_t> sharer = least_loaded(sharers[image], load, shares, objection);
+    size_t best = *least_loaded(all, load, any, objection);
+    if (sharer && objection(*sharer) <= objection(best)) best = *sharer;
+    Load& taken = *loads[best];
+    ++taken.expected;
+    taken.expected_until = network_.env().now() + kLoadLag;
+    if (taken.images.size() == kRememberedImages) taken.images.clear();
+    taken.images.insert(image);
+    sharers[image].emplace(taken.expected, best);
+    chosen.push_back(hosts[best]->name());
   }
   return chosen;
 }
@@ -109,12 +149,12 @@ void Hosts::check_can_serve(const pb::Host& host) const {
     throw Error(Code::kUnavailable, "the metadata store is unavailable ({})", *outage);
   }
   const Roster::Records& records = roster_.records();
-  const auto up = std::ranges::count_if(
-      records.nodes, [&](const pb::Node& node) { return liveness_.node_up(node.boot()); });
-  if (std::cmp_less(up, records.cluster.copies())) {
-    throw Error(Code::kUnavailable, "{} nodes are up and {} are needed; see `millpond status`", up,
-                records.cluster.copies());
+  uint32_t up = 0;
+  for (const pb::Node& node : records.nodes) {
+    if (liveness_.node_up(node.boot()) && ++up >= records.cluster.copies()) return;
   }
+  throw Error(Code::kUnavailable, "{} nodes are up and {} are needed; see `millpond status`", up,
+              records.cluster.copies());
 }
 
 Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {

@@ -1,7 +1,8 @@
 // The hosts as a manager directs them: which may be given a disk, and how they are given orders.
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
 #include <set>
 #include <span>
 #include <string>
@@ -26,8 +27,9 @@ class Hosts {
   Liveness::Voice voice_of(SessionId session) const;
   // Whether its disks may be taken from it without asking.
   bool is_silent(SessionId session) const;
-  // Those that report here, and that the nodes have not lost.
-  std::vector<pb::Host> serving() const;
+  // Those that report here, and that the nodes have not lost. They last until the caller next
+  // suspends.
+  std::vector<const pb::Host*> serving() const;
 
   // The name of a host for each disk, other than its owner. Hosts fill up to an even level, and
   // below it clones of one image go together, since they share a cache. A host that the disk has
@@ -65,7 +67,7 @@ class Hosts {
   const Roster& roster_;
   const Liveness& liveness_;
   const WatchedStore& store_;
-  std::map<std::string, Load> loads_;
+  absl::node_hash_map<std::string, Load> loads_;
 };
 
 }  // namespace millpond::manager

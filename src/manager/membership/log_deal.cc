@@ -37,15 +37,9 @@ Nodes partners_of(const Memberships& memberships, const std::vector<const Log*>&
 
 uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
 
-// Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
-// below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
-// Any of `partners` comes before the others.
-void deal_one(std::vector<Log>& logs, uint64_t host, uint64_t Log::* load, uint64_t bound,
-              const Nodes& partners, std::vector<const Log*>& hand) {
-  const auto rank = [&](const Log& log) {
-    return std::tuple(!partners.contains(log.node), log.*load < bound ? 0 : log.*load,
-                      mix(host, log.node));
-  };
+// Gives the hand the log of the least rank, among those in other domains.
+void deal_one(std::vector<Log>& logs, uint64_t Log::* load, std::vector<const Log*>& hand,
+              const auto& rank) {
   Log* best = nullptr;
   for (Log& log : logs) {
     if (std::ranges::count(hand, log.domain, &Log::domain) != 0) continue;
@@ -54,6 +48,33 @@ void deal_one(std::vector<Log>& logs, uint64_t host, uint64_t Log::* load, uint6
   if (best == nullptr) return;
   ++(best->*load);
   hand.push_back(best);
+}
+
+// Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
+// below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
+void deal_first_choice(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
+                       uint64_t bound, std::vector<const Log*>& hand) {
+  const Nodes partners = partners_of(memberships, hand);
+  deal_one(logs, &Log::first_choice_of, hand, [&](const Log& log) {
+    const uint64_t load = log.first_choice_of;
+    return std::tuple(!partners.contains(log.node), load < bound ? 0 : load, mix(host, log.node));
+  });
+}
+
+// Likewise. Whichever first choice it stands in for, it should make a group with the rest.
+void deal_spare(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
+                uint64_t bound, std::vector<const Log*>& hand) {
+  std::vector<Nodes> fits;
+  for (const Log* absent : hand) {
+    std::vector<const Log*> rest = hand;
+    std::erase(rest, absent);
+    fits.push_back(partners_of(memberships, rest));
+  }
+  deal_one(logs, &Log::spare_of, hand, [&](const Log& log) {
+    const auto misfits =
+        std::ranges::count_if(fits, [&](const Nodes& nodes) { return !nodes.contains(log.node); });
+    return std::tuple(log.spare_of < bound ? 0 : log.spare_of, misfits, mix(host, log.node));
+  });
 }
 
 }  // namespace
@@ -85,10 +106,9 @@ bool LogDeal::update(const Roster::Records& records) {
   for (const auto& [name, host] : records.hosts) {
     std::vector<const Log*> hand;
     for (size_t i = 0; i < copies; ++i) {
-      deal_one(logs, hash_of(name), &Log::first_choice_of, first_bound,
-               partners_of(memberships, hand), hand);
+      deal_first_choice(logs, memberships, hash_of(name), first_bound, hand);
     }
-    deal_one(logs, hash_of(name), &Log::spare_of, spare_bound, {}, hand);
+    deal_spare(logs, memberships, hash_of(name), spare_bound, hand);
     for (const Log* log : hand) hands_[name].push_back(log->node);
   }
   return true;

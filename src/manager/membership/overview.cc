@@ -1,6 +1,5 @@
 #include "manager/membership/overview.h"
 
-#include <google/protobuf/unknown_field_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::manager {
 namespace {
@@ -26,6 +26,10 @@ constexpr Duration kUpdatePerNode = 1ms;
 constexpr size_t kEditionsKept = 64;
 // A deal weighs every node for every host, so at a large site changes share one.
 constexpr Duration kDealPausePerPair = 1us;
+// When thousands of hosts lack the groups at once, answers that all came too late would only be
+// asked for again. So they take turns, at this cost for each byte.
+constexpr Duration kPausePerListByte = 20ns;
+constexpr Duration kListBurst = 50ms;
 
 // Hosts rest so that each manager has about as many heartbeats at any size. One that has just
 // started must have heard from them all by kReconnection.
@@ -39,13 +43,6 @@ Duration rest_among(ptrdiff_t hosts, bool relied_on) {
 uint64_t tag_of(const pb::ClusterView& part, bool informed) {
   const std::string bytes = part.SerializeAsString();
   return uint64_t{bytes.size() + 1} << 32 | checksum(bytes_in(bytes), informed ? 1 : 0);
-}
-
-// A parser merges the parts of a message, so a long list that thousands of processes ask for at
-// once is encoded one time, and added to each reply as bytes.
-void add_to_view(pb::PulseReply& reply, const std::string& encoded_view) {
-  pb::PulseReply::GetReflection()->MutableUnknownFields(&reply)->AddLengthDelimited(
-      pb::PulseReply::kViewFieldNumber, encoded_view);
 }
 
 uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b); }
@@ -72,8 +69,9 @@ void log_changes(const cluster::Directory& before, const pb::ClusterView& after,
 
 }  // namespace
 
-Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store)
-    : env_(env), roster_(roster), liveness_(liveness), store_(store), tasks_(env) {
+Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store,
+                   const Peers& peers)
+    : env_(env), roster_(roster), liveness_(liveness), store_(store), peers_(peers), tasks_(env) {
   tasks_.spawn(keep_current());
 }
 
@@ -111,19 +109,27 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
     roster_.want(pulse.revision());
     return reply;
   }
+  const bool lacks_groups = pulse.groups_tag() != groups_tag_;
+  if (lacks_groups && !pulse.host().empty() && lists_sent_by_ > env_.now() + kListBurst) {
+    probe("manager.view_put_off");
+    reply.set_view_put_off(true);
+    return reply;
+  }
   reply.set_nodes_tag(nodes_tag_);
   reply.set_groups_tag(groups_tag_);
   pb::ClusterView& view = *reply.mutable_view() = head_;
   view.set_revision(revision_);
   if (!pulse.takes_changed_nodes() || !nodes_.add_changes(pulse.nodes_tag(), reply)) {
-    add_to_view(reply, encoded_nodes_);
+    cluster::add_to_view(reply, encoded_nodes_);
   }
   for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
-  if (pulse.groups_tag() == groups_tag_) return reply;
+  if (!lacks_groups) return reply;
   const std::string* changes =
       pulse.takes_changed_groups() ? groups_since(pulse.groups_tag()) : nullptr;
   reply.set_changed_groups_only(changes != nullptr);
-  add_to_view(reply, changes != nullptr ? *changes : encoded_groups_);
+  cluster::add_to_view(reply, changes != nullptr ? *changes : encoded_groups_);
+  lists_sent_by_ = std::max(lists_sent_by_, env_.now()) +
+                   kPausePerListByte * static_cast<int64_t>(reply.ByteSizeLong());
   return reply;
 }
 
@@ -178,12 +184,13 @@ void Overview::update() {
   if (!news && env_.now() < updated_ + kUpdatePerNode * std::ssize(records.nodes)) return;
   updated_ = env_.now();
   if (env_.now() >= diagnosed_ + kDiagnosisPerHost * std::ssize(records.hosts)) {
-    diagnoses_ = diagnose(roster_.records(), liveness_);
+    diagnoses_ = diagnose_now();
     hosts_up_ = count_hosts_up();
     diagnosed_ = env_.now();
   }
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
+  next.set_level(least_level());
   const size_t registered = next.nodes().size();
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed = nodes_heard_ == registered || liveness_.witnessed_for(std::min<size_t>(
@@ -243,6 +250,7 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
   if (roster_.records().edition != records_edition_ && tag_of_nodes(next) != nodes_tag_)
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
+         next.level() != head_.level() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -263,7 +271,9 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     }
     const auto pool = liveness_.last_pool_reports().find(record.id());
     if (pool != liveness_.last_pool_reports().end()) {
-      node.set_pool_used_bytes(pool->second.used_bytes());
+      const auto promised = promised_.find(record.id());
+      node.set_pool_used_bytes(pool->second.used_bytes() +
+                               (promised == promised_.end() ? 0 : promised->second));
       node.set_pool_capacity_bytes(pool->second.capacity_bytes());
     }
   }
@@ -274,6 +284,13 @@ uint32_t Overview::count_hosts_up() const {
   return std::ranges::count_if(roster_.records().hosts, [this](const auto& each) {
     return liveness_.host_up(each.second.session());
   });
+}
+
+uint32_t Overview::least_level() const {
+  uint32_t level = std::ranges::min(peers_.all() | std::views::transform(&Peers::Peer::level));
+  for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
+  for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
+  return level;
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

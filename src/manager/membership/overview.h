@@ -2,12 +2,14 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 
 #include "manager/membership/diagnosis.h"
 #include "manager/membership/liveness.h"
 #include "manager/membership/log_deal.h"
+#include "manager/membership/peers.h"
 #include "manager/membership/roster.h"
 #include "protocol/cluster/directory.h"
 #include "protocol/cluster/node_changes.h"
@@ -20,7 +22,8 @@ namespace millpond::manager {
 // that had a recent list of either is sent only what has changed.
 class Overview {
  public:
-  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store);
+  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store,
+           const Peers& peers);
 
   // For this manager's own background work.
   cluster::Directory& directory() { return directory_; }
@@ -29,8 +32,14 @@ class Overview {
   // See pb::HelloReply.
   uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
-  pb::ClusterView plain_view() const { return plain_view(diagnose(roster_.records(), liveness_)); }
+  pb::ClusterView plain_view() const { return plain_view(diagnose_now()); }
+  Diagnoses diagnose_now() const {
+    return diagnose(roster_.records(), liveness_, diagnoses_, env_.now());
+  }
   pb::ClusterView plain_view(const Diagnoses& diagnoses) const;
+
+  // Views show so much more of each pool as used: the room that a rebuild is going to take.
+  void promise(std::map<NodeId, uint64_t> bytes) { promised_ = std::move(bytes); }
 
   // The long lists in it are encoded already, so it is only fit to be sent.
   pb::PulseReply answer(const pb::Pulse& pulse);
@@ -51,6 +60,7 @@ class Overview {
   void publish(pb::ClusterView next);
   pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
   uint32_t count_hosts_up() const;
+  uint32_t least_level() const;
   void add_groups(pb::ClusterView& view) const;
   uint64_t tag_of_nodes(const pb::ClusterView& part) const;
   bool worth_sending(const pb::ClusterView& next) const;
@@ -59,8 +69,10 @@ class Overview {
   Roster& roster_;
   Liveness& liveness_;
   const WatchedStore& store_;
+  const Peers& peers_;
 
   Diagnoses diagnoses_;
+  std::map<NodeId, uint64_t> promised_;
   uint32_t hosts_up_ = 0;
   Time updated_ = Time::min();
   Time diagnosed_ = Time::min();
@@ -81,6 +93,7 @@ class Overview {
   uint64_t groups_tag_ = 0;
   uint64_t own_groups_tag_ = 0;  // of those in the directory
   Time published_;
+  Time lists_sent_by_ = Time::min();  // at the pace that is allowed
   cluster::Directory directory_;
   TaskGroup tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 
@@ -27,7 +28,11 @@ Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::st
     peers_.push_back({.address = std::move(address), .seed = seed});
   }
   for (Peer& peer : peers_) {
-    if (peer.address != self) tasks_.spawn(watch(peer));
+    if (peer.address == self) {
+      peer.level = cluster::kOwnLevel;
+    } else {
+      tasks_.spawn(watch(peer));
+    }
   }
 }
 
@@ -47,6 +52,21 @@ void Peers::announce(Revision revision) {
   news_.notify_all();
 }
 
+Task<std::vector<pb::ChangeList>> Peers::ask_ledgers(pb::ChangeQuery query, Duration grace) {
+  std::vector<Task<Result<pb::ChangeList>>> calls;
+  for (const Peer& peer : peers_) {
+    const bool silent = !peer.up && peer.answered + grace < network_.env().now();
+    if (silent || peer.address == self_) continue;
+    calls.push_back(
+        attempt(network_.peer(peer.address).call(cluster::kLedger, query, kTimeout + grace)));
+  }
+  std::vector<pb::ChangeList> answers;
+  for (Result<pb::ChangeList>& answer : co_await gather(network_.env(), std::move(calls))) {
+    if (answer) answers.push_back(std::move(*answer));
+  }
+  co_return answers;
+}
+
 Task<> Peers::watch(Peer& peer) {
   for (;;) {
     const Time next = network_.env().now() + cluster::kPulseInterval;
@@ -58,6 +78,8 @@ Task<> Peers::watch(Peer& peer) {
     peer.fit = reply && reply->reaches_store() && reply->informed();
     peer.held_back.clear();
     if (reply) {
+      peer.answered = network_.env().now();
+      peer.level = reply->level();
       peer.cleaned_bytes = reply->cleaned_bytes();
       peer.held_back.insert(reply->held_back().begin(), reply->held_back().end());
     }

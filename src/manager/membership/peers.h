@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/meta/store.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
@@ -19,7 +20,9 @@ class Peers {
     std::string address;
     uint64_t seed = 0;
     bool up = true;
-    bool fit = true;  // it reaches etcd and hears the nodes
+    Time answered = Time::min();
+    bool fit = true;     // it reaches etcd and hears the nodes
+    uint32_t level = 0;  // when it last answered
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
   };
@@ -33,6 +36,8 @@ class Peers {
   bool hold_back(DiskId disk) const;
   // Tells the others at once that the roster changed at `revision`.
   void announce(Revision revision);
+  // Leaves out this manager, and any that does not answer. One that is late has `grace` more.
+  Task<std::vector<pb::ChangeList>> ask_ledgers(pb::ChangeQuery query, Duration grace);
 
  private:
   Task<> watch(Peer& peer);

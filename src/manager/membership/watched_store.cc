@@ -13,6 +13,9 @@ namespace {
 
 // Long enough for etcd to elect a leader between two inspections.
 constexpr Duration kOutage = 3s;
+// A read can see a commit before the manager that sent it has its answer.
+constexpr Duration kLedgerPause = 25ms;
+constexpr Duration kLedgerPatience = 3 * kLedgerPause;
 
 bool in_roster(std::string_view key) {
   return key == meta::cluster_key().text || key.starts_with(meta::nodes().text) ||
@@ -34,13 +37,34 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
 
 Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   if (!trusted_) throw Error(Code::kUnavailable, "etcd: {}", last_failure_);
-  const bool changes_roster = std::ranges::any_of(request.puts(), in_roster, &pb::Entry::key) ||
-                              std::ranges::any_of(request.erases(), in_roster);
+  Keys keys(request.erases().begin(), request.erases().end());
+  for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
+  const bool changes_roster = std::ranges::any_of(keys, in_roster);
+  const uint64_t history = ledger_.history();
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
-  if (reply) highest_ = std::max(highest_, reply->revision());
+  if (reply) {
+    highest_ = std::max(highest_, reply->revision());
+    ledger_.note(history, std::move(keys), *reply);
+  }
   // A failed comparison too: its sender's view of a group may be behind because ours is.
   if (changes_roster) on_roster_change(reply ? reply->revision() : 0);
   co_return unwrap(reply);
+}
+
+Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuery query) {
+  const Duration grace = ledger_grace();
+  for (Duration pause{}, waited{}; (waited += pause) <= kLedgerPatience + grace / 2;
+       pause = std::max(2 * pause, kLedgerPause)) {
+    co_await env_.sleep(pause);
+    std::vector<pb::ChangeList> answers = co_await ask_other_ledgers(query, grace);
+    answers.push_back(ledger_.answer(query));
+    if (std::optional<Keys> keys = Ledger::combine(query, answers)) {
+      probe("manager.ledgers_whole");
+      co_return keys;
+    }
+  }
+  probe("manager.ledgers_have_a_gap");
+  co_return std::nullopt;
 }
 
 void WatchedStore::hear_of(Revision revision) {
@@ -73,6 +97,7 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
 
 void WatchedStore::suspect(std::string_view evidence) {
   trusted_.reset();
+  ledger_.set_history(0);
   mirror_.clear();
   if (std::exchange(went_back_, true)) return;
   probe("manager.metadata_went_back");
@@ -108,6 +133,7 @@ Task<> WatchedStore::settle_cluster() {
     if (revision != 0 && same_store && (cluster.deletion_stopped() || !went_back_)) {
       if (!trusted_) trusted_ = cluster.deletion_stopped() ? revision : 0;
       if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
+      ledger_.set_history(meta::history_of(reply.results(0).entries(0)));
       went_back_ = false;
       cluster_ = std::move(cluster);
       co_return;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "manager/membership/ledger.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
 #include "protocol/meta/store.h"
@@ -24,6 +25,7 @@ class WatchedStore : public meta::Store {
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
   Task<std::vector<Member>> members() override { return store_.members(); }
 
   // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
@@ -34,12 +36,18 @@ class WatchedStore : public meta::Store {
 
   // Emptied whenever the store turns out to have gone back.
   meta::Mirror& mirror() { return mirror_; }
+  const Ledger& ledger() const { return ledger_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
   std::optional<std::string> outage() const;
 
   // Called with its revision after a commit to a node, host or group; with zero if unanswered.
   std::function<void(Revision)> on_roster_change;
+  // The answers of those other managers that give one.
+  std::function<Task<std::vector<pb::ChangeList>>(pb::ChangeQuery, Duration grace)>
+      ask_other_ledgers;
+  // How much longer than usual a ledger is worth waiting for.
+  std::function<Duration()> ledger_grace;
 
  private:
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
@@ -50,6 +58,7 @@ class WatchedStore : public meta::Store {
   meta::Store& store_;
   uint32_t copies_;
   meta::Mirror mirror_;
+  Ledger ledger_;
 
   pb::Cluster cluster_;              // as last inspected
   Revision highest_ = 0;             // that the store is known to have reached

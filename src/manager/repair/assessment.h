@@ -13,6 +13,8 @@ namespace millpond::repair {
 
 // The last report of each node's pool, kept while the node is down.
 using Reports = std::map<NodeId, pb::PoolReport>;
+// Bytes of each pool.
+using Promised = std::map<NodeId, uint64_t>;
 
 struct Assessment {
   bool whole = true;                  // every group has all its copies, and there are groups

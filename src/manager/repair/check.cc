@@ -85,7 +85,8 @@ Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckR
     // Whether a group with no copy left held anything is for the maps to say.
     const int left = picture.registered_members(group);
     if (left == 0 || left == group.record.nodes_size()) continue;
-    findings.problems.insert("copies on a node that was wiped or removed are not rebuilt yet");
+    findings.problems.insert(
+        "copies on a node that was wiped or removed are not rebuilt yet: see `millpond status`");
   }
   report.problems.insert(report.problems.end(), findings.problems.begin(), findings.problems.end());
 }

@@ -16,7 +16,10 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
   const bool failed = report != reports.end() && report->second.boot() == record.boot() &&
                       !report->second.failure().empty();
   const bool up = cluster::is_readable(view) && view.pool_capacity_bytes() > 0;
-  const uint64_t limit = pool::repair_limit(view.pool_capacity_bytes(), view.log_used_bytes());
+  const uint64_t limit = pool::repair_limit(view.pool_capacity_bytes(), pool::owed_by(view));
+  // The view's figure includes what this very rebuild has been promised.
+  const uint64_t used =
+      report == reports.end() ? view.pool_used_bytes() : report->second.used_bytes();
   const Presence while_down = overdue ? Presence::kLost : Presence::kAway;
   return {.id = record.id(),
           .presence = failed ? Presence::kLost : (up ? Presence::kServing : while_down),
@@ -27,7 +30,7 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
           .boot = record.boot(),
           .capacity = view.pool_capacity_bytes(),
           .destage_room = pool::room_on(view, pool::Purpose::kDestage),
-          .room = limit - std::min(limit, view.pool_used_bytes())};
+          .room = limit - std::min(limit, used)};
 }
 
 std::optional<uint64_t> reported_bytes(const Reports& reports, NodeId node, GroupId group) {

@@ -21,6 +21,7 @@ struct NodeState {
   Presence presence = Presence::kGone;
   bool readable = false;  // true of a failed pool that is still up
   bool draining = false;
+  bool ails = false;  // or has lately, so it is given nothing merely to even out the pools
   std::string name;
   std::string domain;
   BootId boot;

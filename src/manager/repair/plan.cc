@@ -21,14 +21,15 @@ bool can_finish(const Picture& picture, const GroupState& group) {
 
 // Plans a move for each member that `must_leave`, as far as there are homes.
 template <class Predicate>
-void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate must_leave) {
+void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate must_leave,
+                     uint32_t most_incoming = kMaxIncoming) {
   if (group.is_moving() || !picture.has_source(group)) return;
   std::string reason;
   for (const NodeId id : group.final_nodes()) {
     const std::vector<NodeId> partners = without(group.final_nodes(), id);
     if (!must_leave(picture.node(id), partners)) continue;
     const NodeState* home = picture.find_home(partners, group.bytes);
-    if (home == nullptr || home->incoming >= kMaxIncoming ||
+    if (home == nullptr || home->incoming >= most_incoming ||
         std::ranges::count(group.record.nodes(), home->id) > 0) {
       continue;
     }
@@ -37,6 +38,10 @@ void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate 
                           picture.node(id).name);
   }
   if (group.is_moving()) plan.changes.push_back({group.record, group.revision, reason});
+}
+
+bool is_lost(const NodeState& node, const std::vector<NodeId>& /*partners*/) {
+  return node.presence >= Presence::kLost;
 }
 
 bool is_whole(const Picture& picture, const GroupState& group) {
@@ -92,7 +97,7 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
       fullest = &node;
   }
   for (const auto& [id, node] : picture.nodes) {
-    if (!node.takes_groups()) continue;
+    if (!node.takes_groups() || node.ails) continue;
     // One that is still copying keeps the imbalance in view, so that the next move need not wait.
     plan.uneven |=
         node.incoming > 0 || (is_much_fuller(*fullest, node) && even_out(picture, node, plan));
@@ -127,9 +132,7 @@ Plan make_plan(Picture picture, bool rebalance) {
   }
   // Missing copies first, since the moves into a node are limited.
   for (GroupState& group : picture.groups) {
-    replace_members(picture, group, plan, [](const NodeState& node, const std::vector<NodeId>&) {
-      return node.presence >= Presence::kLost;
-    });
+    replace_members(picture, group, plan, is_lost);
   }
   for (GroupState& group : picture.groups) {
     replace_members(picture, group, plan,
@@ -140,6 +143,19 @@ Plan make_plan(Picture picture, bool rebalance) {
   plan.new_groups = plan_new_groups(picture);
   plan_rebalancing(picture, plan, rebalance);
   return plan;
+}
+
+Promised room_to_rebuild(Picture picture) {
+  Plan unused;
+  Promised promised;
+  for (GroupState& group : picture.groups) {
+    replace_members(picture, group, unused, is_lost, UINT32_MAX);
+    for (int i = 0; i < group.record.joining_size(); ++i) {
+      if (!is_lost(picture.node(group.record.leaving(i)), {})) continue;
+      promised[group.record.joining(i)] += group.bytes - group.copied[i];
+    }
+  }
+  return promised;
 }
 
 }  // namespace millpond::repair

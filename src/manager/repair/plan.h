@@ -22,4 +22,7 @@ Change give_up_move(pb::Group record, Revision revision, std::string reason);
 
 Plan make_plan(Picture picture, bool rebalance);
 
+// What each node has yet to take of the copies that are lost, as far as they fit.
+Promised room_to_rebuild(Picture picture);
+
 }  // namespace millpond::repair

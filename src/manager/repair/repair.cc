@@ -16,8 +16,13 @@ namespace {
 
 constexpr Duration kMinInterval = 100ms;
 constexpr Duration kMaxInterval = 1s;
+// A round goes through every group several times, so one that finds nothing to do is followed by a
+// rest.
+constexpr Duration kRestPerGroup = 1ms;
 // Writers even out a passing imbalance by themselves.
 constexpr Duration kRebalanceAfter = 10s;
+// A slow node is the emptiest because hosts spare it, and for that reason looks sound now and then.
+constexpr Duration kAilmentLasts = 2min;
 constexpr Duration kMaxRetryPause = 10s;
 
 // Whether much of the pool's room is where too few failure domains share it. Writers cannot even
@@ -43,12 +48,16 @@ class Maintainer {
   Task<> run() {
     while (true) {
       const std::set<NodeId> overdue = track_absences();
+      Picture picture(view(), options_.reports(), overdue);
+      options_.promise(room_to_rebuild(picture));
+      bool acted = false;
       if (options_.leads() && view().copies() > 0) {
-        co_await attempt(act(overdue));
+        acted = (co_await attempt(act(std::move(picture)))).value_or(false);
       } else {
         jobs_.clear();
       }
-      co_await env_.sleep(kMinInterval);
+      co_await env_.sleep(
+          std::max(kMinInterval, kRestPerGroup * (acted ? 0 : view().groups_size())));
       co_await peers_.directory().changed().wait_until(env_.now() + kMaxInterval);
     }
   }
@@ -70,9 +79,16 @@ class Maintainer {
     return overdue;
   }
 
-  Task<> act(std::set<NodeId> overdue) {
-    Plan plan = make_plan(Picture(view(), options_.reports(), overdue),
-                          env_.now() > last_even_ + kRebalanceAfter || has_stranded_room(view()));
+  // Returns whether there was anything to commit.
+  Task<bool> act(Picture picture) {
+    std::erase_if(ailing_until_, [&](const auto& each) { return each.second < env_.now(); });
+    for (const pb::NodeView& node : view().nodes()) {
+      if (node.ailment() != pb::SOUND) ailing_until_[node.node().id()] = env_.now() + kAilmentLasts;
+    }
+    const bool is_urgent = has_stranded_room(view());
+    for (auto& [id, node] : picture.nodes) node.ails = !is_urgent && ailing_until_.contains(id);
+    Plan plan =
+        make_plan(std::move(picture), env_.now() > last_even_ + kRebalanceAfter || is_urgent);
     if (!plan.uneven) last_even_ = env_.now();
     std::erase_if(
         jobs_, [&](const auto& job) { return std::ranges::count(plan.to_settle, job.first) == 0; });
@@ -83,7 +99,9 @@ class Maintainer {
     std::vector<Task<>> commits;
     if (!plan.new_groups.empty()) commits.push_back(create(std::move(plan.new_groups)));
     for (Change& change : plan.changes) commits.push_back(apply(std::move(change)));
+    const bool any = !commits.empty();
     co_await run_all(env_, std::move(commits));
+    co_return any;
   }
 
   Task<> create(std::vector<pb::Group> records) {
@@ -140,6 +158,7 @@ class Maintainer {
   Options options_;
   std::map<NodeId, Time> down_since_;
   Time last_even_ = env_.now();
+  std::map<NodeId, Time> ailing_until_;
   std::map<GroupId, TaskGroup> jobs_;  // each is cancelled when the plan no longer wants it
 };
 

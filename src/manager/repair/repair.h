@@ -15,6 +15,8 @@ struct Options {
   Duration delay = 75s;              // how long a node may be away before its copies are rebuilt
   std::function<Reports()> reports;  // called a few times a second at most
   std::function<bool()> leads;       // a hint: whether this manager should do the work now
+  // Told how much of each pool a rebuild is going to take, which writers should count as used.
+  std::function<void(Promised)> promise = [](const Promised&) {};
 };
 
 // Creates groups, compares returning nodes with their partners, rebuilds lost copies, empties

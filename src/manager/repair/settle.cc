@@ -15,6 +15,28 @@ namespace {
 // The registered nodes of one group, as they were when its record was read.
 using Registered = std::map<NodeId, meta::Versioned<pb::Node>>;
 
+// After a power cut every group is settled at once, so each reads only its own nodes if it can.
+Task<Registered> read_nodes(meta::Reader& reader, const cluster::Directory& directory,
+                            const pb::Group& group) {
+  std::vector<NodeId> ids(group.nodes().begin(), group.nodes().end());
+  ids.insert(ids.end(), group.joining().begin(), group.joining().end());
+  std::vector<meta::Key<pb::Node>> keys;
+  for (const NodeId id : ids) {
+    if (const pb::NodeView* known = directory.node(id)) {
+      keys.push_back(meta::nodes() / known->node().name());
+    }
+  }
+  Registered registered;
+  for (auto& node : co_await reader.get_all(std::move(keys))) {
+    if (node) registered[node->record.id()] = *node;
+  }
+  if (std::ranges::all_of(ids, [&](NodeId id) { return registered.contains(id); })) {
+    co_return registered;
+  }
+  for (auto& node : co_await reader.list(meta::nodes())) registered[node.record.id()] = node;
+  co_return registered;
+}
+
 // A whole copy can be made from one verified member, or else from all that may have a part.
 std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
                                    const Registered& registered, bool& someone_is_away) {
@@ -103,8 +125,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   std::optional<meta::Versioned<pb::Group>> found = co_await reader.get(meta::groups() / id);
   if (!found) co_return;
   auto& [group, revision] = *found;
-  Registered registered;
-  for (auto& node : co_await reader.list(meta::nodes())) registered[node.record.id()] = node;
+  const Registered registered = co_await read_nodes(reader, peers.directory(), group);
 
   bool someone_is_away = false;
   const std::vector<NodeId> sources = choose_sources(peers, group, registered, someone_is_away);

@@ -5,13 +5,16 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/era.h"
 #include "manager/commands/holders.h"
+#include "manager/commands/lost_groups.h"
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
 #include "manager/health/status.h"
+#include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
 #include "protocol/admin/methods.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 
 namespace millpond::manager {
@@ -19,6 +22,13 @@ namespace {
 
 constexpr Duration kTicketLife = 1min;
 constexpr Duration kListenInterval = 50ms;
+// After an outage every client may keep asking where its disk is. Heartbeats and registrations,
+// which would end the outage, must not queue behind that.
+constexpr Duration kBetweenQuestions = 1ms;
+// Counting the gaps goes through every host.
+constexpr Duration kGapsGoodForEachHost = 25us;
+// Doing without a busy manager's ledger means reading every record, which makes this one busy too.
+constexpr Duration kLedgerGraceForEachHost = 500us;
 
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
@@ -70,7 +80,9 @@ class Manager {
   Task<pb::PulseReply> pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
+  Task<pb::ChangeList> ledger(pb::ChangeQuery query) { co_return store_.ledger().answer(query); }
   Task<pb::ClusterStatus> status(pb::StatusRequest request);
+  Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
 
@@ -83,8 +95,8 @@ class Manager {
   meta::Client meta_;
   Liveness liveness_;
   Roster roster_;
-  Overview overview_;
   Peers peers_;
+  Overview overview_;
   Hosts hosts_;
   Failover failover_;
   cleaner::Cleaner cleaner_;
@@ -93,6 +105,10 @@ class Manager {
   Chronicle chronicle_;
   rpc::Router router_;
   Librarian librarian_;
+  Bulletin bulletin_;
+  Time next_question_ = Time::min();
+  uint32_t gaps_ = 0;
+  Time gaps_good_until_ = Time::min();
   TaskGroup tasks_;
   rpc::Server server_;
 };
@@ -103,8 +119,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
-      overview_(env_, roster_, liveness_, store_),
       peers_(network, options.address, options.managers),
+      overview_(env_, roster_, liveness_, store_, peers_),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
       cleaner_(network, overview_.directory(), meta_,
@@ -116,36 +132,44 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       status_(context_, store_, peers_, failover_),
       chronicle_(context_, peers_),
       librarian_(context_.meta, router_, [this](LayerId layer) { return leads(layer); }),
+      bulletin_(env_, store_),
       tasks_(env_),
       server_(network, env_.listen(options.address), router_) {
   store_.on_roster_change = [this](Revision revision) {
     roster_.want(revision);
     peers_.announce(revision);
   };
+  store_.ask_other_ledgers = std::bind_front(&Peers::ask_ledgers, &peers_);
+  store_.ledger_grace = [this] {
+    return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
+  };
   add_routes();
   tasks_.spawn(sweep_tickets());
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
   tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
+  tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
                                 {.delay = options.repair_delay,
                                  .reports = [this] { return liveness_.last_pool_reports(); },
-                                 .leads = [this] { return leads(kRepairWork); }}));
+                                 .leads = [this] { return leads(kRepairWork); },
+                                 .promise = std::bind_front(&Overview::promise, &overview_)}));
 }
 
 void Manager::add_routes() {
-  router_.on(cluster::kRead, std::bind_front(&WatchedStore::read, &store_));
+  router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
   router_.on(cluster::kCommit, std::bind_front(&WatchedStore::commit, &store_));
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
+  on(cluster::kLedger, &Manager::ledger);
 
   on(admin::kHello, &Manager::hello);
   on(admin::kStartEra, &Manager::new_era);
   on(admin::kCreateDisk, create_disk);
   on(admin::kListDisks, list_disks);
-  on(admin::kDiskInfo, disk_info);
+  on(admin::kDiskInfo, &Manager::paced_disk_info);
   on(admin::kAttach, attach);
   on(admin::kDetach, detach);
   on(admin::kRemoveDisks, remove_disks);
@@ -173,7 +197,7 @@ void Manager::add_routes() {
 }
 
 Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
-  pb::ClusterStatus status = co_await status_.answer(std::move(request));
+  pb::ClusterStatus status = co_await status_.answer(request);
   librarian_.describe(status);
   co_return status;
 }
@@ -185,6 +209,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   if (pulse.changed() != 0) roster_.want(pulse.changed());
   pb::PulseReply reply = overview_.answer(pulse);
   if (from_peer) {
+    reply.set_level(cluster::kOwnLevel);
     reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
     for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);
   }
@@ -218,22 +243,35 @@ Task<pb::SilenceReply> Manager::is_silent(pb::SilenceQuery query) {
   co_return reply;
 }
 
+Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
+  const Time turn = std::max(next_question_, env_.now());
+  next_question_ = turn + kBetweenQuestions;
+  if (turn > env_.now()) co_await env_.sleep_until(turn);
+  co_return co_await disk_info(context_, std::move(request));
+}
+
 Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    reply.set_era(co_await meta::current_era(reader));
+    const bool split = overview_.directory().view().level() >= cluster::kCalendarsLevel;
+    const uint32_t calendar = split ? (request.intent() >> 1) % meta::kCalendars : 0;
+    reply.set_era(co_await meta::current_era(reader, calendar));
     reply.set_revision(reader.revision());
     reply.set_clock_ns(env_.now().time_since_epoch().count());
   }
-  reply.set_gaps(overview_.gaps());
+  if (env_.now() >= gaps_good_until_) {
+    gaps_ = overview_.gaps();
+    gaps_good_until_ = env_.now() + kGapsGoodForEachHost * std::ssize(roster_.records().hosts);
+  }
+  reply.set_gaps(gaps_);
   co_return reply;
 }
 
-Task<pb::HelloReply> Manager::new_era(pb::HelloRequest /*request*/) {
+Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   pb::HelloReply reply;
-  reply.set_era(co_await meta::start_era(context_.meta));
-  reply.set_revision(reply.era());
+  reply.set_era(co_await meta::start_era(context_.meta, meta::calendar_of(request.era())));
+  reply.set_revision(meta::revision_of(reply.era()));
   reply.set_clock_ns(env_.now().time_since_epoch().count());
   co_return reply;
 }

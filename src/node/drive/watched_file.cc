@@ -32,7 +32,8 @@ pb::Vitals WatchedFile::vitals() const {
   pb::Vitals vitals;
   vitals.set_stalled(is_stalled());
   vitals.set_file_system_full(confined_to_.has_value());
-  vitals.set_write_microseconds(in_microseconds(writes_.typical()));
+  vitals.set_write_microseconds(
+      in_microseconds(std::max(writes_.typical(), std::min(found_, real_writes_.typical()))));
   vitals.set_segment_microseconds(in_microseconds(segments_.typical()));
   return vitals;
 }
@@ -40,6 +41,7 @@ pb::Vitals WatchedFile::vitals() const {
 Task<> WatchedFile::timed(Task<> operation) {
   if (failure_.empty()) {
     const Waits::Timing timing(writes_);
+    const Waits::Timing real(real_writes_);
     const TimedWait wait(env_, {.queue = Queue::kDriveWrite});
     written_ = true;
     Result<> result = co_await attempt(std::move(operation));
@@ -88,6 +90,8 @@ Task<> WatchedFile::keep_time() {
   for (;;) {
     co_await env_.sleep(kTrialInterval);
     writes_.close_period();
+    real_writes_.close_period();
+    found_ = std::max(found_, writes_.typical());
     segments_.close_period();
   }
 }

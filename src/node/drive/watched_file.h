@@ -20,7 +20,13 @@ inline constexpr uint64_t kTrialBlock = 1;
 class WatchedFile final : public File {
  public:
   WatchedFile(Env& env, std::unique_ptr<File> file)
-      : env_(env), file_(std::move(file)), writes_(env), reads_(env), segments_(env), tasks_(env) {}
+      : env_(env),
+        file_(std::move(file)),
+        writes_(env),
+        real_writes_(env),
+        reads_(env),
+        segments_(env),
+        tasks_(env) {}
 
   // Begins the trials. The file must be known to hold a log or a pool.
   void watch();
@@ -58,6 +64,10 @@ class WatchedFile final : public File {
   Env& env_;
   std::unique_ptr<File> file_;
   Waits writes_;
+  // A trial is too small to show that a drive has its speed back. So the writes without the trials
+  // can keep the figure as high as it has ever been found, though they cannot raise it.
+  Waits real_writes_;
+  Duration found_{};
   Waits reads_;
   Waits segments_;
   bool written_ = false;  // by its owner, since the last trial was due

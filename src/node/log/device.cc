@@ -23,7 +23,7 @@ constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
 
 struct Superblock {
   static constexpr std::array<char, 16> kMagic{"millpond log"};
-  static constexpr uint32_t kVersion = 2;
+  static constexpr uint32_t kVersion = 3;
 
   std::array<char, 16> magic = kMagic;
   uint32_t version = kVersion;
@@ -106,13 +106,15 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     superblock = new_superblock(env, size, node);
   }
   check_usable(superblock, path, size, node);
-  // Version 1 is the same without packed records, which its programs would misread.
+  // Version 2 is the same without pointers, and 1 without packed records too. Their programs would
+  // misread those.
   superblock.version = Superblock::kVersion;
   superblock.own_checksum = superblock.expected_checksum();
 
   // A killed process may have left writes that can be read but are not yet durable.
   co_await file->sync();
-  Bytes block = Bytes::allocate_aligned(kBlockBytes);
+  // Making the file's buffers takes milliseconds, which the first guest should not wait for.
+  Bytes block = file->write_buffer(kBlockBytes);
   std::ranges::copy(bytes_of(superblock), block.mutable_data());
   for (const uint64_t position : {kSpareAt, uint64_t{0}}) {
     if (front.slice(position, kBlockBytes) == block) continue;

@@ -36,6 +36,7 @@ Listing Listing::of(const log::RecordHeader& header) {
                     .offset_sectors = header.offset / kSectorBytes,
                     .zero = header.kind == log::Kind::kZero,
                     .recovery = header.recovery != 0,
+                    .pointer = header.kind == log::Kind::kPointer,
                     .data_checksum = header.data_checksum}};
 }
 
@@ -49,6 +50,7 @@ log::RecordHeader Listing::header() const {
                            .kind = entry.zero ? log::Kind::kZero : log::Kind::kWrite,
                            .recovery = static_cast<uint16_t>(entry.recovery),
                            .data_checksum = entry.data_checksum};
+  if (entry.pointer) header.kind = log::Kind::kPointer;
   log::seal(header);
   return header;
 }

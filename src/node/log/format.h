@@ -40,12 +40,13 @@ struct Entry {
   uint64_t zero : 1 = 0;
   uint64_t recovery : 1 = 0;
   uint64_t lost : 1 = 0;  // its data was found damaged
-  uint64_t unused : 5 = 0;
+  uint64_t pointer : 1 = 0;
+  uint64_t unused : 4 = 0;
   uint32_t data_checksum = 0;
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 
   uint64_t position() const { return sector * kSectorBytes; }
-  uint64_t guest_bytes() const { return zero || lost ? 0 : length; }
+  uint64_t guest_bytes() const { return zero || lost ? 0 : pointer ? log::kPointerBytes : length; }
   // As they are stored.
   uint64_t data_bytes() const {
     return packed_sectors == 0 || lost ? guest_bytes() : packed_sectors * kSectorBytes;
@@ -67,7 +68,8 @@ struct Listing {
   uint64_t stored_bytes() const { return sizeof(Listing) + entry.data_bytes(); }
   uint64_t credits() const { return admission::credits_for(entry.guest_bytes()); }
   uint64_t pool_bytes() const {
-    return admission::pool_bytes_for(entry.offset_sectors * kSectorBytes, entry.length, entry.zero);
+    return admission::pool_bytes_for(entry.offset_sectors * kSectorBytes, entry.length,
+                                     entry.zero || entry.pointer);
   }
 };
 static_assert(sizeof(Listing) == 56);

@@ -40,6 +40,9 @@ class Lender {
 
   // How much the log has ever taken.
   uint64_t stored_bytes() const { return space_.added_bytes(); }
+  // When a host last had a disk that was waiting for credits.
+  Time waited_at() const { return waited_at_; }
+  void note_waiting(Time now) { waited_at_ = now; }
 
  private:
   struct Held {
@@ -51,6 +54,7 @@ class Lender {
 
   Layout layout_;
   Space& space_;
+  Time waited_at_ = Time::min();
   const Index& index_;
   absl::flat_hash_map<uint64_t, Held> held_;
 };

@@ -189,7 +189,10 @@ admission::Grant Service::State::grant(Time now) {
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
   sessions_.note_renewal(request.session(), request.weight(), now);
-  if (request.waiting()) governor_.note_waiting(now);
+  if (request.waiting()) {
+    governor_.note_waiting(now, request.lowest());
+    storage_->lender.note_waiting(now);
+  }
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);

@@ -1,7 +1,9 @@
 #include "node/pool/borrower.h"
 
 #include <spdlog/spdlog.h>
+#include "protocol/pool/lost_sectors.h"
 
+#include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
@@ -21,33 +23,85 @@ void check_records(const pool::ByReference& message, Lender::Loan& loan) {
   }
 }
 
-Place place_within(const logstore::Entry& entry, uint64_t offset) {
-  const auto sectors = static_cast<uint16_t>(offset / kSectorBytes);
-  if (entry.packed_sectors == 0) return {entry.sector + sectors};
-  return {entry.sector, static_cast<uint16_t>(entry.packed_sectors), sectors};
+// What one record has of one block.
+struct Piece {
+  Place place;
+  uint32_t checksum = 0;
+};
+
+std::optional<Piece> piece_of(const std::optional<logstore::Entry>& entry,
+                              const pool::LoggedRecord& record, uint64_t block) {
+  if (!entry) return std::nullopt;
+  const uint64_t start = entry->offset_sectors * kSectorBytes;
+  const uint64_t part = block - start / kBlockBytes;
+  if (part >= record.parts.size()) return std::nullopt;
+  const uint64_t from = std::max(start, block * kBlockBytes);
+  const uint64_t to = std::min(start + entry->length, (block + 1) * kBlockBytes);
+  const auto skipped = static_cast<uint16_t>((from - start) / kSectorBytes);
+  const bool packed = entry->packed_sectors != 0;
+  return Piece{{.sector = entry->sector + (packed ? 0 : skipped),
+                .packed_sectors = static_cast<uint16_t>(entry->packed_sectors),
+                .sectors_before = static_cast<uint16_t>(from % kBlockBytes / kSectorBytes),
+                .sectors_after = static_cast<uint16_t>(-to % kBlockBytes / kSectorBytes),
+                .sectors_into_data = packed ? skipped : uint16_t{0}},
+               record.parts[part]};
+}
+
+// The checksum of a block with these pieces, which are in order, among zeros.
+uint32_t checksum_of(std::span<const Piece> pieces) {
+  uint32_t sum = 0;
+  uint64_t reached = 0;
+  for (const auto& [place, part] : pieces) {
+    sum = join_checksums(checksum_zeros(place.start() - reached, sum), part, place.length());
+    reached = place.end();
+  }
+  return checksum_zeros(kBlockBytes - reached, sum);
+}
+
+// Seals a block that is named, and gives its places. False if the log does not hold just that.
+bool find_in_log(const pool::ByReference& message, const Lender::Loan& loan, pool::Address address,
+                 pool::ByReference::Slot& slot, std::array<Piece, 2>& pieces) {
+  const pool::Source source = *slot.source;
+  pool::Seal& seal = slot.block.seal;
+  const auto find = [&](uint32_t record, Piece& piece) {
+    const auto found =
+        piece_of(loan.records[record], message.records[record], pool::disk_block_of(seal.tag()));
+    piece = found.value_or(Piece{});
+    return found.has_value();
+  };
+  if (!find(source.record, pieces[0])) return false;
+  if (!source.is_pieced) {
+    seal = seal_of(address, seal.tag(), pieces[0].checksum);
+    return pieces[0].place.length() == kBlockBytes;
+  }
+  if (source.second &&
+      (!find(*source.second, pieces[1]) || pieces[1].place.start() < pieces[0].place.end())) {
+    return false;
+  }
+  const uint32_t sum = checksum_of(std::span(pieces).first(source.second ? 2 : 1));
+  return seal_of(address, seal.tag(), sum).checksum == seal.checksum;
 }
 
 // Gives `segment` its blocks, and lists the slots that it can give none.
 pb::PoolDone resolve(pool::ByReference message, const Lender::Loan& loan, NewSegment& segment) {
+  // The table has no room for more. Without second pieces, there are no more records than slots.
+  const bool too_many_pins = loan.pins.size() > message.slots.size();
   pb::PoolDone answer;
-  for (auto& [record, block] : message.slots) {
+  for (pool::ByReference::Slot& slot : message.slots) {
     const pool::Address address = segment.name.address(segment.count());
-    const uint64_t tag = block.seal.tag();
-    Place place;
-    if (record) {
-      const std::optional<logstore::Entry>& entry = loan.records[*record];
-      const uint64_t start = entry ? entry->offset_sectors * kSectorBytes : 0;
-      if (entry && tag >= ceil_div(start, kBlockBytes) &&
-          tag < (start + entry->length) / kBlockBytes) {
-        block.seal =
-            seal_of(address, tag, message.records[*record].parts[tag - start / kBlockBytes]);
-        place = place_within(*entry, tag * kBlockBytes - start);
-      } else {
-        answer.add_lacking(address.slot);
-      }
+    const bool is_paired = slot.source && slot.source->second;
+    std::array<Piece, 2> pieces;
+    if (slot.source &&
+        ((is_paired && too_many_pins) || !find_in_log(message, loan, address, slot, pieces))) {
+      answer.add_lacking(address.slot);
     }
-    segment.blocks.push_back(std::move(block));
-    segment.places.push_back(place);
+    segment.blocks.push_back(std::move(slot.block));
+    segment.places.push_back(pieces[0].place);
+    if (is_paired) {
+      probe("poolstore.paired");
+      segment.second_places.resize(message.slots.size());
+      segment.second_places[address.slot] = pieces[1].place;
+    }
   }
   return answer;
 }
@@ -55,12 +109,14 @@ pb::PoolDone resolve(pool::ByReference message, const Lender::Loan& loan, NewSeg
 // Throws kDamaged.
 void check_message(const Name& name, const pool::ByReference& message) {
   size_t references = 0;
+  size_t seconds = 0;
   for (uint32_t slot = 0; slot < message.slots.size(); ++slot) {
-    const auto& [record, block] = message.slots[slot];
-    references += record.has_value();
-    if (!record) check_arrival(name.address(slot), block);
+    const auto& [source, block] = message.slots[slot];
+    references += source.has_value();
+    seconds += source && source->second;
+    if (!source) check_arrival(name.address(slot), block);
   }
-  if (references < pool::kLeastReferences || message.records.size() > references) {
+  if (references < pool::kLeastReferences || message.records.size() > references + seconds) {
     throw Error(Code::kDamaged, "a write by reference names too few blocks");
   }
 }

@@ -36,7 +36,8 @@ class Device {
   }
   Task<> write_blocks(uint64_t first, Bytes bytes);
   Task<> sync() { return file_.sync(); }
-  Duration sync_interval() { return throttle_.sync_interval(); }
+  Duration sync_interval(bool is_awaited) { return throttle_.sync_interval(is_awaited); }
+  bool log_is_busy() { return throttle_.log_is_busy(); }
 
   uint64_t bytes_written() const { return bytes_written_; }
 

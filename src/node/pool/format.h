@@ -10,7 +10,7 @@
 
 namespace millpond::poolstore {
 
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
 
 struct Superblock {
@@ -63,7 +63,10 @@ enum class Form : uint8_t {
   kInterleaved,  // each seal, then its block. Written by version 1
   kAligned,      // the seals, padded to whole blocks, then the blocks
   kScattered,    // a table, then those blocks that the log does not hold for it: see table.h
+  kPaired,       // scattered, with two places for each block
 };
+
+constexpr bool is_scattered(Form form) { return form == Form::kScattered || form == Form::kPaired; }
 
 inline constexpr size_t kRunsPerEntry = 4;
 

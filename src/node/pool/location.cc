@@ -77,7 +77,7 @@ Task<pool::SealedRun> read_aligned(Env& env, File& file, const Location& locatio
   co_return {seals_in(both[0], slot, count), std::move(both[1])};
 }
 
-// Where one block of a scattered segment is, and where it goes.
+// Where one piece of a scattered segment is, and the block that it goes into.
 struct Spot {
   Place place;
   uint64_t position;
@@ -85,9 +85,9 @@ struct Spot {
 
   uint64_t end() const {
     return position +
-           (place.packed_sectors == 0 ? kBlockBytes : place.packed_sectors * kSectorBytes);
+           (place.packed_sectors == 0 ? place.length() : place.packed_sectors * kSectorBytes);
   }
-  // The last block of a packed record comes first, so that the record is unpacked only once.
+  // The last piece of a packed record comes first, so that the record is unpacked only once.
   auto order() const { return std::tuple(place.is_own(), position, -place.sectors_into_data); }
 };
 
@@ -107,15 +107,49 @@ Task<> read_spots(File* file, std::span<const Spot> spots) {
       const uint64_t offset = spot.place.sectors_into_data * kSectorBytes;
       if (std::exchange(unpacked_from, spot.position) != spot.position) {
         probe("poolstore.unpacked");
-        unpacked = Bytes::allocate(offset + kBlockBytes);
+        unpacked = Bytes::allocate(offset + spot.place.length());
         if (!log::unpack(data, {unpacked.mutable_data(), unpacked.size()})) {
           unpacked = Bytes::zeros(unpacked.size());
         }
       }
+      if (offset + spot.place.length() > unpacked.size()) continue;
       data = ByteSpan(unpacked).subspan(offset);
     }
-    std::copy_n(data.data(), kBlockBytes, spot.to);
+    std::copy_n(data.data(), spot.place.length(), spot.to + spot.place.start());
   }
+}
+
+// Of the slots from `slot` that fill `data`, in the order of reading. It zeroes what they leave
+// out. A table that is not this segment's may name any place: the seals will tell.
+std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t slot, Bytes& data) {
+  const uint32_t count = data.size() / kBlockBytes;
+  std::vector<Spot> spots;
+  spots.reserve(count);
+  const auto add_logged = [&](Place place, uint8_t* to) {
+    if (!place.is_own() && place.length() > 0 &&
+        place.packed_sectors * kSectorBytes < log::kMaxRecordBytes &&
+        place.sectors_into_data * kSectorBytes < log::kMaxRecordBytes) {
+      spots.push_back({place, place.sector * kSectorBytes, to});
+    }
+  };
+  uint64_t next_own = table_blocks(location.form, location.blocks);
+  for (uint32_t i = 0; i < slot + count; ++i) {
+    const Place place = place_in(table, location.blocks, i);
+    if (place.is_own()) ++next_own;
+    if (i < slot) continue;
+    uint8_t* to = data.mutable_data() + (i - slot) * kBlockBytes;
+    if (place.is_own()) {
+      spots.push_back({{}, block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes, to});
+      continue;
+    }
+    std::fill_n(to, kBlockBytes, 0);
+    add_logged(place, to);
+    if (location.form == Form::kPaired) {
+      add_logged(place_in(table, location.blocks, location.blocks + i), to);
+    }
+  }
+  std::ranges::sort(spots, {}, &Spot::order);
+  return spots;
 }
 
 Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& location, uint32_t slot,
@@ -123,25 +157,7 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
   if (location.table.empty()) location.table = co_await read_table(files.pool, location);
   const Bytes table = location.table;
   pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
-  std::vector<Spot> spots;
-  spots.reserve(count);
-  uint64_t next_own = table_blocks(Form::kScattered, location.blocks);
-  for (uint32_t i = 0; i < slot + count; ++i) {
-    const Place place = place_in(table, location.blocks, i);
-    if (place.is_own()) ++next_own;
-    if (i < slot) continue;
-    // A table that is not this segment's may name any place: the seals will tell.
-    uint8_t* to = run.data.mutable_data() + (i - slot) * kBlockBytes;
-    if (place.is_own()) {
-      spots.push_back({{}, block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes, to});
-    } else if (place.packed_sectors * kSectorBytes < log::kMaxRecordBytes &&
-               place.sectors_into_data * kSectorBytes < log::kMaxRecordBytes) {
-      spots.push_back({place, place.sector * kSectorBytes, to});
-    } else {
-      std::fill_n(to, kBlockBytes, 0);
-    }
-  }
-  std::ranges::sort(spots, {}, &Spot::order);
+  const std::vector<Spot> spots = find_spots(location, table, slot, run.data);
   std::vector<Task<>> reads;
   for (size_t first = 0, next = 1; first < spots.size(); ++next) {
     const bool own = spots[first].place.is_own();
@@ -160,7 +176,7 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
 
 Task<pool::SealedRun> read_unchecked(Env& env, Files files, const Location& location, uint32_t slot,
                                      uint32_t count) {
-  if (location.form == Form::kScattered) return read_scattered(env, files, location, slot, count);
+  if (is_scattered(location.form)) return read_scattered(env, files, location, slot, count);
   if (location.form == Form::kInterleaved && location.blocks > 1) {
     return read_interleaved(files.pool, location, slot, count);
   }

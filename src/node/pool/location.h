@@ -17,7 +17,7 @@ struct Location {
   uint32_t blocks = 0;
   Runs runs;
   pool::Seal only_seal;  // of a segment of one block
-  // Kept by the first read, so that later ones need only their data. Up to 28 bytes for each block.
+  // Kept by the first read, so that later ones need only their data. Up to 36 bytes for each block.
   mutable Bytes table;
 };
 

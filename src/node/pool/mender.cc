@@ -138,7 +138,7 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
   const Name name{segment.group, segment.id};
   const pb::NodeView* self = peers_.directory().node(store_.id());
   const uint64_t limit =
-      pool::repair_limit(store_.capacity_bytes(), self ? self->log_used_bytes() : 0);
+      pool::repair_limit(store_.capacity_bytes(), self ? pool::owed_by(*self) : 0);
   const bool had_copy = store_.blocks_in(name) > 0;
   const Result<Outcome> restored = co_await attempt(
       restore({.name = name,

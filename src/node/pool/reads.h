@@ -21,6 +21,8 @@ struct Name;
 // Gives no runs if the segment is missing or shorter.
 using ShardReader = std::function<Task<pool::SealedRuns>(NodeId, pool::Address, uint32_t count)>;
 
+using SegmentTaker = std::function<void(pool::Address, const pool::SealedBlocks&)>;
+
 // The answer to pool::kRead.
 Rope answer_with(const pool::SealedRuns& runs, const BootId& boot);
 // The answer to pool::kReadSteps.

@@ -5,6 +5,7 @@
 #include "node/pool/borrower.h"
 #include "node/pool/mender.h"
 #include "node/pool/settler.h"
+#include "node/pool/versions.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/pool/space.h"
@@ -31,10 +32,12 @@ class Handlers {
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
         mender_(store, peers_, meta),
+        versions_(meta),
         reads_(env_, store, mender_, boot_, options.shards),
         reads_home_(options.reads, env_, reads_) {
     reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
+    route(pool::kWriteStraight, &Handlers::write);
     route(pool::kWriteByReference, &Handlers::write_by_reference);
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
@@ -67,7 +70,8 @@ class Handlers {
     return {.name = {transfer.address.group, transfer.address.segment},
             .group_version = transfer.group_version,
             .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose),
-            .is_upkeep = transfer.purpose == pool::Purpose::kUpkeep};
+            .is_upkeep = transfer.purpose == pool::Purpose::kUpkeep,
+            .is_awaited = transfer.purpose == pool::Purpose::kGuest};
   }
 
   Task<pb::PoolDone> write_by_reference(Bytes request) {
@@ -84,6 +88,9 @@ class Handlers {
       check_arrival(segment.name.address(slot), segment.blocks[slot]);
       if (slot % (4 * kPieceBlocks) == 4 * kPieceBlocks - 1) co_await env_.sleep(0ns);
     }
+    if (transfer.address.segment.is_straight()) {
+      co_await versions_.confirm(segment.name.group, segment.group_version);
+    }
     co_await store_.put(std::move(segment));
     co_return pb::PoolDone();
   }
@@ -99,6 +106,7 @@ class Handlers {
 
   Task<pb::InventoryReply> inventory(pb::InventoryRequest request) {
     check_addressee(request.node());
+    if (!request.copies_nothing()) versions_.forget(request.group());
     co_await store_.finish_writes(request.group());
     pb::InventoryReply reply;
     reply.set_boot(boot_);
@@ -143,6 +151,7 @@ class Handlers {
   uint64_t queue_limit_;
   pool::Peers peers_;
   Mender mender_;
+  Versions versions_;
   Reads reads_;
   Remote<Reads>::Home reads_home_;
   rpc::Router router_;
@@ -196,6 +205,7 @@ Service::~Service() = default;
 Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options options, BootId boot) {
   std::unique_ptr<Store> store = co_await Store::open(
       network.env(), options.path, options.size_if_new, options.pace, options.id_if_new);
+  store->offer_segments_to(options.cache);
   co_return std::unique_ptr<Service>(new Service(
       std::make_unique<State>(network, std::move(options), std::move(boot), std::move(store))));
 }

@@ -22,6 +22,7 @@ struct Options {
   Duration scrub_period = 7 * 24h;  // in which every block is read once
   IdSource id_if_new = {};
   ShardReader shards = {};
+  SegmentTaker cache = {};
   Remote<Reads> reads = {};  // which the pool answers while it serves
   // The drive's log, which must be opened with pins(). Without one, every write is by value.
   Remote<logstore::Lender> lender = {};

@@ -12,6 +12,7 @@ constexpr double kMostQuietIntake = 4 * kMiB;
 // Much of what is garbage at once has been erased by the first. The second outlasts a storm.
 constexpr Duration kLeastAge = 3s;
 constexpr Duration kLongestWait = 15min;
+constexpr Duration kWaitingRemembered = 2s;
 constexpr Duration kRound = 250ms;
 constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 3s;
@@ -26,8 +27,15 @@ Task<uint64_t> Settler::logged_bytes() {
 
 Task<bool> Settler::log_is_quiet() {
   if (finishing_) co_return true;
-  const Result<uint64_t> stored = co_await attempt(logged_bytes());
-  co_return stored&& intake_.sample(env_.now(), *stored) < kMostQuietIntake;
+  const auto look = [](logstore::Lender& log) {
+    return std::pair(log.stored_bytes(), log.waited_at());
+  };
+  const auto seen = co_await attempt(lender_.call(env_, look));
+  if (!seen) co_return false;
+  const auto [stored, waited_at] = *seen;
+  const bool takes_little = intake_.sample(env_.now(), stored) < kMostQuietIntake;
+  // A log may take little only because its guests are held back.
+  co_return takes_little&& waited_at + kWaitingRemembered < env_.now();
 }
 
 std::vector<Name> Settler::due(bool quiet) {

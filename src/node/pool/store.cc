@@ -10,6 +10,7 @@ namespace millpond::poolstore {
 namespace {
 
 constexpr Duration kFullFileSystemRetry = 5s;
+constexpr int kTriesAfterError = 3;
 constexpr size_t kDropBatch = 256;
 constexpr Duration kIdleSpacePeriod = 30s;
 constexpr uint64_t kDiscardBlocks = 64 * kMiB / kBlockBytes;
@@ -73,7 +74,7 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
   const Entry& entry = index_[slots.front()];
   note_version(entry.group, entry.group_version);
   groups_[entry.group].bytes += stored_blocks(entry.blocks) * kBlockBytes;
-  if (static_cast<Form>(entry.form) == Form::kScattered) {
+  if (is_scattered(static_cast<Form>(entry.form))) {
     const uint64_t reserved = stored_blocks(entry.blocks) - blocks_of(location_of(slots).runs);
     unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
     reserved_blocks_ += reserved;
@@ -170,6 +171,7 @@ Task<> Store::put(NewSegment segment) {
   Runs runs = space_.allocate(needed, is_confined());
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
   if (!segment.is_upkeep) queued_bytes_ += needed * kBlockBytes;
+  if (segment.is_awaited) ++awaited_;
   reserved_blocks_ += stored_blocks(segment.count()) - needed;
   const Promise<> done = writing_[name];
   tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
@@ -185,7 +187,11 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   } catch (const Error& error) {
     probe("poolstore.write_error");
     for (const Slot slot : slots) index_.release(slot);
-    for (const Run& run : runs) space_.cold.add(run);
+    if (error.code() != Code::kNoSpace && !std::exchange(writing_again_, true)) {
+      tasks_.spawn(write_again(runs, segment.image()));
+    } else {
+      for (const Run& run : runs) space_.cold.add(run);
+    }
     if (error.code() == Code::kNoSpace) {
       file_system_full_until_ = env_.now() + kFullFileSystemRetry;
     }
@@ -194,6 +200,18 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   }
   co_await barrier();
   co_return slots;
+}
+
+// Writers turn to other nodes after an error, so only this can tell whether it was a passing one.
+Task<> Store::write_again(Runs runs, std::vector<Bytes> image) {
+  for (int tries = 0; tries < kTriesAfterError; ++tries) {
+    co_await env_.sleep(1s);
+    const Result<> written = co_await attempt(device_.write(runs, image, /*is_upkeep=*/true));
+    if (written || written.error().code() == Code::kNoSpace) break;
+    if (tries + 1 == kTriesAfterError && failure_.empty()) fail(written.error().what());
+  }
+  for (const Run& run : runs) space_.cold.add(run);
+  writing_again_ = false;
 }
 
 Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
@@ -217,6 +235,9 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       if (count == 1) entry.set_only_seal(segment.blocks.front().seal);
       index_.set(slots[part], entry);
     }
+    if (taker_ && !is_scattered(segment.form()) && !device_.log_is_busy()) {
+      taker_(segment.name.address(), segment.blocks);
+    }
     segment.blocks.clear();
     co_await barrier();
     Slots replaced = take_from_catalog(segment.name);
@@ -233,6 +254,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     done.fail(error);
   }
   if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
+  if (segment.is_awaited) --awaited_;
   reserved_blocks_ -= stored_blocks(count) - blocks_of(runs);
   writing_.erase(segment.name);
 }
@@ -320,7 +342,8 @@ Task<> Store::sync_when_wanted() {
       co_await device_.sync();
       ++syncs_done_;
       sync_done_.notify_all();
-      co_await env_.sleep_until(start + device_.sync_interval());
+      while (co_await sync_wanted_.wait_until(start + device_.sync_interval(awaited_ > 0))) {
+      }
     }
   } catch (const Error& error) {
     fail(error.what());

@@ -19,6 +19,7 @@
 #include "node/pool/free_space.h"
 #include "node/pool/index.h"
 #include "node/pool/location.h"
+#include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/table.h"
 #include "runtime/io/task_group.h"
@@ -49,6 +50,8 @@ class Store {
 
   // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.
   Task<> put(NewSegment segment);
+  // It hears of the segments that are stored whole while no guest is waiting for the drive.
+  void offer_segments_to(SegmentTaker taker) { taker_ = std::move(taker); }
   // Null if there is no such segment.
   std::shared_ptr<const Location> locate(const Name& name) const;
   // Nothing if there is no such segment, or it is shorter. A damaged block comes back empty.
@@ -107,6 +110,7 @@ class Store {
 
   Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
   Task<Slots> write_data(const NewSegment& segment, const Runs& runs);
+  Task<> write_again(Runs runs, std::vector<Bytes> image);
   Promise<> remove(const std::vector<Slots>& segments);
   Task<> release_when_durable(Slots slots, Runs runs, Promise<> done);
 
@@ -130,6 +134,7 @@ class Store {
   absl::btree_map<Name, Slots> catalog_;
   std::map<GroupId, Group> groups_;
   Feed feed_;
+  SegmentTaker taker_;
 
   std::map<Name, Unsettled> unsettled_;
   uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written
@@ -139,6 +144,7 @@ class Store {
 
   std::map<Name, Promise<>> writing_;
   uint64_t queued_bytes_ = 0;
+  uint64_t awaited_ = 0;  // of the segments that are being written
 
   uint64_t syncs_wanted_ = 0;
   uint64_t syncs_begun_ = 0;
@@ -146,6 +152,7 @@ class Store {
   Condition sync_wanted_;
   Condition sync_done_;
   std::string failure_;
+  bool writing_again_ = false;
 
   Time file_system_full_until_ = Time::min();
   uint64_t least_warm_blocks_ = 0;  // in the present period

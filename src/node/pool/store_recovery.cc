@@ -99,7 +99,8 @@ Task<> Store::load_pins(Name name, Slots& abandoned) {
   if (!table && failure_.empty()) {
     fail(fmt::format("a segment's table cannot be read: {}", table.error().what()));
   }
-  if (auto pins = table ? pins_in(*table, location->blocks, name.segment) : std::nullopt) {
+  if (auto pins =
+          table ? pins_in(*table, location->form, location->blocks, name.segment) : std::nullopt) {
     unsettled_.at(name).pins = std::move(*pins);
     co_return;
   }
@@ -145,7 +146,7 @@ bool Store::adopt(const Slots& slots) {
   const uint64_t stored = blocks_of(location.runs);
   const uint64_t settled = stored_blocks(location.blocks);
   const bool whole =
-      location.form == Form::kScattered
+      is_scattered(location.form)
           ? stored >= table_blocks(location.form, location.blocks) && stored < settled
           : location.form < Form::kScattered && stored == settled;
   if (location.blocks > pool::kMaxSegmentBlocks || !whole ||

@@ -12,8 +12,6 @@ struct PinsHeader {
   uint32_t checksum = 0;  // of the segment's name, all that comes before, and the pins
 };
 
-size_t pins_header_at(uint32_t blocks) { return blocks * (sizeof(pool::Seal) + sizeof(Place)); }
-
 uint32_t table_checksum(pool::SegmentId id, ByteSpan slots, ByteSpan pins) {
   return checksum(pins, checksum(slots, checksum(bytes_of(id))));
 }
@@ -24,9 +22,10 @@ Bytes table_of(const NewSegment& segment) {
   uint8_t* at = table.mutable_data();
   const auto append = [&](ByteSpan bytes) { at = std::ranges::copy(bytes, at).out; };
   for (const pool::SealedBlock& block : segment.blocks) append(bytes_of(block.seal));
-  if (segment.form() == Form::kScattered) {
+  if (is_scattered(segment.form())) {
     CHECK(segment.places.size() == segment.count() && segment.pins.size() <= segment.count());
     for (const Place& place : segment.places) append(bytes_of(place));
+    for (const Place& place : segment.second_places) append(bytes_of(place));
     const ByteSpan pins(reinterpret_cast<const uint8_t*>(segment.pins.data()),
                         std::span(segment.pins).size_bytes());
     append(bytes_of(PinsHeader{static_cast<uint32_t>(segment.pins.size()),
@@ -58,12 +57,12 @@ std::vector<Bytes> NewSegment::image() const {
   return pieces;
 }
 
-Place place_in(ByteSpan table, uint32_t blocks, uint32_t slot) {
-  return load<Place>(table, blocks * sizeof(pool::Seal) + slot * sizeof(Place));
+Place place_in(ByteSpan table, uint32_t blocks, uint32_t index) {
+  return load<Place>(table, blocks * sizeof(pool::Seal) + index * sizeof(Place));
 }
 
-std::optional<Pins> pins_in(ByteSpan table, uint32_t blocks, pool::SegmentId id) {
-  const size_t at = pins_header_at(blocks);
+std::optional<Pins> pins_in(ByteSpan table, Form form, uint32_t blocks, pool::SegmentId id) {
+  const size_t at = blocks * (sizeof(pool::Seal) + places_per_slot(form) * sizeof(Place));
   const auto header = load<PinsHeader>(table, at);
   if (header.count > blocks) return std::nullopt;
   const ByteSpan pins = table.subspan(at + sizeof header, header.count * sizeof(Pins::value_type));

@@ -28,7 +28,10 @@ uint64_t Throttle::even_speed() {
                                static_cast<double>(expected_ - passed_) / kBacklogSeconds);
 }
 
-Duration Throttle::sync_interval() { return even_speed() == 0 ? 5ms : 25ms; }
+Duration Throttle::sync_interval(bool is_awaited) {
+  if (log_is_busy()) return is_awaited ? 5ms : 25ms;
+  return is_awaited ? 0ms : 5ms;
+}
 
 Task<> Throttle::pass(uint64_t bytes) {
   co_await limiter_.pass(bytes, pace_.limit);

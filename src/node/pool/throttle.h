@@ -23,8 +23,9 @@ class Throttle {
   // These bytes will be passed.
   void expect(uint64_t bytes) { expected_ += bytes; }
   Task<> pass(uint64_t bytes);
-  // From the start of one sync to the start of the next.
-  Duration sync_interval();
+  // From the start of one sync to the start of the next, which a guest may be waiting for.
+  Duration sync_interval(bool is_awaited);
+  bool log_is_busy() { return even_speed() != 0; }
 
  private:
   // Zero for no limit.

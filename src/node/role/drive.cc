@@ -7,6 +7,7 @@
 #include "node/role/division.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
+#include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
 
 namespace millpond::node {
@@ -60,6 +61,7 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
   record_.set_boot(draw_boot(env_));
   record_.set_domain(surroundings.options.domain);
   record_.set_drive(options_.pool_path);
+  record_.set_level(cluster::kOwnLevel);
   for (const std::string& address : surroundings.shard_addresses) {
     record_.add_shard_addresses(address);
   }
@@ -91,6 +93,7 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
        .pace = {.limit = plan.destage_limit, .small_records = plan.small_records},
        .id_if_new = std::bind_front(inherit_id, std::ref(place.network), place.meta, plan.options),
        .shards = plan.shards.reader(env),
+       .cache = std::bind_front(&shard::Shards::offer, plan.shards),
        .reads = reads,
        .lender = plan.lender,
        .log_path = plan.options.log_path},

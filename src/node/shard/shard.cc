@@ -68,6 +68,12 @@ Task<pool::SealedRuns> Shard::read(NodeId node, pool::Address address, uint32_t 
   co_return co_await read_from(*drive, address, count);
 }
 
+void Shard::offer(pool::Address address, const pool::SealedBlocks& blocks) {
+  pool::ExtentCache& cache = cached_.cache();
+  if (cache.held_bytes() + blocks.size() * kBlockBytes > cache.capacity_bytes() / 4 * 3) return;
+  cache.insert(address, pool::join_blocks(blocks));
+}
+
 Task<pool::SealedRuns> Shard::read_from(Drive& drive, pool::Address address, uint32_t count) {
   bool missing_here = false;
   const auto loader = [&](pool::Address first, uint32_t blocks) {
@@ -96,7 +102,7 @@ Task<pool::SealedRun> Shard::load(Drive& drive, pool::Address address, uint32_t 
     location = locations_.learn(key, co_await drive.source.store.call(env_, locate));
   }
   while (covers(location)) {
-    const bool in_log = location->form == poolstore::Form::kScattered;
+    const bool in_log = is_scattered(location->form);
     if (!drive.pool || (in_log && !drive.log)) co_await open_files(drive, in_log);
     Semaphore::Permit turn = co_await drive.reading.acquire();
     poolstore::BlocksRead read =

@@ -41,6 +41,10 @@ class Shard {
   // serving.
   Task<pool::SealedRuns> read(NodeId node, pool::Address address, uint32_t count);
 
+  // Blocks that have just been stored. They displace nothing, but memory that is idle may as well
+  // spare the drive the first boots of a new image.
+  void offer(pool::Address address, const pool::SealedBlocks& blocks);
+
  private:
   struct Drive;
   using DrivePtr = std::shared_ptr<Drive>;

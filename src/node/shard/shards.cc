@@ -2,6 +2,7 @@
 
 #include "protocol/cluster/figures.h"
 #include "protocol/pool/shard_of.h"
+#include "runtime/base/pieces.h"
 
 namespace millpond::shard {
 namespace {
@@ -44,6 +45,16 @@ Task<> Shards::serve(size_t index, rpc::Network& network,
   const rpc::Server server(network, std::move(listener), router);
   Condition never;
   co_await never.wait();
+}
+
+void Shards::offer(pool::Address first, const pool::SealedBlocks& blocks) const {
+  for (const auto range : in_pieces(blocks, pool::kShardRangeBlocks)) {
+    const pool::Address address = first + (range.data() - blocks.data());
+    shards_[pool::shard_of(address, size())].tell(
+        [address, part = pool::SealedBlocks(range.begin(), range.end())](Shard& shard) {
+          shard.offer(address, part);
+        });
+  }
 }
 
 poolstore::ShardReader Shards::reader(Env& env) const {

@@ -34,6 +34,8 @@ class Shards {
 
   // For a pool on the thread of `env`.
   poolstore::ShardReader reader(Env& env) const;
+  // See Shard::offer. `blocks` are a whole segment.
+  void offer(pool::Address first, const pool::SealedBlocks& blocks) const;
 
  private:
   std::vector<Remote<Shard>> shards_;

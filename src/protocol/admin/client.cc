@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "protocol/meta/era.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -17,13 +18,14 @@ constexpr Duration kWaitForBetter = 300ms;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
+constexpr int kOutagesForgiven = 2;
 constexpr Duration kNoLimit = 24h * 365;
 
 // The answers of all managers to one hello.
 struct Poll {
   std::vector<std::pair<std::string, pb::HelloReply>> alive;
   std::vector<std::string> failures;
-  Code code = Code::kUnavailable;
+  size_t refusals = 0;  // of the key
   Condition changed;
 };
 
@@ -33,7 +35,7 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
     poll.alive.emplace_back(manager, *reply);
   } else {
     poll.failures.push_back(fmt::format("{}: {}", manager, reply.error().what()));
-    if (reply.error().code() == Code::kDenied) poll.code = Code::kDenied;
+    if (reply.error().code() == Code::kDenied) ++poll.refusals;
   }
   poll.changed.notify_all();
 }
@@ -60,14 +62,20 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
   bool sent = false;
+  int outages = 0;  // that have ended
+  bool in_outage = false;
   Time greeted;
   std::string failure;
   for (;; co_await env.sleep(kRetryPause)) {
     sent = false;
     try {
-      auto [manager, hello] = co_await find_manager(changes);
+      const bool was_in_outage = std::exchange(in_outage, true);
+      auto [manager, hello] = co_await find_manager(changes, intent.id());
+      in_outage = false;
+      // An outage must not use up the patience that the recovery from it needs.
+      if (changes && was_in_outage && ++outages <= kOutagesForgiven) give_up.reset();
       if (abandoned) {
-        hello = co_await start_era(manager);
+        hello = co_await start_era(manager, intent.era());
         abandoned = false;
       }
       if (!begun) intent.set_revision(hello.revision());
@@ -95,7 +103,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       break;
     }
   }
-  if (abandoned && sent) abandoned = !co_await attempt(end_era());
+  if (abandoned && sent) abandoned = !co_await attempt(end_era(intent.era()));
   // The margin is for the manager's clock, and a host's.
   if (abandoned) co_await env.sleep_until(greeted + kCutWindow * 5 / 4);
   throw Error(Code::kUnavailable, "{}{}",
@@ -116,15 +124,24 @@ void Client::leave_failures_open(pb::Outcomes& outcomes) {
   }
 }
 
-Task<pb::HelloReply> Client::start_era(std::string manager) {
-  co_return rpc::decode<pb::HelloReply>(
-      co_await call_while_alive(manager, kStartEra.id, rpc::encode(pb::HelloRequest())));
+Task<pb::HelloReply> Client::start_era(std::string manager, int64_t after) {
+  pb::HelloRequest request;
+  request.set_era(after);
+  auto reply = rpc::decode<pb::HelloReply>(
+      co_await call_while_alive(manager, kStartEra.id, rpc::encode(request)));
+  if (meta::calendar_of(reply.era()) != meta::calendar_of(after)) {
+    throw Error(Code::kUnavailable, "the manager at {} is of an earlier release", manager);
+  }
+  co_return reply;
 }
 
-Task<> Client::end_era() { co_await start_era((co_await find_manager(true)).manager); }
+Task<> Client::end_era(int64_t era) {
+  co_await start_era((co_await find_manager(true)).manager, era);
+}
 
-Task<Client::Contact> Client::find_manager(bool want_revision) {
+Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) {
   pb::HelloRequest hello;
+  hello.set_intent(intent);
   hello.set_want_revision(want_revision);
   Poll poll;
   TaskGroup greetings(network_.env());
@@ -140,7 +157,9 @@ Task<Client::Contact> Client::find_manager(bool want_revision) {
   }
   if (poll.alive.empty()) {
     std::ranges::sort(poll.failures);
-    throw Error(poll.code, "no manager can serve ({}); check that a manager and etcd are running",
+    // One stray among managers that are down must not end the wait for those.
+    const Code code = 2 * poll.refusals > managers_.size() ? Code::kDenied : Code::kUnavailable;
+    throw Error(code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
   }
   const auto& [manager, reply] = *std::ranges::min_element(poll.alive, {}, gaps_of);

@@ -19,7 +19,8 @@ inline constexpr Duration kCutWindow = 5s;
 class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
-  // its attempts have been failing for `patience`; it may then have been carried out, or not, and
+  // its attempts have been failing for `patience`, which begins anew for a change when an outage
+  // ends. It may then have been carried out, or not, and
   // its message says so. If any manager can serve, it will not be carried out later. A refusal
   // that follows a failed attempt says so too, since it may be a refusal to do the work twice.
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
@@ -62,9 +63,9 @@ class Client {
   static void leave_failures_open(pb::Outcomes& outcomes);
   Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
   Task<bool> finds_fewer_gaps(uint32_t gaps);
-  Task<pb::HelloReply> start_era(std::string manager);
-  Task<> end_era();
-  Task<Contact> find_manager(bool want_revision);
+  Task<pb::HelloReply> start_era(std::string manager, int64_t after);
+  Task<> end_era(int64_t era);
+  Task<Contact> find_manager(bool want_revision, uint64_t intent = 0);
   Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request);
 
   rpc::Network& network_;

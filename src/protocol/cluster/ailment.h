@@ -15,6 +15,11 @@ inline bool is_usable(const pb::NodeView& node) {
   return node.up() && node.ailment() < pb::UNWRITABLE;
 }
 
+// It is up, and nothing is amiss with its drives.
+inline bool stores_well(const pb::NodeView& node) {
+  return node.up() && node.ailment() <= pb::SLOW_LINK;
+}
+
 // It is usable, and no slower than the others.
 inline bool is_sound(const pb::NodeView& node) { return node.up() && node.ailment() == pb::SOUND; }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -38,12 +39,16 @@ class Directory {
   const pb::Sighting* sighting(NodeId id) const;
   const std::map<NodeId, pb::Sighting>& sightings() const { return sightings_; }
   void set_sightings(std::map<NodeId, pb::Sighting> all) { sightings_ = std::move(all); }
+  // Guests' requests have had to go round the node, so the Lookout is to look closer.
+  void suspect(NodeId id) { suspects_.insert(id); }
+  absl::flat_hash_set<NodeId> take_suspects() { return std::exchange(suspects_, {}); }
 
  private:
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
   absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
   std::map<NodeId, pb::Sighting> sightings_;
+  absl::flat_hash_set<NodeId> suspects_;
   uint64_t edition_ = 0;
   Time confirmed_at_ = Time::min();
   Condition changed_;

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kLookInterval = 400ms;
 constexpr size_t kWatchersWanted = 8;  // of each node; a cluster of no more nodes is watched whole
 constexpr int kEchoLane = 15;          // behind no data
+constexpr int kLongEchoLane = 14;
 
 constexpr Duration kEchoTimeout = 1s;
 constexpr Duration kOutOfReachAfter = 2500ms;
@@ -30,6 +31,15 @@ constexpr Duration kLateAnswer = 150ms;
 constexpr Duration kHurriedInterval = 20ms;
 constexpr uint32_t kLateAnswersNeeded = 4;
 constexpr uint32_t kLateFactor = 4;
+
+// One bad moment makes a host avoid a log a few times running.
+constexpr uint32_t kSuspicionsNeeded = 4;
+constexpr Duration kSuspicionLasts = 12s;
+constexpr size_t kPaddingBytes = 256 * kKiB;
+// A link is narrow if every one of these long calls, made about a second apart, is slow.
+constexpr int kLongCallsNeeded = 4;
+constexpr Duration kLeastNarrow = 3ms;
+constexpr int kNarrowFactor = 4;
 
 struct Tally {
   NodeId node = 0;
@@ -73,6 +83,7 @@ Lookout::Lookout(rpc::Network& network, Directory& directory, const std::string&
 Task<> Lookout::run() {
   for (;; co_await env_.sleep_until(next_multiple(env_.now(), kLookInterval))) {
     if (std::exchange(edition_, directory_.edition()) != directory_.edition()) choose();
+    note_suspects();
     judge();
   }
 }
@@ -101,7 +112,20 @@ void Lookout::choose() {
     const pb::NodeView* node = directory_.node(id);
     if (node == nullptr || !node->up()) continue;
     const auto [place, is_new] = watches_.try_emplace(id, env_, node->node().boot());
-    if (is_new) place->second.task.spawn(keep_calling(id, place->second));
+    if (!is_new) continue;
+    place->second.task.spawn(keep_calling(id, place->second));
+    place->second.task.spawn(keep_gauging(id, place->second));
+  }
+}
+
+void Lookout::note_suspects() {
+  const absl::flat_hash_set<NodeId> suspects = directory_.take_suspects();
+  for (auto& [id, watch] : watches_) {
+    if (env_.now() > watch.suspected_until) watch.suspicions = 0;
+    if (!suspects.contains(id)) continue;
+    ++watch.suspicions;
+    watch.suspected_until = env_.now() + kSuspicionLasts;
+    watch.suspected.notify_all();
   }
 }
 
@@ -132,6 +156,7 @@ void Lookout::judge() {
     if (answers < kAnswersNeeded) continue;
     sighting.set_ailment(
         ailment_of(tally, tallies, last != nullptr && last->ailment() == pb::LOSSY));
+    sighting.set_narrow_bytes_per_second(watches_.at(tally.node).narrow_bytes_per_second);
   }
   for (auto& [node, sighting] : sightings) sighting.set_node(node);
   directory_.set_sightings(std::move(sightings));
@@ -156,9 +181,41 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
   watch.boot.clear();
 }
 
-Task<> Lookout::call(std::string address) {
-  const Result<pb::Echo> reply =
-      co_await attempt(network_.peer(address, kEchoLane).call(kEcho, {}, kEchoTimeout));
+Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {
+  for (int slow_calls = 0;;) {
+    const bool is_narrow = slow_calls >= kLongCallsNeeded;
+    while (slow_calls == 0 && watch.suspicions < kSuspicionsNeeded) co_await watch.suspected.wait();
+    co_await env_.sleep((is_narrow ? 4s : 500ms) + Duration(env_.random() % (1s / 1ns)));
+    const Duration own = co_await time_for_padding(id);
+    const auto next = std::next(watches_.find(id));
+    const NodeId rival = (next == watches_.end() ? watches_.begin() : next)->first;
+    if (own < kLeastNarrow || own < kNarrowFactor * co_await time_for_padding(rival)) {
+      slow_calls = 0;
+      watch.suspicions = 0;
+      watch.narrow_bytes_per_second = 0;
+    } else if (++slow_calls >= kLongCallsNeeded) {
+      watch.narrow_bytes_per_second = 2 * kPaddingBytes * (1s / 1ns) / (own / 1ns);
+    }
+  }
+}
+
+// What the padding adds to a call, there and back. A queue delays a short call as much.
+Task<Duration> Lookout::time_for_padding(NodeId id) {
+  const pb::NodeView* node = directory_.node(id);
+  if (node == nullptr) co_return 0ns;
+  const std::string address = node->node().log_address();
+  const Time began = env_.now();
+  co_await attempt(call(address));
+  const Time between = env_.now();
+  co_await attempt(call(address, kPaddingBytes));
+  co_return (env_.now() - between) - (between - began);
+}
+
+Task<> Lookout::call(std::string address, size_t padding) {
+  pb::Echo message;
+  message.mutable_padding()->resize(padding);
+  rpc::Caller& peer = network_.peer(address, padding == 0 ? kEchoLane : kLongEchoLane);
+  const Result<pb::Echo> reply = co_await attempt(peer.call(kEcho, message, kEchoTimeout));
   // To say that it knows no such call is an answer too.
   if (!reply && reply.error().code() != Code::kInvalid) throw Error(reply.error());
 }

@@ -18,6 +18,7 @@ void answer_echoes(rpc::Router& router);
 // finds in the directory. In a small cluster it watches every node. In a large one it watches its
 // own logs and a few more, so that each node has several hosts on it at a cost that does not grow.
 // A node is slow only by comparison with the others, so that a slow host blames nobody.
+// Small calls pass a narrow link quickly once hosts spare it, so a suspect gets long ones too.
 class Lookout {
  public:
   Lookout(rpc::Network& network, Directory& directory, const std::string& host);
@@ -35,6 +36,10 @@ class Lookout {
     Time failing_since = kNever;
     uint32_t failures = 0;  // in a row
     Time hurried_until = Time::min();
+    uint32_t suspicions = 0;
+    Time suspected_until = Time::min();
+    Condition suspected;
+    uint64_t narrow_bytes_per_second = 0;
     TaskGroup task;
   };
 
@@ -42,7 +47,10 @@ class Lookout {
   void choose();
   void judge();
   Task<> keep_calling(NodeId id, Watch& watch);
-  Task<> call(std::string address);
+  void note_suspects();
+  Task<> keep_gauging(NodeId id, Watch& watch);
+  Task<Duration> time_for_padding(NodeId id);
+  Task<> call(std::string address, size_t padding = 0);
 
   rpc::Network& network_;
   Env& env_;

@@ -23,10 +23,11 @@ constexpr int kUrgentLane = 0;
 constexpr int kNormalLane = 1;
 
 // Changes with whatever a manager should hear of at once. Zero for a process that may not rest: a
-// host that lacks logs has nobody to vouch for it.
+// host that lacks logs has nobody to vouch for it. One that has had no view yet needs nobody.
 uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
   const pb::HostReport& host = heartbeat.host();
-  if (copies == 0 || host.logs() < copies) return 0;
+  if (copies == 0) return heartbeat.has_host() ? 1 : 0;
+  if (host.logs() < copies) return 0;
   uint64_t gist = mix(host.disks(), host.logs());
   for (const pb::Sighting& sighting : host.sightings()) {
     if (sighting.ailment() != pb::SOUND) gist = mix(gist, sighting.node() + sighting.ailment());
@@ -80,7 +81,9 @@ Task<> Managers::beat() {
       tasks_.spawn(pulse(manager, heartbeat));
     }
     comparing_ = false;
-    const bool behind = directory_.view().revision() < wanted_revision_;
+    // Where hosts rest they are too many to hurry.
+    const bool behind =
+        directory_.view().revision() < wanted_revision_ && chosen_->standing.rest_ms() == 0;
     co_await hurry_.wait_until(network_.env().now() + (behind ? kCatchUpInterval : kPulseInterval));
   }
 }
@@ -89,8 +92,9 @@ bool Managers::is_due(const Manager& manager, uint64_t gist) const {
   if (comparing_ || gist == 0 || gist != manager.gist) return true;
   if (network_.env().now() >= manager.rests_until) return true;
   // A call that waits must soon learn whether its manager has frozen.
-  return &manager == chosen_ && (!manager.asked_for_view || !calls_.empty() ||
-                                 directory_.view().revision() < wanted_revision_);
+  if (&manager != chosen_) return false;
+  if (!manager.asked_for_view || !calls_.empty()) return true;
+  return directory_.view().revision() < wanted_revision_ && !manager.standing.view_put_off();
 }
 
 Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
@@ -106,11 +110,14 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_may_rest(manager.gist != 0);
   rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
   const Time asked = network_.env().now();
-  Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, kPulseTimeout));
+  // Thousands of hosts that leave a manager for being late would make the next one later.
+  const Duration patience = kPulseTimeout + manager.standing.rest_ms() * 500us;
+  Result<pb::PulseReply> reply = co_await attempt(peer.call(kPulse, pulse, patience));
 
   const auto was = manager.usefulness();
   manager.pulsing = false;
   manager.failed = !reply;
+  note_refusal(manager, reply);
   manager.asked_for_view = pulse.want_view();
   manager.rests_until = asked + (reply ? reply->rest_ms() : 0) * 1ms;
   if (reply) {
@@ -118,7 +125,9 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
     comparing_ |= &manager == chosen_ && reply->rest_ms() != 0 &&
                   reply->nodes_heard() < manager.standing.nodes_heard();
     if (reply->has_view()) take_view(pulse, *reply);
-    if (pulse.want_view() && reply->nodes_heard() > 0) directory_.confirm(asked);
+    if (pulse.want_view() && reply->nodes_heard() > 0 && !reply->view_put_off()) {
+      directory_.confirm(asked);
+    }
     if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
     manager.standing = std::move(*reply);
   }
@@ -133,6 +142,19 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   } else {
     spdlog::info("the manager at {} answers", manager.address);
   }
+}
+
+void Managers::note_refusal(Manager& manager, const Result<pb::PulseReply>& reply) {
+  accepted_ |= reply.has_value();
+  const bool refuses = !reply && reply.error().code() == Code::kDenied;
+  if (refuses && !manager.refuses()) spdlog::warn("{}", reply.error().what());
+  manager.refusal = refuses ? reply.error().what() : "";
+}
+
+// Otherwise it is the manager that is a stray, and it counts as one that is down.
+bool Managers::has_wrong_key() const {
+  return !accepted_ && cut_off_ &&
+         2 * std::ranges::count_if(managers_, &Manager::refuses) > std::ssize(managers_);
 }
 
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
@@ -184,6 +206,13 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   TaskGroup call(network_.env());
   call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
   while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
+  if (has_wrong_key()) {
+    const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
+    throw Error(Code::kDenied, "{}; copy the cluster's key to this machine", refuser.refusal);
+  }
+  if (answer && !*answer && answer->error().code() == Code::kDenied) {
+    answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));
+  }
   if (!urgent && answer && !*answer && answer->error().code() == Code::kUnavailable) {
     shun(manager, answer->error());
   }

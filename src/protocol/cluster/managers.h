@@ -35,7 +35,8 @@ class Managers : public meta::Store {
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
 
-  // One attempt, which ends with kUnavailable as soon as another manager is a better bet.
+  // One attempt, which ends with kUnavailable as soon as another manager is a better bet. It throws
+  // kDenied only if no manager has ever taken this process's key, and most refuse it.
   template <class Request, class Reply>
   Task<Reply> call(rpc::Method<Request, Reply> method, Request request, bool urgent) {
     co_return rpc::decode<Reply>(co_await call_bytes(method.id, rpc::encode(request), urgent));
@@ -46,6 +47,7 @@ class Managers : public meta::Store {
     std::string address;
     bool pulsing = false;  // a heartbeat awaits its answer
     bool failed = false;   // the last one got none
+    std::string refusal;   // why, if it has another key
     pb::PulseReply standing;
     Time rests_until = Time::min();
     bool asked_for_view = false;       // in the last heartbeat
@@ -53,6 +55,7 @@ class Managers : public meta::Store {
     Time shunned_until = Time::min();  // since a call that was not urgent got no answer
 
     std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
+    bool refuses() const { return !refusal.empty(); }
     auto rank() const {
       return std::tuple(usefulness(), standing.informed(), standing.nodes_heard());
     }
@@ -62,6 +65,8 @@ class Managers : public meta::Store {
   bool is_due(const Manager& manager, uint64_t gist) const;
   Task<> pulse(Manager& manager, pb::Heartbeat heartbeat);
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
+  void note_refusal(Manager& manager, const Result<pb::PulseReply>& reply);
+  bool has_wrong_key() const;
   void choose();
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
@@ -72,6 +77,7 @@ class Managers : public meta::Store {
   std::vector<Manager> managers_;
   Manager* chosen_;
   bool cut_off_ = false;
+  bool accepted_ = false;  // some manager has answered
   bool comparing_ =
       false;  // the others are being asked whether they stand as the chosen one now does
   std::list<Condition> calls_;  // in flight; each wakes when a manager's usefulness changes

@@ -19,6 +19,9 @@ inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201};
 inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202};
 inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203};
 
+// From another manager.
+inline constexpr rpc::Method<pb::ChangeQuery, pb::ChangeList> kLedger{0x0204};
+
 // From a host to a log or a pool.
 inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211};
 

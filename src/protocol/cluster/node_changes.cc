@@ -1,5 +1,7 @@
 #include "protocol/cluster/node_changes.h"
 
+#include <google/protobuf/unknown_field_set.h>
+
 #include <algorithm>
 
 #include "runtime/base/ids.h"
@@ -23,6 +25,7 @@ std::string all_but_usage(pb::NodeView node) {
 
 void NodeEditions::publish(uint64_t tag, NodeList nodes) {
   ++edition_;
+  changes_.clear();
   if (!std::ranges::equal(nodes, nodes_, {}, id_in, id_in)) tags_.clear();
   changed_in_.resize(nodes.size());
   google::protobuf::RepeatedField<uint64_t> usage;
@@ -40,16 +43,27 @@ void NodeEditions::publish(uint64_t tag, NodeList nodes) {
   if (tags_.size() > kNodeEditionsKept) tags_.pop_back();
 }
 
-bool NodeEditions::add_changes(uint64_t tag, pb::PulseReply& reply) const {
+bool NodeEditions::add_changes(uint64_t tag, pb::PulseReply& reply) {
   const auto found = std::ranges::find(tags_, tag);
   if (found == tags_.end()) return false;
   const uint64_t since = edition_ - static_cast<uint64_t>(found - tags_.begin());
-  for (int i = 0; i < nodes_.size(); ++i) {
-    if (changed_in_[i] > since) *reply.mutable_view()->add_nodes() = nodes_[i];
+  const auto [changes, is_new] = changes_.try_emplace(since);
+  if (is_new) {
+    pb::ClusterView view;
+    for (int i = 0; i < nodes_.size(); ++i) {
+      if (changed_in_[i] > since) *view.add_nodes() = nodes_[i];
+    }
+    changes->second = view.SerializeAsString();
   }
+  if (!changes->second.empty()) add_to_view(reply, changes->second);
   if (usage_changed_in_ > since) *reply.mutable_usage() = usage_;
   reply.set_changed_nodes_only(true);
   return true;
+}
+
+void add_to_view(pb::PulseReply& reply, const std::string& encoded_view) {
+  pb::PulseReply::GetReflection()->MutableUnknownFields(&reply)->AddLengthDelimited(
+      pb::PulseReply::kViewFieldNumber, encoded_view);
 }
 
 bool apply_changes(const pb::PulseReply& reply, NodeList& nodes) {

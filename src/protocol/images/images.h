@@ -8,7 +8,7 @@
 namespace millpond::images {
 
 inline constexpr int kManyClones = 3;
-// The snapshot of a clone may be a desktop's own, which a few restores must not make an image.
+// The snapshot of a clone may be a desktop's own, and a few restores are no storm.
 inline constexpr int kManyClonesOfAClone = 8;
 // An image keeps so many boots of its own, and may have inherited as many.
 inline constexpr int kMostBoots = 4;
@@ -37,5 +37,7 @@ inline constexpr rpc::Method<pb::FindImagesRequest, pb::ImagesDone> kFind{0x0901
 inline constexpr rpc::Method<pb::NameImageRequest, pb::Image> kName{0x0902};
 // To a host, which answers at once. Repeat it every second until the host has finished.
 inline constexpr rpc::Method<pb::WarmOrder, pb::WarmProgress> kWarm{0x0903};
+// To another host of a squad. The answer is as that of pool::kReadSteps.
+inline constexpr rpc::Method<pb::ShareRequest, rpc::Raw> kShare{0x0910};
 
 }  // namespace millpond::images

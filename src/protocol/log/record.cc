@@ -24,7 +24,9 @@ RecordHeader parse_header(ByteSpan bytes) {
   if (header.version != RecordHeader::kVersion) {
     throw Error(Code::kDamaged, "a log record has the unknown version {}", header.version);
   }
-  const bool known_kind = header.kind == Kind::kWrite || header.kind == Kind::kZero;
+  const bool is_pointer = header.kind == Kind::kPointer && header.length <= kMaxPointedBytes &&
+                          (header.offset | header.length) % kBlockBytes == 0;
+  const bool known_kind = header.kind == Kind::kWrite || header.kind == Kind::kZero || is_pointer;
   const bool whole_sectors = (header.offset | header.length) % kSectorBytes == 0;
   if (!known_kind || !whole_sectors || header.length == 0 ||
       header.data_bytes() > kMaxRecordBytes) {

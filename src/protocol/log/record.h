@@ -9,6 +9,9 @@ namespace millpond::log {
 
 // Longer writes are split. A zeroing is one record at any length.
 inline constexpr uint64_t kMaxRecordBytes = 256 * kKiB;
+// A pointer stands for a write of whole blocks that are in the pool. Only hosts know what it holds.
+inline constexpr uint64_t kPointerBytes = kSectorBytes;
+inline constexpr uint64_t kMaxPointedBytes = 4 * kMiB;
 
 using EpochId = uint64_t;
 constexpr EpochId epoch_id(uint32_t term, uint32_t counter) {
@@ -16,9 +19,9 @@ constexpr EpochId epoch_id(uint32_t term, uint32_t counter) {
 }
 constexpr uint32_t term_of(EpochId epoch) { return static_cast<uint32_t>(epoch >> 32); }
 
-enum class Kind : uint8_t { kWrite = 1, kZero = 2 };
+enum class Kind : uint8_t { kWrite = 1, kZero = 2, kPointer = 3 };
 
-// Followed by `length` bytes of data, for a write.
+// Followed by `length` bytes of data for a write, and by kPointerBytes for a pointer.
 struct RecordHeader {
   static constexpr uint8_t kVersion = 1;
 
@@ -35,7 +38,9 @@ struct RecordHeader {
   uint32_t data_checksum = 0;
   uint32_t header_checksum = 0;  // of the fields above
 
-  uint64_t data_bytes() const { return kind == Kind::kWrite ? length : 0; }
+  uint64_t data_bytes() const {
+    return kind == Kind::kWrite ? length : kind == Kind::kPointer ? kPointerBytes : 0;
+  }
 };
 static_assert(sizeof(RecordHeader) == 64);
 

@@ -13,7 +13,8 @@
 
 namespace millpond::meta {
 
-enum class Urgency : uint8_t { kNormal, kUrgent };
+// Reads that nobody is waiting for are made at leisure, and then share their cost in etcd.
+enum class Urgency : uint8_t { kAtLeisure, kNormal, kUrgent };
 
 // A record, and the revision of its last change.
 template <class Record>
@@ -21,6 +22,16 @@ struct Versioned {
   Record record;
   Revision revision = 0;
 };
+
+// A state of the store, for asking later what has changed since.
+struct Bookmark {
+  // Differs after a restore, since revisions then mean something else. Zero while deletion is
+  // stopped, since it then may not.
+  uint64_t history = 0;
+  Revision revision = 0;
+};
+// From the cluster's record.
+uint64_t history_of(const pb::Entry& cluster);
 
 class Mirror;
 
@@ -84,13 +95,27 @@ class Reader {
   // As list, holding only a page of them at a time.
   template <class Record>
   Task<> scan(Prefix<Record> prefix, std::function<void(const Record&)> visit) {
-    return scan_entries(std::move(prefix.text), [visit = std::move(visit)](const pb::Entry& entry) {
-      visit(decode<Record>(entry).record);
+    Record record;  // parsing into it again reuses its memory
+    co_await scan_entries(std::move(prefix.text), [&](const pb::Entry& entry) {
+      decode_value(entry, record);
+      visit(record);
     });
   }
 
+  Task<Bookmark> bookmark();
+  // The keys under `prefix` that have been put or erased between `since` and this reader's
+  // revision, sorted. Nothing if the store cannot tell: then list them all.
+  Task<std::optional<Store::Keys>> changed_keys(std::string prefix, Bookmark since);
+  // Likewise, as they are now. One that has been erased has a revision of zero.
+  Task<std::optional<std::vector<pb::Entry>>> changes(std::string prefix, Bookmark since);
+  // Visits those changes, or else calls `begin_again` and visits every entry, and returns true. It
+  // moves `since` to this reader's revision.
+  Task<bool> follow(std::string prefix, Bookmark& since, std::function<void()> begin_again,
+                    std::function<void(const pb::Entry&)> visit);
+
   Task<std::vector<std::optional<pb::Entry>>> get_entries(std::vector<std::string> keys);
   Task<std::vector<pb::Entry>> list_entries(std::string prefix);
+  Task<> scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit);
   Task<pb::ReadReply> read(pb::ReadRequest request);
 
  private:
@@ -101,12 +126,11 @@ class Reader {
     return versioned;
   }
 
-  Task<> scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit);
-
   Client client_;
   Urgency urgency_;
   Revision revision_;
   bool certain_ = false;
+  std::optional<uint64_t> history_;
 };
 
 // One atomic change. It must expect the revision of every record that it was computed from, and of

@@ -3,30 +3,37 @@
 #include "runtime/base/probe.h"
 
 namespace millpond::meta {
+namespace {
 
-Task<Revision> current_era(Reader& reader) {
-  const auto era = co_await reader.get(era_key());
-  co_return era ? era->revision : 0;
+Revision era_at(uint32_t calendar, Revision revision) {
+  return Revision{calendar} << kRevisionBits | revision;
 }
 
-Task<Revision> start_era(Client client) {
+}  // namespace
+
+Task<Revision> current_era(Reader& reader, uint32_t calendar) {
+  const auto era = co_await reader.get(era_key(calendar));
+  co_return era_at(calendar, era ? era->revision : 0);
+}
+
+Task<Revision> start_era(Client client, uint32_t calendar) {
   for (;;) {
     Reader reader(client, Urgency::kUrgent);
     Transaction transaction(client, Urgency::kUrgent);
-    transaction.expect(era_key(), co_await current_era(reader));
-    transaction.put(era_key(), {});
+    expect_era(transaction, co_await current_era(reader, calendar));
+    transaction.put(era_key(calendar), {});
     const auto started = co_await attempt(transaction.commit());
-    if (started && *started) co_return **started;
+    if (started && *started) co_return era_at(calendar, **started);
     if (!started && started.error().code() != Code::kUndecided) throw Error(started.error());
   }
 }
 
 void expect_era(Transaction& transaction, Era era) {
-  if (era) transaction.expect(era_key(), *era);
+  if (era) transaction.expect(era_key(calendar_of(*era)), revision_of(*era));
 }
 
 Task<> check_era(Reader& reader, Era era) {
-  if (!era || co_await current_era(reader) == *era) co_return;
+  if (!era || co_await current_era(reader, calendar_of(*era)) == *era) co_return;
   probe("host.late_order_dropped");
   throw Error(Code::kStale, "the command that gave this order has been interrupted");
 }

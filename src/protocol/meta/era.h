@@ -2,8 +2,11 @@
 //
 // Otherwise a manager that froze in a `disk rm`, or a host that got its order late, could act after
 // the operator had been told that the command was refused. So every commit made for a command
-// expects the revision of one shared record, its era, and a client that gives up on an attempt
-// starts a new era. Other commands under way are cut short too, and their clients send them again.
+// expects the revision of a record, its era, and a client that gives up on an attempt starts a new
+// era. Other commands that expect that record are cut short too, and their clients send them again.
+//
+// There are many such records, or calendars, so that few commands share one. An era's number holds
+// its calendar above the record's revision. Programs of the first releases know only calendar zero.
 #pragma once
 
 #include "protocol/meta/client.h"
@@ -18,8 +21,14 @@ Era era_of(const Order& order) {
   return order.has_era() ? Era(order.era()) : std::nullopt;
 }
 
-Task<Revision> current_era(Reader& reader);
-Task<Revision> start_era(Client client);
+inline constexpr uint32_t kCalendars = 128;
+inline constexpr int kRevisionBits = 56;
+
+inline uint32_t calendar_of(Revision era) { return era >> kRevisionBits; }
+inline Revision revision_of(Revision era) { return era & ((Revision{1} << kRevisionBits) - 1); }
+
+Task<Revision> current_era(Reader& reader, uint32_t calendar);
+Task<Revision> start_era(Client client, uint32_t calendar);
 
 void expect_era(Transaction& transaction, Era era);
 // Throws kStale if it is over.

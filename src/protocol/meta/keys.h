@@ -25,7 +25,9 @@ struct Prefix {
 };
 
 inline Key<pb::Cluster> cluster_key() { return {"cluster"}; }
-inline Key<pb::Era> era_key() { return {"era"}; }
+inline Key<pb::Era> era_key(uint32_t calendar) {
+  return {calendar == 0 ? "era" : fmt::format("era/{:02x}", calendar)};
+}
 inline Prefix<pb::Node> nodes() { return {"node/"}; }          // by name
 inline Prefix<pb::Host> hosts() { return {"host/"}; }          // by name
 inline Prefix<pb::Group> groups() { return {"group/"}; }       // by id

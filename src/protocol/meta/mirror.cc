@@ -1,6 +1,7 @@
 #include "protocol/meta/mirror.h"
 
 #include <algorithm>
+#include <span>
 
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -8,7 +9,8 @@
 namespace millpond::meta {
 namespace {
 
-using Pages = std::vector<std::shared_ptr<Page>>;
+using Shared = std::shared_ptr<const pb::Entry>;
+using Pages = std::vector<std::shared_ptr<const Page>>;
 
 constexpr uint32_t kPageEntries = 500;
 constexpr size_t kParallelScans = 8;
@@ -21,25 +23,74 @@ Task<Pages> read_pages(Reader& reader, pb::KeyRange rest) {
   co_return pages;
 }
 
-Task<Pages> refresh_page(Reader& reader, std::shared_ptr<Page> old) {
-  if (reader.revision() == old->revision) co_return Pages{old};
+const std::string& key_of(const Shared& entry) { return entry->key(); }
+
+std::vector<Shared> share(google::protobuf::RepeatedPtrField<pb::Entry>& entries) {
+  std::vector<Shared> shared;
+  shared.reserve(entries.size());
+  for (pb::Entry& entry : entries) shared.push_back(std::make_shared<pb::Entry>(std::move(entry)));
+  return shared;
+}
+
+Task<Pages> refresh_page(Reader& reader, std::shared_ptr<const Page> old, Revision read_at) {
   pb::ReadRequest request;
-  (*request.add_ranges() = old->range).set_changed_after(old->revision);
+  (*request.add_ranges() = old->range).set_changed_after(read_at);
   pb::ReadReply reply = co_await reader.read(std::move(request));
   pb::RangeResult& changes = *reply.mutable_results(0);
 
-  auto page = std::make_shared<Page>(Page{.range = old->range, .revision = reader.revision()});
+  auto page = std::make_shared<Page>(Page{.range = old->range});
   // Of two entries with one key, this keeps the first range's.
-  std::ranges::set_union(changes.entries(), old->entries, std::back_inserter(page->entries), {},
-                         &pb::Entry::key, &pb::Entry::key);
+  std::ranges::set_union(share(*changes.mutable_entries()), old->entries,
+                         std::back_inserter(page->entries), {}, key_of, key_of);
   // A page from after the reader's revision is cut down to what it shares with that one.
   std::erase_if(page->entries,
-                [&](const pb::Entry& each) { return each.revision() > page->revision; });
+                [&](const Shared& each) { return each->revision() > reader.revision(); });
   if (page->entries.size() == changes.count() && page->entries.size() <= size_t{2} * kPageEntries) {
     co_return Pages{std::move(page)};
   }
   probe("meta.page_read_again");
   co_return co_await read_pages(reader, old->range);
+}
+
+// Appends `old` with those keys changed: as several pages, if it has grown too long.
+void patch(const Page& old, std::span<const std::string> keys,
+           std::span<std::optional<pb::Entry>> found, Pages& pages) {
+  Page page{.range = old.range};
+  auto kept = old.entries.begin();
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const auto place = std::ranges::lower_bound(kept, old.entries.end(), keys[i], {}, key_of);
+    page.entries.insert(page.entries.end(), kept, place);
+    kept = place + (place != old.entries.end() && key_of(*place) == keys[i] ? 1 : 0);
+    if (found[i]) page.entries.push_back(std::make_shared<pb::Entry>(std::move(*found[i])));
+  }
+  page.entries.insert(page.entries.end(), kept, old.entries.end());
+
+  std::span<const Shared> rest = page.entries;
+  for (; rest.size() > size_t{2} * kPageEntries; rest = rest.subspan(kPageEntries)) {
+    Page front{.range = page.range, .entries = {rest.begin(), rest.begin() + kPageEntries}};
+    front.range.set_end(key_of(rest[kPageEntries]));
+    page.range.set_begin(front.range.end());
+    pages.push_back(std::make_shared<Page>(std::move(front)));
+  }
+  page.entries.erase(page.entries.begin(), page.entries.end() - std::ssize(rest));
+  pages.push_back(std::make_shared<Page>(std::move(page)));
+}
+
+Task<Pages> read_changed(Reader& reader, Pages old, Store::Keys keys) {
+  std::vector<std::optional<pb::Entry>> found = co_await reader.get_entries(keys);
+  Pages pages;
+  size_t first = 0;
+  for (const auto& page : old) {
+    const size_t end = std::ranges::lower_bound(keys, page->range.end()) - keys.begin();
+    if (end == first) {
+      pages.push_back(page);
+    } else {
+      patch(*page, std::span(keys).subspan(first, end - first),
+            std::span(found).subspan(first, end - first), pages);
+    }
+    first = end;
+  }
+  co_return pages;
 }
 
 Task<Pages> concatenate(Scheduler& scheduler, std::vector<Task<Pages>> parts) {
@@ -57,11 +108,10 @@ Task<Page> read_page(Reader& reader, pb::KeyRange& rest) {
   (*request.add_ranges() = rest).set_limit(kPageEntries);
   pb::ReadReply reply = co_await reader.read(std::move(request));
   auto& entries = *reply.mutable_results(0)->mutable_entries();
-  Page page{.range = rest, .revision = reader.revision()};
+  Page page{.range = rest};
   if (reply.results(0).more() && !entries.empty())
     page.range.set_end(entries.rbegin()->key() + '\0');
-  page.entries.assign(std::make_move_iterator(entries.begin()),
-                      std::make_move_iterator(entries.end()));
+  page.entries = share(entries);
   rest.set_begin(page.range.end());
   co_return page;
 }
@@ -71,26 +121,45 @@ bool Mirror::keeps(const std::string& prefix) {
   return prefix == disks().text || prefix == layers().text || prefix == all_snapshots().text;
 }
 
-Task<> Mirror::scan(Reader& reader, std::string prefix,
-                    const std::function<void(const pb::Entry&)>& visit) {
+Task<Pages> Mirror::pages_of(Reader& reader, std::string prefix) {
   const uint64_t clearings = clearings_;
+  const Bookmark at = co_await reader.bookmark();
   const auto kept = listings_.find(prefix);
-  const Pages pages =
-      co_await (kept == listings_.end() ? load(reader, prefix) : refresh(reader, kept->second));
-
+  const Pages pages = co_await (kept == listings_.end() ? load(reader, prefix)
+                                                        : refresh(reader, prefix, kept->second));
   size_t entries = 0;
   for (const auto& page : pages) entries += page->entries.size();
   // Pages never merge, so a listing that has shrunk is dropped, and paged afresh next time.
-  if (pages.size() == 1 || entries < pages.size() * kPageEntries / 32) {
+  if (entries < (pages.size() - 1) * kPageEntries / 32) {
     listings_.erase(prefix);
-  } else if (clearings == clearings_) {
-    Pages& latest = listings_[prefix];
-    if (latest.empty() || latest.front()->revision < reader.revision()) latest = pages;
+  } else if (clearings == clearings_ && listings_[prefix].at.revision < at.revision) {
+    listings_[prefix] = {at, pages};
   }
+  co_return pages;
+}
+
+Task<> Mirror::scan(Reader& reader, std::string prefix,
+                    const std::function<void(const pb::Entry&)>& visit) {
+  const Pages pages = co_await pages_of(reader, std::move(prefix));
   for (const auto& page : pages) {
-    for (const pb::Entry& entry : page->entries) visit(entry);
+    for (const Shared& entry : page->entries) visit(*entry);
     if (page != pages.back()) co_await scheduler_.sleep(0ns);  // heartbeats must not wait
   }
+}
+
+Task<std::vector<std::optional<pb::Entry>>> Mirror::get(Reader& reader, std::string prefix,
+                                                        const Store::Keys& keys) {
+  const Pages pages = co_await pages_of(reader, std::move(prefix));
+  const auto end_of = [](const auto& page) -> const std::string& { return page->range.end(); };
+  std::vector<std::optional<pb::Entry>> found;
+  found.reserve(keys.size());
+  for (const std::string& key : keys) {
+    const auto& entries = (*std::ranges::upper_bound(pages, key, {}, end_of))->entries;
+    const auto place = std::ranges::lower_bound(entries, key, {}, key_of);
+    found.emplace_back();
+    if (place != entries.end() && key_of(*place) == key) found.back() = **place;
+  }
+  co_return found;
 }
 
 void Mirror::clear() {
@@ -116,12 +185,14 @@ Task<Pages> Mirror::load(Reader& reader, std::string prefix) {
   co_return pages;
 }
 
-Task<Pages> Mirror::refresh(Reader& reader, Pages pages) {
-  // Any read fixes the revision, which the pages' reads then share.
-  if (reader.revision() == 0) co_await reader.get(cluster_key());
+Task<Pages> Mirror::refresh(Reader& reader, std::string prefix, Listing old) {
+  if (reader.revision() == old.at.revision) co_return std::move(old.pages);
+  if (auto keys = co_await reader.changed_keys(std::move(prefix), old.at)) {
+    co_return co_await read_changed(reader, std::move(old.pages), std::move(*keys));
+  }
   std::vector<Task<Pages>> parts;
-  parts.reserve(pages.size());
-  for (const auto& page : pages) parts.push_back(refresh_page(reader, page));
+  parts.reserve(old.pages.size());
+  for (const auto& page : old.pages) parts.push_back(refresh_page(reader, page, old.at.revision));
   co_return co_await concatenate(scheduler_, std::move(parts));
 }
 

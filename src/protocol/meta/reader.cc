@@ -1,6 +1,9 @@
+#include <algorithm>
+
 #include "protocol/meta/client.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/retry.h"
+#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -29,8 +32,68 @@ pb::KeyRange prefix_range(std::string prefix) {
   return range;
 }
 
+// A manager that finds the store restored rewrites the record, unless deletion is stopped already.
+uint64_t history_of(const pb::Entry& cluster) {
+  pb::Cluster record;
+  decode_value(cluster, record);
+  return record.deletion_stopped() ? 0 : mix(commit_of(cluster), cluster.revision()) | 1;
+}
+
+Task<Bookmark> Reader::bookmark() {
+  if (!history_) {
+    const auto found = co_await get_entries({cluster_key().text});
+    history_ = found.front() ? history_of(*found.front()) : 0;
+  }
+  co_return {*history_, revision_};
+}
+
+Task<std::optional<Store::Keys>> Reader::changed_keys(std::string prefix, Bookmark since) {
+  const Bookmark now = co_await bookmark();
+  if (now.history == 0 || now.history != since.history) co_return std::nullopt;
+  if (now.revision == since.revision) co_return Store::Keys();
+  pb::ChangeQuery query;
+  query.set_history(now.history);
+  query.set_after(std::min(since.revision, now.revision));
+  query.set_through(std::max(since.revision, now.revision));
+  query.set_prefix(std::move(prefix));
+  std::optional<Store::Keys> keys = co_await client_.store.changed_keys(std::move(query));
+  if (keys) {
+    std::ranges::sort(*keys);
+    keys->erase(std::ranges::unique(*keys).begin(), keys->end());
+  }
+  co_return keys;
+}
+
+Task<std::optional<std::vector<pb::Entry>>> Reader::changes(std::string prefix, Bookmark since) {
+  const std::optional<Store::Keys> keys = co_await changed_keys(prefix, since);
+  if (!keys) co_return std::nullopt;
+  const bool mirrored = client_.mirror != nullptr && Mirror::keeps(prefix) && !keys->empty();
+  auto found = co_await (mirrored ? client_.mirror->get(*this, prefix, *keys) : get_entries(*keys));
+  std::vector<pb::Entry> entries(keys->size());
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (found[i]) entries[i] = std::move(*found[i]);
+    entries[i].set_key((*keys)[i]);
+  }
+  co_return entries;
+}
+
+Task<bool> Reader::follow(std::string prefix, Bookmark& since, std::function<void()> begin_again,
+                          std::function<void(const pb::Entry&)> visit) {
+  const std::optional<std::vector<pb::Entry>> changed = co_await changes(prefix, since);
+  since = {};
+  if (changed) {
+    std::ranges::for_each(*changed, visit);
+  } else {
+    begin_again();
+    co_await scan_entries(std::move(prefix), std::move(visit));
+  }
+  since = co_await bookmark();
+  co_return !changed;
+}
+
 Task<pb::ReadReply> Reader::read(pb::ReadRequest request) {
   request.set_urgent(urgency_ == Urgency::kUrgent);
+  request.set_can_wait(urgency_ == Urgency::kAtLeisure);
   for (Retry retry(client_, urgency_);;) {
     request.set_revision(revision_);
     Result<pb::ReadReply> reply =
@@ -82,7 +145,7 @@ Task<> Reader::scan_entries(std::string prefix, std::function<void(const pb::Ent
   }
   for (pb::KeyRange rest = prefix_range(std::move(prefix)); rest.begin() != rest.end();) {
     const Page page = co_await read_page(*this, rest);
-    for (const pb::Entry& entry : page.entries) visit(entry);
+    for (const auto& entry : page.entries) visit(*entry);
   }
 }
 

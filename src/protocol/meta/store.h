@@ -2,6 +2,7 @@
 // other role reaches a manager through it, and the simulator keeps it in memory.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,13 @@ class Store {
   // After kUnavailable the commit may have been applied, or may be applied at any later time.
   // Even an empty one is ordered after all that were answered before it, and gives that revision.
   virtual Task<pb::CommitReply> commit(pb::CommitRequest request) = 0;
+
+  // Every key that the query covers, and perhaps more, in any order. Nothing unless that is known
+  // for certain, and more cheaply than by a listing. Throws nothing.
+  using Keys = std::vector<std::string>;
+  virtual Task<std::optional<Keys>> changed_keys(pb::ChangeQuery /*query*/) {
+    co_return std::nullopt;
+  }
 
   struct Member {
     std::string address;

@@ -14,11 +14,17 @@ namespace millpond::pool {
 
 inline constexpr uint32_t kMaxSegmentBlocks = 1024;
 
+// Marks the term of a segment that only a pointer in the log may name: see host/disk/straight.h.
+// A program that does not know of those takes it for a term to come, and deletes nothing.
+inline constexpr uint32_t kStraight = uint32_t{1} << 31;
+
 struct SegmentId {
   LayerId layer = 0;
   uint32_t term = 0;
   uint32_t counter = 0;
 
+  bool is_straight() const { return (term & kStraight) != 0; }
+  uint32_t writer_term() const { return term & ~kStraight; }
   auto operator<=>(const SegmentId&) const = default;
 };
 
@@ -49,13 +55,20 @@ struct StoredSegment {
 // kPageTag plus its slot.
 inline constexpr uint64_t kPageTag = uint64_t{1} << 63;
 
+// Which of a batch's log records hold a block: see protocol/pool/reference.h.
+struct Source {
+  uint32_t record = 0;
+  // The record has only a part of the block. The rest is the second record's part, and zeros.
+  bool is_pieced = false;
+  std::optional<uint32_t> second = std::nullopt;
+};
+
 struct Block {
   uint64_t tag = 0;
   Bytes data;  // kBlockBytes
   // If it is known from before the data lay in memory. The seal is then made from it.
   std::optional<uint32_t> checksum = std::nullopt;
-  // Which of its batch's log records holds all of it: see protocol/pool/reference.h.
-  std::optional<uint32_t> record = std::nullopt;
+  std::optional<Source> source = std::nullopt;
 };
 
 // Who is waiting for a transfer.

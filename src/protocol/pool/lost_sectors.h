@@ -23,4 +23,10 @@ constexpr uint64_t tag_of(uint64_t block, Sectors lost) {
 constexpr uint64_t block_of(uint64_t tag) { return tag & ~tag_of(0, kAllSectors); }
 constexpr Sectors lost_in(uint64_t tag) { return static_cast<Sectors>(tag >> kLostSectorsShift); }
 
+// A patch has some sectors of a block, and leaves the rest to the block's ordinary entry. Maps and
+// tags number it as this plus its block. The sectors that it lacks are zeros, and marked as lost.
+inline constexpr uint64_t kFirstPatch = uint64_t{1} << 40;
+// Of guest data, be it a patch or not.
+constexpr uint64_t disk_block_of(uint64_t tag) { return tag % kFirstPatch; }
+
 }  // namespace millpond::pool

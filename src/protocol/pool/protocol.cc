@@ -60,6 +60,12 @@ SealedRun decode_run(const Bytes& bytes, uint32_t count) {
   return {bytes.slice(0, count * sizeof(Seal)), bytes.slice(count * sizeof(Seal))};
 }
 
+SealedRun join_blocks(const SealedBlocks& blocks) {
+  Rope message;
+  append_blocks(message, blocks);
+  return decode_run(flatten(message), static_cast<uint32_t>(blocks.size()));
+}
+
 std::string encode_segments(std::span<const StoredSegment> segments) {
   static_assert(sizeof(StoredSegment) == 24);
   return encode_list(segments);

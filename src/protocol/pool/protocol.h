@@ -65,6 +65,10 @@ inline constexpr rpc::Method<pb::ReadStepsRequest, rpc::Raw> kReadSteps{0x0409};
 // As kWrite, but blocks that the node has logged are only named: see reference.h.
 inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWriteByReference{0x0420};
 
+// As kWrite, for a straight segment. Throws kStale unless the node knows that the group is open at
+// the version named: see node/pool/versions.h.
+inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWriteStraight{0x0450};
+
 // The decoders throw kDamaged.
 Bytes encode_transfer(Transfer transfer);
 Transfer decode_transfer(const Bytes& message);
@@ -73,6 +77,7 @@ Transfer decode_transfer(const Bytes& message);
 void append_blocks(Rope& message, const SealedBlocks& blocks);
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count);
 SealedRun decode_run(const Bytes& bytes, uint32_t count);
+SealedRun join_blocks(const SealedBlocks& blocks);
 
 std::string encode_segments(std::span<const StoredSegment> segments);
 std::vector<StoredSegment> decode_segments(const std::string& bytes);

@@ -15,12 +15,19 @@ uint64_t first_part_bytes(uint64_t offset, uint64_t length) {
 bool adds_up(const pb::References& message, uint32_t count) {
   const int records = message.epochs_size();
   const auto is_record = [&](uint32_t source) { return source <= static_cast<uint32_t>(records); };
+  const auto is_named = [&](uint32_t slot) {
+    return slot < count && message.sources(static_cast<int>(slot)) != 0;
+  };
   return message.seqs_size() == records && message.parts_size() == records &&
          std::accumulate(message.parts().begin(), message.parts().end(), int64_t{0}) ==
              message.checksums_size() &&
          std::cmp_equal(message.sources_size(), count) &&
          std::ranges::all_of(message.sources(), is_record) &&
-         std::ranges::count(message.sources(), 0U) + message.tags_size() == count;
+         std::ranges::count(message.sources(), 0U) + message.tags_size() == count &&
+         message.seconds_size() == message.pieced_size() &&
+         message.seals_size() == message.pieced_size() &&
+         std::ranges::all_of(message.seconds(), is_record) &&
+         std::ranges::all_of(message.pieced(), is_named);
 }
 
 }  // namespace
@@ -59,9 +66,14 @@ Rope encode_references(const ByReference& segment) {
     message.mutable_checksums()->Add(record.parts.begin(), record.parts.end());
   }
   SealedBlocks attached;
-  for (const auto& [record, block] : segment.slots) {
-    message.add_sources(record ? *record + 1 : 0);
-    if (record) {
+  for (const auto& [source, block] : segment.slots) {
+    if (source && source->is_pieced) {
+      message.add_pieced(message.sources_size());
+      message.add_seconds(source->second ? *source->second + 1 : 0);
+      message.add_seals(block.seal.checksum);
+    }
+    message.add_sources(source ? source->record + 1 : 0);
+    if (source) {
       message.add_tags(block.seal.tag());
     } else {
       attached.push_back(block);
@@ -96,8 +108,15 @@ ByReference decode_references(const Bytes& bytes, uint32_t count) {
     if (source == 0) {
       segment.slots.push_back({std::nullopt, std::move(*block++)});
     } else {
-      segment.slots.push_back({source - 1, {{std::bit_cast<std::array<uint32_t, 2>>(*tag++)}, {}}});
+      segment.slots.push_back(
+          {Source{source - 1}, {{std::bit_cast<std::array<uint32_t, 2>>(*tag++)}, {}}});
     }
+  }
+  for (int i = 0; i < message.pieced_size(); ++i) {
+    auto& [source, pieced] = segment.slots[message.pieced(i)];
+    source->is_pieced = true;
+    if (message.seconds(i) != 0) source->second = message.seconds(i) - 1;
+    pieced.seal.checksum = message.seals(i);
   }
   return segment;
 }

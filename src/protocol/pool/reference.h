@@ -3,6 +3,9 @@
 // A record has one checksum, taken when the guest's bytes arrived. The host sends one for each
 // block that the record touches. The node joins them, and makes seals from them only if that gives
 // the checksum in its own log. So a seal vouches for the guest's bytes, though nobody read them.
+//
+// A pieced block is made of what one or two records have within it, and zeros. Its checksum follows
+// from theirs, and must be the one that the host took of the block.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -28,8 +31,8 @@ struct LoggedRecord {
 // What follows the Transfer of a kWriteByReference.
 struct ByReference {
   struct Slot {
-    std::optional<uint32_t> record;
-    SealedBlock block;  // with a record, it has only its tag
+    std::optional<Source> source;
+    SealedBlock block;  // with a source it has no data, and no checksum unless it is pieced
   };
 
   DiskId disk = 0;

@@ -10,9 +10,9 @@ uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose) {
   return capacity_bytes - std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 64 * kMiB));
 }
 
-uint64_t repair_limit(uint64_t capacity_bytes, uint64_t log_used_bytes) {
+uint64_t repair_limit(uint64_t capacity_bytes, uint64_t owed_bytes) {
   const uint64_t limit = fill_limit(capacity_bytes, Purpose::kDestage);
-  return limit - std::min(limit, log_used_bytes);
+  return limit - std::min(limit, owed_bytes);
 }
 
 uint64_t room_on(const pb::NodeView& node, Purpose purpose) {

@@ -2,6 +2,7 @@
 // upkeep may use; room for what is in the logs, which destage may use too; and the rest.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/cluster/cluster.pb.h"
@@ -11,7 +12,11 @@ namespace millpond::pool {
 
 // How full a write for `purpose`, or a copy made by repair, may leave a pool.
 uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose);
-uint64_t repair_limit(uint64_t capacity_bytes, uint64_t log_used_bytes);
+uint64_t repair_limit(uint64_t capacity_bytes, uint64_t owed_bytes);
+// What a node's log may yet add to the pool. Packed records take more there than in the log.
+inline uint64_t owed_by(const pb::NodeView& node) {
+  return std::max(node.log_used_bytes(), node.log_debt_bytes());
+}
 uint64_t room_on(const pb::NodeView& node, Purpose purpose);
 
 // How many more bytes destage can place, with all their copies, on the nodes that are up. Guest

@@ -12,11 +12,16 @@ inline uint32_t checksum(ByteSpan bytes, uint32_t seed = 0) {
   return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~seed);
 }
 
+// The checksum of up to a block of zeros.
+inline uint32_t checksum_zeros(size_t bytes, uint32_t seed = 0) {
+  static constexpr uint8_t kZeros[kBlockBytes]{};
+  return checksum(ByteSpan(kZeros).first(bytes), seed);
+}
+
 // The checksum of two pieces together, from that of each. The second is a block at most. A CRC is
 // linear, so the first only has to be moved past as many zeros.
 inline uint32_t join_checksums(uint32_t first, uint32_t second, size_t second_bytes) {
-  static constexpr uint8_t kZeros[kBlockBytes]{};
-  return ~checksum(ByteSpan(kZeros).first(second_bytes), ~first) ^ second;
+  return ~checksum_zeros(second_bytes, ~first) ^ second;
 }
 
 }  // namespace millpond

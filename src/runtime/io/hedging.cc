@@ -46,7 +46,7 @@ void Hedging::note_answer(Time now, Duration took) {
   usual_ = took > usual_ ? usual_ + usual_ / 8 : std::max(usual_ - usual_ / 17, kLeastUsual);
   const Duration since = now - std::exchange(noted_at_, now);
   quickest_ = std::min(took, quickest_ + since / kQuickestRisesSlowerBy);
-  extras_.earn(now, std::max(usual_ - quickest_, 0ns));
+  extras_.earn(now, queued());
 }
 
 Duration Hedging::late() const { return std::clamp(4 * usual_, kLeastPatience, kMostPatience); }

@@ -46,6 +46,9 @@ class Hedging {
 
   // About two in three answers are quicker than this.
   Duration usual() const { return usual_; }
+  // How much of that is spent in queues.
+  Duration queued() const { return std::max(usual_ - quickest_, 0ns); }
+  bool has_credit() const { return extras_.has_credit(); }
   // Longer than nearly every answer of a sound source.
   Duration late() const;
   // How long to wait for one source before asking another too. It is longer while the budget is

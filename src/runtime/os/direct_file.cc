@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <utility>
@@ -23,11 +24,20 @@ struct Opened {
   Descriptor fd;
   uint64_t size = 0;
   uint64_t start = 0;
+  bool may_block = false;
 };
+
+// A file system that cannot refuse to wait, such as FUSE, would hold up the loop in io_uring.
+bool always_waits(const Descriptor& fd, off_t end) {
+  char byte = 0;
+  const iovec past_the_end{&byte, 1};
+  return preadv2(fd.get(), &past_the_end, 1, end, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP;
+}
 
 Opened measure(Descriptor fd, const std::string& path) {
   const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
-  return {std::move(fd), round_down(size, kBlockBytes)};
+  const bool may_block = always_waits(fd, size);
+  return {.fd = std::move(fd), .size = round_down(size, kBlockBytes), .may_block = may_block};
 }
 
 void create_if_missing(const std::string& path, uint64_t size) {
@@ -79,7 +89,7 @@ Opened open_again(const std::string& name, int access) {
   if (part->offset > whole.size || part->size > whole.size - part->offset) {
     throw Error(Code::kInvalid, "{} is shorter than it was", path);
   }
-  return {std::move(whole.fd), part->size, part->offset};
+  return {std::move(whole.fd), part->size, part->offset, whole.may_block};
 }
 
 // The lock lasts until the last write of an earlier handle has landed.
@@ -116,7 +126,8 @@ class DirectFile final : public File {
         path_(std::move(path)),
         fd_(std::make_shared<Descriptor>(std::move(opened.fd))),
         size_(opened.size),
-        start_(opened.start) {}
+        start_(opened.start),
+        may_block_(opened.may_block) {}
 
   uint64_t size() const override { return size_; }
 
@@ -141,7 +152,10 @@ class DirectFile final : public File {
     co_await transfer("write", {kind, fd_, offset, std::move(bytes)});
   }
 
-  Bytes write_buffer(size_t size) override { return buffers_.take(size); }
+  Bytes write_buffer(size_t size) override {
+    if (!buffers_) buffers_.emplace();
+    return buffers_->take(size);
+  }
 
   Task<> sync() override {
     const ssize_t result =
@@ -180,6 +194,7 @@ class DirectFile final : public File {
 
   Task<> transfer(std::string_view action, FileCall call) {
     call.offset += start_;
+    call.may_block = may_block_;
     // Writes are noted by the node's WatchedFile, which the simulator runs too.
     std::optional<TimedWait> timed;
     if (call.kind == FileCall::Kind::kRead) timed.emplace(loop_, Wait{.queue = Queue::kDriveRead});
@@ -214,8 +229,9 @@ class DirectFile final : public File {
   std::shared_ptr<const Descriptor> fd_;
   uint64_t size_;
   uint64_t start_;  // of a Part
+  bool may_block_;
   bool lost_its_end_ = false;
-  WriteBuffers buffers_;
+  std::optional<WriteBuffers> buffers_;  // most files never need them
 };
 
 }  // namespace

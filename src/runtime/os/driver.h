@@ -18,6 +18,7 @@ struct FileCall {
   std::shared_ptr<const Descriptor> fd;
   uint64_t offset = 0;
   Bytes buffer;
+  bool may_block = false;  // even if the kernel is asked not to
 };
 
 class Driver {

@@ -16,12 +16,15 @@ constexpr int kLargestKept = 32 * kMiB;
 // Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
 constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
 
+std::atomic<bool> huge_pages = false;
+
 uint8_t* program_break() { return static_cast<uint8_t*>(sbrk(0)); }
+
+uint8_t* page_of(uint8_t* at) { return at - reinterpret_cast<uintptr_t>(at) % getpagesize(); }
 
 // Only a hint, and harmless if the heap has shrunk meanwhile.
 void touch(uint8_t* from, const uint8_t* to, const std::atomic<bool>& stopping) {
-  from -= reinterpret_cast<uintptr_t>(from) % getpagesize();
-  for (; from < to && !stopping; from += kTouchedAtOnce) {
+  for (from = page_of(from); from < to && !stopping; from += kTouchedAtOnce) {
     madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
     sched_yield();
   }
@@ -43,7 +46,15 @@ Heap::Heap(Scheduler& scheduler)
 void Heap::watch() {
   uint8_t* const end = program_break();
   touched_until_ = std::min(touched_until_, std::max(end, small_until_));
-  if (end > touched_until_ && tasks_.empty()) tasks_.spawn(touch_top());
+  if (end <= touched_until_) return;
+  if (huge_pages) {
+    // The end of each step is used in small pages.
+    mallopt(M_TOP_PAD, kLargestKept / 2);
+    uint8_t* const from = page_of(std::exchange(touched_until_, end));
+    madvise(from, end - from, MADV_HUGEPAGE);
+  } else if (tasks_.empty()) {
+    tasks_.spawn(touch_top());
+  }
 }
 
 Task<> Heap::touch_top() {
@@ -51,6 +62,8 @@ Task<> Heap::touch_top() {
   uint8_t* const from = std::max(std::exchange(touched_until_, to), to - kStepBytes);
   co_await workers_.run([this, from, to] { touch(from, to, stopping_); });
 }
+
+void prefer_huge_pages() { huge_pages = true; }
 
 Task<> commit_heap(Env& env, uint64_t bytes) {
   bytes = std::min(bytes, kGiB);  // the allocator's settings are ints

@@ -135,7 +135,7 @@ void prepare_file_call(io_uring_sqe* entry, FileCall& call) {
       io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
       break;
   }
-  if (size > kMaxInlineBytes) entry->flags |= IOSQE_ASYNC;
+  if (size > kMaxInlineBytes || call.may_block) entry->flags |= IOSQE_ASYNC;
 }
 
 class UringDriver final : public Driver {

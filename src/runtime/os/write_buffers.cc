@@ -5,24 +5,25 @@
 namespace millpond::os {
 
 WriteBuffers::WriteBuffers() {
-  for (Bytes& page : pages_) {
-    page = Bytes::allocate_aligned(kPageBytes, kPageBytes);
+  constexpr size_t kHugePageBytes = 2 * kMiB;
+  for (Bytes& half : halves_) {
+    half = Bytes::allocate_aligned(kHalfBytes, kHugePageBytes);
     // Both are hints. The heap may have given these addresses small pages already.
-    madvise(page.mutable_data(), kPageBytes, MADV_DONTNEED);
-    madvise(page.mutable_data(), kPageBytes, MADV_HUGEPAGE);
+    madvise(half.mutable_data(), kHalfBytes, MADV_DONTNEED);
+    madvise(half.mutable_data(), kHalfBytes, MADV_HUGEPAGE);
     // A huge page's first touch can take milliseconds.
-    std::memset(page.mutable_data(), 0, kPageBytes);
+    std::memset(half.mutable_data(), 0, kHalfBytes);
   }
 }
 
 Bytes WriteBuffers::take(size_t size) {
-  if (size > kPageBytes - taken_) {
-    if (size > kPageBytes || pages_[1].is_shared()) return Bytes::allocate_aligned(size);
-    std::swap(pages_[0], pages_[1]);
+  if (size > kHalfBytes - taken_) {
+    if (size > kHalfBytes || halves_[1].is_shared()) return Bytes::allocate_aligned(size);
+    std::swap(halves_[0], halves_[1]);
     taken_ = 0;
   }
   taken_ += size;
-  return pages_[0].slice(taken_ - size, size);
+  return halves_[0].slice(taken_ - size, size);
 }
 
 }  // namespace millpond::os

@@ -13,16 +13,17 @@ namespace millpond::os {
 
 class WriteBuffers {
  public:
-  static constexpr size_t kPageBytes = 2 * kMiB;
+  // Enough for the batches that pile up while a drive stalls, which is when speed matters most.
+  static constexpr size_t kHalfBytes = 8 * kMiB;
 
   WriteBuffers();
 
-  // Uninitialised; `size` is a multiple of kBlockBytes. Pages are carved up in turn, each once all
-  // its earlier parts have been dropped. What they cannot give comes from the heap.
+  // Uninitialised; `size` is a multiple of kBlockBytes. The halves are carved up in turn, each once
+  // all its earlier parts have been dropped. What they cannot give comes from the heap.
   Bytes take(size_t size);
 
  private:
-  std::array<Bytes, 2> pages_;  // the first is being carved
+  std::array<Bytes, 2> halves_;  // the first is being carved
   size_t taken_ = 0;
 };
 

@@ -21,6 +21,10 @@ class Credits {
   // Replaces the node's last grant. One with no share withdraws it.
   void set_grant(NodeId node, Grant grant);
   bool are_waited_for() const { return changed_.has_waiters(); }
+  bool is_lowest(NodeId node) const {
+    const auto found = grants_.find(node);
+    return found != grants_.end() && found->second.share == lowest_.share;
+  }
   // Of all the accounts.
   uint64_t weight() const { return weight_; }
 

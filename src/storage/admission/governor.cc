@@ -32,6 +32,11 @@ constexpr double kFastRise = 2;
 constexpr double kKeepingUpFill = 0.6;
 constexpr double kKeepingUpLive = 0.27;
 constexpr double kQuickerBy = 1.3;
+// A log that turns over sooner than the first shows the result of a rise sooner. Under the second,
+// its fill of a moment says little of that when the grant arrives.
+constexpr double kQuickTurnSeconds = 5;
+constexpr double kUnbrakedTurnSeconds = 2;
+constexpr double kBestRememberedSeconds = 30;
 constexpr Duration kWaitingRemembered = 1s;
 
 constexpr Duration kUpdateEvery = 50ms;
@@ -50,12 +55,21 @@ constexpr double kMostSaved = 4 * kMiB;
 constexpr double kLeastSavedSeconds = 0.1;
 constexpr double kLeastShare = 64;
 
+constexpr Duration kBlameRemembered = 300ms;
+constexpr double kMostIfBlamed = 16;  // times the target
+constexpr double kUnwindingSeconds = 10;
+
 // One at the set point, and nearly flat around it; unbounded at the onset, and zero when full.
-double correction(double steady_fill, double fill) {
+double correction(double steady_fill, double fill, double turn_seconds) {
   const double above_onset = std::max(steady_fill - kOnset, 1e-3) / (kSetPoint - kOnset);
   const double below_full = std::max(1 - steady_fill, 0.02) / (1 - kSetPoint);
-  const double brake = std::clamp((1 - fill) / (1 - kBrakeFrom), 0.0, 1.0);
+  const double brake = std::clamp(
+      std::max((1 - fill) / (1 - kBrakeFrom), 1 - turn_seconds / kUnbrakedTurnSeconds), 0.0, 1.0);
   return std::pow(below_full / above_onset, kGain) * brake;
+}
+
+double turn_seconds(const LogState& log, double released) {
+  return static_cast<double>(log.room_bytes) / std::max(released, 1.0);
 }
 
 }  // namespace
@@ -74,8 +88,10 @@ double Governor::release_speed(const LogState& log) {
   const double enough = kPartMeasured * static_cast<double>(log.room_bytes);
   const auto suffices = [&](const Sample& first) {
     const Duration span = last.time - first.time;
+    const double released = last.released - first.released;
     return span >= (log.fill < kNothingAskedBelow ? kTally : kLongestMeasure) ||
-           (span >= kShortestMeasure && last.released - first.released >= enough);
+           (span >= kShortestMeasure && released >= enough) ||
+           (span >= kShortestRise && released >= static_cast<double>(log.room_bytes) / 2);
   };
   // A time before a rush, in which nothing was waiting to be destaged, says nothing of the speed.
   const auto is_idle = [&](const Sample& next) {
@@ -119,7 +135,10 @@ double Governor::steady_target(double wanted, double released, const LogState& l
   if (!keeps_up) strained_release_ += (released - strained_release_) * std::min(elapsed / 2, 1.0);
   const bool is_quicker = keeps_up && released > kQuickerBy * strained_release_;
   kept_up_seconds_ = std::clamp(kept_up_seconds_ + (is_quicker ? elapsed : -2 * elapsed), 0.0, 3.0);
-  const double rise = std::min(kSlowRise * std::exp(1.5 * kept_up_seconds_), kFastRise);
+  best_release_ = std::max(released, best_release_ * std::exp(-elapsed / kBestRememberedSeconds));
+  const double haste = std::max(std::exp(1.5 * kept_up_seconds_),
+                                std::pow(kQuickTurnSeconds / turn_seconds(log, best_release_), 2));
+  const double rise = std::min(kSlowRise * haste, kFastRise);
   const double most = base * std::exp(std::min(rise * elapsed, 1.0));
   return target_ = fraction_ == 0 ? wanted : std::min(wanted, most);
 }
@@ -134,6 +153,14 @@ double Governor::busiest_disk_speed(Time now) {
   return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / in_seconds(kTally));
 }
 
+// Disks may wait though none has written much here: they write in bursts, or this log is a spare.
+// So a grant that they wait for may rise further, until another log's is the lowest.
+double Governor::most_fraction(Time now, double usual_most, double elapsed) const {
+  if (now <= blamed_at_ + kBlameRemembered) return kMostIfBlamed;
+  if (now > waited_at_ + kWaitingRemembered) return usual_most;
+  return std::max(usual_most, fraction_ * std::exp(-elapsed / kUnwindingSeconds));
+}
+
 void Governor::update(Time now, const LogState& log) {
   const double elapsed = in_seconds(now - samples_.back().time);
   const double intake = (stored_ - samples_.back().stored) / elapsed;
@@ -141,8 +168,9 @@ void Governor::update(Time now, const LogState& log) {
   const double busiest = busiest_ = busiest_disk_speed(now);
   const double room = static_cast<double>(log.room_bytes);
   const double released = release_speed(log);
-  const double wanted = std::max({released * correction(steady_fill(log, elapsed), log.fill),
-                                  (kOnset - log.fill) * room / kShortestRushSeconds,
+  const double corrected =
+      released * correction(steady_fill(log, elapsed), log.fill, turn_seconds(log, released));
+  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
                                   (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
   const double target = steady_target(wanted, released, log, elapsed);
 
@@ -150,7 +178,8 @@ void Governor::update(Time now, const LogState& log) {
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
   const double least = 1 / weight;
-  const double most = std::max(2 * busiest / target, 2 * least);
+  const double usual_most = std::max(2 * busiest / target, 2 * least);
+  const double most = log.fill < kSetPoint ? most_fraction(now, usual_most, elapsed) : usual_most;
   // Disks that wait, for this log or another, would spend a whole log in a moment if let go.
   const bool is_needless = now > waited_at_ + kWaitingRemembered &&
                            (intake < wanted / 4 || (fraction_ >= most && intake < wanted));

@@ -27,8 +27,11 @@ class Governor {
   explicit Governor(Time now);
 
   void note_stored(DiskId disk, uint64_t credits);
-  // A host has a disk that is waiting for credits.
-  void note_waiting(Time now) { waited_at_ = now; }
+  // A host has a disk that is waiting for credits, of this log if its grant `is_lowest`.
+  void note_waiting(Time now, bool is_lowest) {
+    waited_at_ = now;
+    if (is_lowest) blamed_at_ = now;
+  }
   // Whether update() has anything to do.
   bool is_due(Time now) const;
   void update(Time now, const LogState& log);
@@ -48,6 +51,7 @@ class Governor {
   double release_speed(const LogState& log);
   double steady_fill(const LogState& log, double elapsed);
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
+  double most_fraction(Time now, double usual_most, double elapsed) const;
   double busiest_disk_speed(Time now);
 
   double stored_ = 0;
@@ -61,7 +65,9 @@ class Governor {
   double busiest_ = 0;  // likewise
 
   Time waited_at_ = Time::min();
+  Time blamed_at_ = Time::min();
   double strained_release_ = 0;  // its speed when the pool was last behind
+  double best_release_ = 0;      // and its highest of late
   double kept_up_seconds_ = 0;
   double usual_intake_ = 0;
   double target_ = 0;     // of the intake

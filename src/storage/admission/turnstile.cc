@@ -6,20 +6,12 @@ namespace {
 // The records of a long write are paid for together, up to this much. Paid for one by one, like
 // writes that began together would go on finishing together, in waves.
 constexpr uint64_t kPaidAtOnce = 4 * log::kMaxRecordBytes;
-constexpr uint64_t kLargeZeroing = kMiB;
 
 uint64_t room_for(const log::RecordHeader& header) {
   return pool_bytes_for(header.offset, header.length, header.kind == log::Kind::kZero);
 }
 
 }  // namespace
-
-// Zeroing a part of a block stores the rest of it anew. Zeroing whole blocks is how space is freed,
-// but small ones that free nothing can make the maps grow until nothing can be destaged.
-bool Turnstile::needs_room(const log::RecordHeader& header) {
-  return room_for(header) >= kBlockBytes ||
-         (header.length < kLargeZeroing && !pool_.can_overdraw());
-}
 
 void Turnstile::set_limits(const pb::Limits& limits) {
   limiter_.set_limits(limits.operations_per_second(), limits.bytes_per_second());
@@ -32,11 +24,9 @@ void Turnstile::close() {
   account_.close();
 }
 
-bool Turnstile::try_admit_write(const log::RecordHeader& header) {
+bool Turnstile::try_admit_write(const log::RecordHeader& header, Need need) {
   if (!limiter_.is_free() || !pacer_.is_free() || !account_.is_free()) return false;
-  if (needs_room(header)) return pool_.try_take(room_for(header));
-  pool_.overdraw(room_for(header));
-  return true;
+  return pool_.try_take(room_for(header), need);
 }
 
 Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
@@ -44,7 +34,7 @@ Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
   co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
 }
 
-Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
+Task<> Turnstile::admit_write(log::RecordHeader header, Position position, Need need) {
   {
     const TimedWait wait = timed(Queue::kLimit);
     co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
@@ -59,12 +49,8 @@ Task<> Turnstile::admit_write(log::RecordHeader header, Position position) {
         credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
   }
   // Last, so that the room is used as soon as it is taken.
-  if (needs_room(header)) {
-    const TimedWait wait = timed(Queue::kRoom);
-    co_await pool_.take(room_for(header));
-  } else {
-    pool_.overdraw(room_for(header));
-  }
+  const TimedWait wait = timed(Queue::kRoom);
+  co_await pool_.take(room_for(header), need);
 }
 
 }  // namespace millpond::admission

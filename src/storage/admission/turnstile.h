@@ -32,13 +32,12 @@ class Turnstile {
   Task<> admit_read(uint64_t bytes, Position position = {});
 
   // One of these for each record, before it is numbered. The first is the usual way, and fails
-  // whenever something needs counting or waiting for. The second throws kNoSpace, but never for a
-  // large zeroing of whole blocks. A request counts as one operation, with its first record.
-  bool try_admit_write(const log::RecordHeader& header);
-  Task<> admit_write(log::RecordHeader header, Position position);
+  // whenever something needs counting or waiting for. The second may throw kNoSpace. A request
+  // counts as one operation, with its first record.
+  bool try_admit_write(const log::RecordHeader& header, Need need = Need::kData);
+  Task<> admit_write(log::RecordHeader header, Position position, Need need = Need::kData);
 
  private:
-  bool needs_room(const log::RecordHeader& header);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
   Env& env_;

@@ -64,6 +64,12 @@ bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
   });
 }
 
+bool Account::has_many_small() const {
+  const auto is_small = [this](const auto& entry) { return live_in(entry.first) < kSmallBlocks; };
+  return std::ssize(stock_) >= kMergeCountWhenBusy &&
+         std::ranges::count_if(stock_, is_small) >= kMergeCountWhenBusy;
+}
+
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
   for (const auto& [segment, origin] : stock_) {

@@ -26,6 +26,7 @@ class Account {
   std::vector<LayerId> spent_layers(const Census::Layer& layer) const;
   // Whether a segment has been waiting for its commit since before `time`.
   bool has_unsettled(const Census::Layer& layer, Time time) const;
+  bool has_many_small() const;
 
   // The settled segments that can be moved. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;

@@ -17,8 +17,8 @@ using Findings = std::map<LayerId, std::set<std::string>>;
 // The floor says nothing here. It stays below a batch that is still being written, and the batch
 // before may have committed segments above it.
 bool may_name(const pb::Layer& layer, pool::SegmentId segment) {
-  return is_settled(layer, segment) ||
-         (segment.layer == layer.id() && segment.term == layer.term());
+  if (is_settled(layer, segment)) return true;
+  return segment.layer == layer.id() && segment.writer_term() <= layer.term();
 }
 
 Task<> examine(Tools tools, const Census& census, const Inventory& inventory,

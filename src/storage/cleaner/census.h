@@ -1,7 +1,10 @@
 // The tree of layers at one revision, and what the pool holds.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +24,9 @@ struct Census {
     bool can_clean = false;         // not while a snapshot's last writes are on their way
     std::string owner;              // the address of the host that writes it, if one does
 
+    LayerId child_of = 0;  // whose `children` name it
+    bool is_top = false;   // of a disk, whose record then decides `can_clean` and `owner`
+
     bool is_unnamed() const { return in_use && readers == 0 && record.disk() == 0; }
   };
 
@@ -29,9 +35,66 @@ struct Census {
     return found == layers.end() ? nullptr : &found->second;
   }
 
+  // The layer whose map may name the segments of that one: itself, or one that has absorbed it.
+  const Layer* heir_of(LayerId id) const {
+    const auto absorber = absorbers.find(id);
+    return find(absorber == absorbers.end() ? id : absorber->second);
+  }
+
   Revision revision = 0;
   bool deletion_stopped = false;
   std::map<LayerId, Layer> layers;
+  absl::flat_hash_map<LayerId, LayerId> absorbers;
+};
+
+using LayerSet = std::set<LayerId>;
+
+// Keeps a Census, and brings it up to date for the price of the records that have changed.
+class CensusTaker {
+ public:
+  explicit CensusTaker(meta::Client meta) : meta_(meta) {}
+
+  // Of no use after an update that threw, until the next that does not.
+  const Census& census() const { return census_; }
+  // Returns whether it had to read every record.
+  Task<bool> update();
+  // The layers of which anything in the census has changed since the last call, or that have gone.
+  LayerSet take_touched() { return std::exchange(touched_, {}); }
+
+  friend Task<Census> take_census(meta::Client meta);
+
+ private:
+  // A disk or a snapshot.
+  struct User {
+    std::vector<LayerId> reads;
+    LayerId top = 0;
+    std::string host;
+    bool has_cuts = false;
+  };
+  struct Changes {
+    std::vector<pb::Entry> layers, snapshots, disks, hosts;
+  };
+
+  Task<std::optional<Changes>> read_changes(meta::Reader& reader);
+  Task<> read_all(meta::Reader& reader);
+  Task<> apply(Changes changes);
+  void put_layer(const pb::Entry& entry);
+  void erase_layer(LayerId id);
+  void forget_absorbed(const pb::Layer& record);
+  void take_snapshot(const pb::Entry& entry);
+  void take_disk(const pb::Entry& entry);
+  bool take_host(const pb::Entry& entry);
+  void replace_user(const std::string& key, std::optional<User> user);
+  void mark_top(const User& disk, bool is_top);
+  void relink(LayerId id);
+  Census::Layer* touch(LayerId id);
+
+  meta::Client meta_;
+  meta::Bookmark taken_at_;
+  Census census_;
+  LayerSet touched_;
+  absl::flat_hash_map<std::string, User> users_;             // by key
+  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
 };
 
 Task<Census> take_census(meta::Client meta);

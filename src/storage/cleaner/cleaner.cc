@@ -10,8 +10,9 @@
 namespace millpond::cleaner {
 namespace {
 
-// A round begins with a survey of all layers, whose cost grows with the cluster. So
-// pauses are multiples of the time that the last survey took, unless guests are short of room.
+// Most of a round's cost is for what has changed, and is the same however often rounds come. The
+// rest, its survey, grows with the cluster. So pauses are multiples of the time that the last
+// survey took, unless guests are short of room.
 struct Pace {
   Duration least;
   int surveys;
@@ -41,6 +42,7 @@ struct Cleaner::State {
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
         stock(network, cluster, tools),
+        taker(meta),
         executor(tools, network),
         reshaper(tools, executor, options.is_mine),
         collector(tools, executor, cluster, options.is_mine) {}
@@ -59,9 +61,17 @@ struct Cleaner::State {
 
     last_round = env.now();
     co_await stock.refresh();
-    const Census census = co_await take_census(tools.meta);
+    const Time stocked = env.now();
+    const bool read_all = co_await taker.update();
+    const Duration took = (read_all ? env.now() : stocked) - last_round + collector.ranking_time();
     // One survey that waited for a dead node, or for the store, says nothing about the next.
-    survey = std::min(env.now() - last_round, 2 * survey + 10ms);
+    survey = std::min(took, 2 * survey + 10ms);
+    const Census& census = taker.census();
+    LayerSet touched = taker.take_touched();
+    executor.herald().note(touched);
+    reshaper.note(touched);
+    touched.merge(stock.take_touched());
+    collector.note(touched);
     revision = census.revision;
     if (census.deletion_stopped) co_return false;
     co_await executor.herald().begin_round(census, is_mine);
@@ -92,6 +102,7 @@ struct Cleaner::State {
   map::PageCache pages;
   Tools tools;
   Stock stock;
+  CensusTaker taker;
   Executor executor;
   Reshaper reshaper;
   Collector collector;

@@ -42,6 +42,18 @@ constexpr size_t kSmallOrdersPerLarge = 16;
 
 using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
 
+Shelves shelves_of(const Stock& stock, const pb::Layer& layer) {
+  std::vector<LayerId> ids(layer.absorbed().begin(), layer.absorbed().end());
+  ids.push_back(layer.id());
+  std::ranges::sort(ids);
+  Shelves shelves;
+  for (const LayerId id : ids) {
+    const auto shelf = stock.shelves().find(id);
+    if (shelf != stock.shelves().end()) shelves.push_back(&shelf->second);
+  }
+  return shelves;
+}
+
 std::vector<pool::StoredSegment> segments_on(const Shelves& shelves) {
   std::vector<pool::StoredSegment> segments;
   for (const Stock::Shelf* shelf : shelves) {
@@ -104,6 +116,8 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   Round round{.census = census, .slice = slice};
   const std::optional<uint64_t> room = guest_room(directory_.view());
   round.space.room = room.value_or(0);
+  round.space.overdrawn =
+      room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
   std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
   if (!dead.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(dead));
@@ -116,51 +130,97 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
 // Brings up to date the accounts of the layers whose segments have changed, following merges, and
 // sizes up the pool. Returns the segments whose layer is gone.
 Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
-  absl::flat_hash_map<LayerId, LayerId> heirs;
-  for (const auto& [id, layer] : round.census.layers) {
-    heirs[id] = id;
-    for (const LayerId absorbed : layer.record.absorbed()) heirs[absorbed] = id;
-  }
-  std::vector<pool::StoredSegment> orphans;
-  absl::flat_hash_map<LayerId, Shelves> inherited;
-  for (const auto& [layer, shelf] : stock.shelves()) {
-    if (const auto heir = heirs.find(layer); heir != heirs.end()) {
-      inherited[heir->second].push_back(&shelf);
-    } else if (is_mine_(layer)) {
-      orphans.insert(orphans.end(), shelf.segments.begin(), shelf.segments.end());
+  const Census& census = round.census;
+  notice_new_split(census);
+  LayerSet due = touched_;
+  for (const LayerId id : std::exchange(touched_, {})) {
+    if (const Census::Layer* heir = census.heir_of(id)) {
+      due.insert(heir->record.id());
+    } else {
+      orphaned_.insert(id);
     }
-    if (tools_.pages.tired(1)) co_await tools_.pages.rest();
+  }
+  uint64_t fresh = 0;
+  for (const LayerId id : due) {
+    fresh += review(stock, census, id);
+    const auto account = accounts_.find(id);
+    const size_t segments = account == accounts_.end() ? 0 : account->second.size();
+    if (tools_.pages.tired(8 + 4 * segments)) co_await tools_.pages.rest();
+  }
+  round.space.live = total_.live;
+  round.space.garbage = total_.garbage;
+  round.own_garbage = total_.own_garbage;
+  watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
+
+  std::erase_if(orphaned_, [&](LayerId id) {
+    return census.heir_of(id) != nullptr || !stock.shelves().contains(id);
+  });
+  std::vector<pool::StoredSegment> orphans;
+  for (const LayerId id : orphaned_) {
+    if (is_mine_(id)) std::ranges::copy(stock.shelves().at(id).segments, back_inserter(orphans));
+  }
+  co_return orphans;
+}
+
+// When a manager comes or goes, any layer may become this one's or cease to be.
+void Collector::notice_new_split(const Census& census) {
+  uint64_t split = 0;
+  for (uint64_t bit = 0; bit < 64; ++bit) split |= uint64_t{is_mine_(mix(1, bit))} << bit;
+  if (std::exchange(split_, split) == split) return;
+  for (const auto& [id, layer] : census.layers) touched_.insert(id);
+}
+
+// Works out again all that is kept about one layer. Returns the blocks in segments that are new.
+uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id) {
+  drifts_.erase(id);
+  pressing_.erase(id);
+  const Census::Layer* layer = census.find(id);
+  const bool in_use = layer != nullptr && layer->in_use;
+  const bool mine = in_use && is_mine_(id);
+  if (!mine) {
+    accounts_.erase(id);
+    reviewed_.erase(id);
+    untidy_.erase(id);
+  }
+  if (!in_use) {
+    set_share(id, {});
+    return 0;
   }
 
-  std::map<LayerId, Account> accounts;
-  uint64_t fresh = 0;
-  for (const auto& [id, layer] : round.census.layers) {
-    if (!layer.in_use) continue;
-    uint64_t stored = 0;
-    uint64_t editions = 1;
-    const Shelves& shelves = inherited[id];
-    for (const Stock::Shelf* shelf : shelves) {
-      stored += shelf->footprint;
-      editions = mix(editions, shelf->edition);
-    }
-    size_t rows = 8;
-    uint64_t live = layer.record.data_blocks();
-    if (is_mine_(id)) {
-      Account& account = accounts[id] = std::move(accounts_[id]);
-      if (std::exchange(account.editions, editions) != editions) {
-        fresh += account.restock(segments_on(shelves), tools_.meta.env.now());
-        rows += 2 * account.size();
-      }
-      live += account.page_blocks();
-      round.own_garbage += stored - std::min(stored, live);
-    }
-    round.space.live += live;
-    round.space.garbage += stored - std::min(stored, live);
-    if (tools_.pages.tired(rows)) co_await tools_.pages.rest();
+  uint64_t stored = 0;
+  uint64_t editions = 1;
+  const Shelves shelves = shelves_of(stock, layer->record);
+  for (const Stock::Shelf* shelf : shelves) {
+    stored += shelf->footprint;
+    editions = mix(editions, shelf->edition);
   }
-  accounts_ = std::move(accounts);
-  watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
-  co_return orphans;
+  uint64_t fresh = 0;
+  uint64_t live = layer->record.data_blocks();
+  if (mine) {
+    Account& account = accounts_[id];
+    if (std::exchange(account.editions, editions) != editions) {
+      fresh = account.restock(segments_on(shelves), tools_.meta.env.now());
+    }
+    live += account.page_blocks();
+    if (const std::optional<uint64_t> drift = account.drift(*layer)) drifts_[id] = *drift;
+    reviewed_.insert(id);
+    untidy_.insert(id);
+    if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
+        account.has_unsettled(*layer, kNever) || account.has_many_small()) {
+      pressing_.insert(id);
+    }
+  }
+  const uint64_t garbage = stored - std::min(stored, live);
+  set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
+  return fresh;
+}
+
+void Collector::set_share(LayerId id, Share share) {
+  const Share old = std::exchange(shares_[id], share);
+  total_.live += share.live - old.live;
+  total_.garbage += share.garbage - old.garbage;
+  total_.own_garbage += share.own_garbage - old.own_garbage;
+  if (share.live + share.garbage == 0) shares_.erase(id);
 }
 
 void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
@@ -181,15 +241,13 @@ Task<> Collector::scan_layers(Round& round) {
   const uint64_t divisor =
       set_goal(round.space).blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
   std::vector<std::pair<uint64_t, const Census::Layer*>> due;
-  for (const auto& [id, account] : accounts_) {
+  for (const auto& [id, drift] : drifts_) {
     const Census::Layer& layer = *round.census.find(id);
-    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
-    const std::optional<uint64_t> drift = account.drift(layer);
-    if (!drift || env.now() < account.rest_until) continue;
-    if (round.space.idle || *drift > layer.record.data_blocks() / divisor ||
-        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed)) {
-      due.emplace_back(*drift, &layer);
-    }
+    if (tools_.pages.tired(8)) co_await tools_.pages.rest();
+    const bool wanted = round.space.idle || round.space.overdrawn ||
+                        drift > layer.record.data_blocks() / divisor ||
+                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed);
+    if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
   }
   std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
   round.deadline = env.now() + round.slice;
@@ -199,7 +257,8 @@ Task<> Collector::scan_layers(Round& round) {
   co_await run_all(env, std::move(scans), kScansInFlight);
 
   std::vector<pool::StoredSegment> dead;
-  for (auto& [id, account] : accounts_) {
+  for (const LayerId id : std::exchange(reviewed_, {})) {
+    Account& account = accounts_.at(id);
     std::ranges::copy(account.take_dead(), back_inserter(dead));
     if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
   }
@@ -221,7 +280,9 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
   Result<Tally> tally =
       co_await attempt(with_timeout(env, kWorkTimeout, take_tally(tools_.pages, layer.record)));
   if (tally) {
-    accounts_[layer.record.id()].record_scan(layer, std::move(*tally));
+    const LayerId id = layer.record.id();
+    accounts_.at(id).record_scan(layer, std::move(*tally));
+    for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
   } else {
     rest(layer.record.id(), tally.error());
   }
@@ -237,25 +298,9 @@ Task<> Collector::clean_layers(Round& round) {
   goal.blocks = static_cast<uint64_t>(
       share * static_cast<double>(std::min(goal.blocks, 2 * round.space.garbage)));
 
-  std::vector<Holding> holdings;
-  std::vector<Holding> chores;
-  for (const auto& [id, account] : accounts_) {
-    const Census::Layer& layer = *round.census.find(id);
-    if (!layer.can_clean || env.now() < account.rest_until) continue;
-    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
-    Holding holding = account.holding(layer, env.now());
-    std::vector<Candidate> crowding = crowding_segments(holding);
-    if (!crowding.empty() || account.has_unsettled(layer, env.now() - kAbandonedAfter) ||
-        account.spent_layers(layer).size() > (goal.idle ? 0 : kMaxAbsorbed / 4)) {
-      chores.push_back({id, std::move(crowding)});
-    } else {
-      holdings.push_back(std::move(holding));
-    }
-  }
-  std::vector<Holding> work = co_await compute(env, [all = std::move(holdings), goal]() mutable {
-    return choose_victims(std::move(all), goal);
-  });
-  work.insert(work.begin(), chores.begin(), chores.end());
+  const Time began = env.now();
+  std::vector<Holding> work = co_await choose_work(round.census, goal);
+  ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
   // they fit in the cleaner's reserve, which is at least a 32nd of the pool.
@@ -270,6 +315,41 @@ Task<> Collector::clean_layers(Round& round) {
   tasks.reserve(work.size());
   for (Holding& victims : work) tasks.push_back(clean(round, std::move(victims)));
   co_await run_all(env, std::move(tasks), effort * kSmallOrdersPerLarge);
+}
+
+// An idle pool cleans every segment that is empty enough, so a layer that had none has none until
+// it changes. Only when some room must be made are the best of all wanted.
+Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goal) {
+  Env& env = tools_.meta.env;
+  LayerSet layers = pressing_;
+  if (goal.blocks > 0 && (!goal.idle || goal.urgency >= 1)) {
+    for (const auto& [id, account] : accounts_) layers.insert(layers.end(), id);
+  } else if (goal.idle) {
+    layers.insert(untidy_.begin(), untidy_.end());
+  }
+  std::vector<Holding> holdings;
+  std::vector<Holding> chores;
+  for (const LayerId id : layers) {
+    const Account& account = accounts_.at(id);
+    const Census::Layer& layer = *census.find(id);
+    if (!layer.can_clean || env.now() < account.rest_until) continue;
+    if (goal.idle) untidy_.erase(id);
+    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
+    Holding holding = account.holding(layer, env.now());
+    std::vector<Candidate> crowding = crowding_segments(holding);
+    if (!crowding.empty() || account.has_unsettled(layer, env.now() - kAbandonedAfter) ||
+        account.spent_layers(layer).size() > (goal.idle ? 0 : kMaxAbsorbed / 4)) {
+      chores.push_back({id, std::move(crowding)});
+    } else {
+      holdings.push_back(std::move(holding));
+    }
+  }
+  std::vector<Holding> work = co_await compute(env, [all = std::move(holdings), goal]() mutable {
+    return choose_victims(std::move(all), goal);
+  });
+  work.insert(work.begin(), chores.begin(), chores.end());
+  for (const Holding& victims : work) untidy_.insert(victims.layer);
+  co_return work;
 }
 
 Task<> Collector::clean(Round& round, Holding victims) {

@@ -16,21 +16,36 @@ class Collector {
             std::function<bool(LayerId)> is_mine)
       : tools_(tools), executor_(executor), directory_(directory), is_mine_(std::move(is_mine)) {}
 
+  // To be told of every change to the census and the stock. Only those layers are looked at again,
+  // unless room is short: then all segments are ranked.
+  void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
   // One round. The stock must be older than the census: only then is a layer that the census
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
   // Returns whether more work may be waiting.
   Task<bool> collect(const Stock& stock, const Census& census, Duration slice);
   // Whether guests had used up half of their headroom by the last round.
   bool is_behind() const { return urgency_ > 0.5; }
+  // How long the last round took to choose its victims.
+  Duration ranking_time() const { return ranking_time_; }
 
  private:
   struct Round;
+  // A layer's part in the totals, in blocks.
+  struct Share {
+    uint64_t live = 0;
+    uint64_t garbage = 0;
+    uint64_t own_garbage = 0;
+  };
 
   Task<std::vector<pool::StoredSegment>> restock(const Stock& stock, Round& round);
+  void notice_new_split(const Census& census);
+  uint64_t review(const Stock& stock, const Census& census, LayerId id);
+  void set_share(LayerId id, Share share);
   void watch_inflow(uint64_t fresh_blocks, Round& round);
   Task<> scan_layers(Round& round);
   Task<> scan(Round& round, const Census::Layer& layer);
   Task<> clean_layers(Round& round);
+  Task<std::vector<Holding>> choose_work(const Census& census, Goal goal);
   Task<> clean(Round& round, Holding victims);
   void rest(LayerId layer, const Error& error);
 
@@ -39,8 +54,19 @@ class Collector {
   const cluster::Directory& directory_;
   std::function<bool(LayerId)> is_mine_;
 
-  std::map<LayerId, Account> accounts_;  // of this manager's layers that are in use
-  uint64_t own_page_blocks_ = 0;         // written by orders since the last inventory
+  std::map<LayerId, Account> accounts_;         // of this manager's layers that are in use
+  absl::flat_hash_map<LayerId, Share> shares_;  // of all that are in use
+  Share total_;
+  uint64_t split_ = 0;  // a sample of what is_mine_ said last time
+  LayerSet touched_;
+  LayerSet orphaned_;                   // layers that are gone, and may have left segments
+  std::map<LayerId, uint64_t> drifts_;  // of the accounts whose layers are not as they were scanned
+  LayerSet reviewed_;                   // accounts that may have dead segments
+  LayerSet untidy_;                     // those that may be worth cleaning when the pool is idle
+  LayerSet pressing_;                   // and when it is busy, with room to spare
+
+  uint64_t own_page_blocks_ = 0;  // written by orders since the last inventory
+  Duration ranking_time_{};
   std::optional<Time> last_round_;
   Time busy_until_{};
   double urgency_ = 0;

@@ -9,21 +9,35 @@ namespace {
 constexpr Duration kHostPatience = 2s;
 constexpr size_t kHostsAtOnce = 32;
 
+// The layers that hosts write, among `layers` and their descendants. Each comes once.
+std::vector<const Census::Layer*> attached_above(const Census& census, const LayerSet& layers) {
+  std::vector<const Census::Layer*> attached;
+  for (std::vector<LayerId> stack(layers.begin(), layers.end()); !stack.empty();) {
+    const Census::Layer& at = *census.find(stack.back());
+    stack.pop_back();
+    if (!at.owner.empty()) attached.push_back(&at);
+    for (const LayerId child : at.children) {
+      if (!layers.contains(child)) stack.push_back(child);
+    }
+  }
+  return attached;
+}
+
 }  // namespace
 
 Task<> Herald::begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine) {
   census_ = &census;
   silent_.clear();
-  std::set<LayerId> changed;
-  for (const auto& [id, layer] : census.layers) {
-    if (layer.revision > announced_ && layer.record.disk() == 0 && is_mine(id)) changed.insert(id);
-  }
+  std::erase_if(untold_, [&](LayerId id) {
+    const Census::Layer* layer = census.find(id);
+    return layer == nullptr || layer->revision <= announced_ || layer->record.disk() != 0 ||
+           !is_mine(id);
+  });
   ByHost news;
-  for (const auto& [id, top] : census.layers) {
-    if (top.owner.empty() || changed.empty()) continue;
-    for (const Census::Layer* at = &top; at != nullptr; at = census.find(at->record.parent())) {
-      if (!changed.contains(at->record.id())) continue;
-      (*news[top.owner].mutable_revisions())[at->record.id()] = at->revision;
+  for (const Census::Layer* top : attached_above(census, untold_)) {
+    for (const Census::Layer* at = top; at != nullptr; at = census.find(at->record.parent())) {
+      if (!untold_.contains(at->record.id())) continue;
+      (*news[top->owner].mutable_revisions())[at->record.id()] = at->revision;
     }
   }
   co_await tell_all(std::move(news));
@@ -31,12 +45,10 @@ Task<> Herald::begin_round(const Census& census, const std::function<bool(LayerI
 }
 
 Task<> Herald::announce(LayerId layer, Revision revision) {
+  if (census_ == nullptr) co_return;
   ByHost news;
-  for (std::vector<LayerId> stack{layer}; census_ != nullptr && !stack.empty();) {
-    const Census::Layer& at = *census_->find(stack.back());
-    stack.pop_back();
-    if (!at.owner.empty()) (*news[at.owner].mutable_revisions())[layer] = revision;
-    stack.insert(stack.end(), at.children.begin(), at.children.end());
+  for (const Census::Layer* top : attached_above(*census_, {layer})) {
+    (*news[top->owner].mutable_revisions())[layer] = revision;
   }
   co_await tell_all(std::move(news));
 }

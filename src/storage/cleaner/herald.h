@@ -16,6 +16,8 @@ class Herald {
  public:
   explicit Herald(rpc::Network& network) : network_(network) {}
 
+  // To be told of every change to the census.
+  void note(const LayerSet& touched) { untold_.insert(touched.begin(), touched.end()); }
   // Announces whatever has changed since the last round. `census` must outlive the round.
   Task<> begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine);
   // Announces one change that was made during the round.
@@ -29,6 +31,7 @@ class Herald {
 
   rpc::Network& network_;
   const Census* census_ = nullptr;
+  LayerSet untold_;
   Revision announced_ = 0;        // every host has heard of the changes up to here
   std::set<std::string> silent_;  // in this round
 };

@@ -12,6 +12,8 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 constexpr double kMostUseWhenIdle = 0.875;
 constexpr double kMostUseWhenBusy = 0.9;
 constexpr double kMostUseWhenFull = 0.97;
+// The garbage that this leaves must be less than half the reserve for zeroings, which wait for it.
+constexpr double kMostUseWhenOverdrawn = 0.993;
 // A rewrite leaves a page or two of garbage itself: one that frees no more would never end.
 constexpr uint64_t kLeastGain = 6;
 // An order costs a commit and a page, so a chosen layer also gives up segments nearly as good.
@@ -19,7 +21,6 @@ constexpr double kNearlyAsGood = 0.64;
 
 // Merging copies data once more, so a busy pool waits until it has stopped being overwritten.
 constexpr Duration kMergeAgeWhenBusy = 10min;
-constexpr ptrdiff_t kMergeCountWhenBusy = 256;
 constexpr ptrdiff_t kMergeCountWhenIdle = 8;
 
 // The least rank among the best candidates that together free `goal.blocks`.
@@ -56,7 +57,7 @@ Goal set_goal(const Space& space) {
   goal.urgency = static_cast<double>(goal.blocks) / static_cast<double>(spare - allowed + 1);
   if (space.room < space.live / 100) {
     goal.blocks = std::max(goal.blocks, space.live / 100 - space.room);
-    goal.most_use = kMostUseWhenFull;
+    goal.most_use = space.overdrawn ? kMostUseWhenOverdrawn : kMostUseWhenFull;
     goal.urgency = 1;
   } else if (space.idle) {
     goal.blocks = UINT64_MAX;

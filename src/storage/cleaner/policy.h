@@ -11,6 +11,7 @@ namespace millpond::cleaner {
 
 // Segments with fewer live blocks are merged, once a layer has enough of them.
 inline constexpr uint32_t kSmallBlocks = 128;
+inline constexpr ptrdiff_t kMergeCountWhenBusy = 256;
 
 // The blocks that a segment takes on a node, with its checksums.
 inline uint64_t footprint(uint32_t blocks) { return blocks + (blocks > 1 ? 1 : 0); }
@@ -34,6 +35,7 @@ struct Space {
   uint64_t room = 0;    // before guests are refused
   uint64_t inflow = 0;  // that guests will write before cleaning begun now has freed anything
   bool idle = false;
+  bool overdrawn = false;  // zeroings are on the last of their reserve
 };
 
 struct Goal {

@@ -47,8 +47,13 @@ Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
   std::vector<const Census::Layer*> unused;
   std::vector<Task<>> merges;
   std::vector<const Census::Layer*> forks;
-  for (const auto& [id, layer] : census.layers) {
+  std::erase_if(nameless_, [&](LayerId id) {
+    const Census::Layer* layer = census.find(id);
+    return layer == nullptr || (layer->in_use && !layer->is_unnamed());
+  });
+  for (const LayerId id : nameless_) {
     if (!is_mine_(id)) continue;
+    const Census::Layer& layer = *census.find(id);
     if (!layer.in_use) {
       unused.push_back(&layer);
     } else if (is_mergeable(&layer)) {

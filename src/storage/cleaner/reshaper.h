@@ -11,6 +11,8 @@ class Reshaper {
   Reshaper(Tools tools, Executor& executor, std::function<bool(LayerId)> is_mine)
       : tools_(tools), executor_(executor), is_mine_(std::move(is_mine)) {}
 
+  // To be told of every change to the census.
+  void note(const LayerSet& touched) { nameless_.insert(touched.begin(), touched.end()); }
   // Drops the layers that are not in use, merges unnamed ones into their only child, and takes from
   // those with several children what all of them hide. Starts nothing after `deadline`. Returns
   // whether it changed anything.
@@ -36,6 +38,7 @@ class Reshaper {
   Tools tools_;
   Executor& executor_;
   std::function<bool(LayerId)> is_mine_;
+  LayerSet nameless_;  // all that are unnamed or not in use, and some that may be
   std::map<LayerId, Search> searches_;
 };
 

@@ -129,6 +129,11 @@ uint64_t memory_for(const pb::Cleaning& order) {
 
 bool is_settled(const pb::Layer& layer, pool::SegmentId segment) {
   if (segment.layer != layer.id()) return std::ranges::count(layer.absorbed(), segment.layer) > 0;
+  if (segment.is_straight()) {
+    // A layer that no disk fills has no records in any log.
+    return layer.disk() == 0 || std::pair(segment.writer_term(), segment.counter) <
+                                    std::pair(layer.straight_term(), layer.straight_floor());
+  }
   return std::pair(segment.term, segment.counter) < std::pair(layer.term(), layer.floor());
 }
 

@@ -52,6 +52,7 @@ Task<> Stock::list_all() {
   probe("cleaner.listed_all");
   const Duration rest = kRestPerSegment * std::ssize(inventory.segments);
   listed_at_ = began;
+  for (const auto& [layer, shelf] : shelves_) touched_.insert(layer);
   shelves_.clear();
   co_await apply(std::move(inventory.segments), true);
   if (inventory.answered.size() < groups) co_return;
@@ -65,6 +66,7 @@ Task<> Stock::apply(std::vector<pool::StoredSegment> segments, bool added) {
       const uint64_t blocks = footprint(segment.blocks);
       shelf.footprint = added ? shelf.footprint + blocks : shelf.footprint - blocks;
       shelf.edition = ++edition_;
+      touched_.insert(segment.id.layer);
     }
     if (shelf.segments.empty()) shelves_.erase(segment.id.layer);
     if (tools_.pages.tired(1)) co_await tools_.pages.rest();

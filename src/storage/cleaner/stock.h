@@ -35,6 +35,8 @@ class Stock {
   }
   // By the layer in the segments' names. None is empty.
   const absl::btree_map<LayerId, Shelf>& shelves() const { return shelves_; }
+  // The layers whose shelves have changed or gone since the last call.
+  LayerSet take_touched() { return std::exchange(touched_, {}); }
 
  private:
   Task<> follow(NodeId node);
@@ -44,6 +46,7 @@ class Stock {
   pool::Peers peers_;
   Tools tools_;
   absl::btree_map<LayerId, Shelf> shelves_;
+  LayerSet touched_;
   uint64_t edition_ = 0;
   std::map<NodeId, pb::ChangesRequest> followed_;  // the nodes that answered last time
   Time listed_at_ = Time::min();

@@ -13,6 +13,19 @@ bool Chain::try_lookup(BlockRange range, Extents& found) const {
   return !top_ || top_->try_lookup(range, found);
 }
 
+Task<> Chain::prepare_to_replace(Chain other) const {
+  if (!other.top_) co_return;
+  for (const uint64_t block : other.top_->viewed()) co_await lookup({block, 1});
+}
+
+bool Chain::has_patches() const { return top_ && top_->has_patches(); }
+
+Chain Chain::from(LayerId layer) const {
+  Chain part = *this;
+  while (part.top_ && part.top_->id() != layer) part.top_ = part.top_->shared_parent();
+  return part;
+}
+
 Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) const {
   return Link::compare(top_, other.top_, range);
 }

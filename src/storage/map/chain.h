@@ -17,15 +17,25 @@ class Chain {
   Task<Extents> lookup(BlockRange range) const;
   // The same at once, into `found`, which must be empty. False if a page or a view is not cached.
   bool try_lookup(BlockRange range, Extents& found) const;
+  // Builds the views that `other` has lately needed, for a chain that is to take its place.
+  Task<> prepare_to_replace(Chain other) const;
+
+  // False if none of its layers has an entry for any patch.
+  bool has_patches() const;
+  // The part from `layer` down. Empty if that is not one of its layers.
+  Chain from(LayerId layer) const;
 
   struct Difference {
     uint64_t end = 0;  // of what was compared: a start of the range that is not empty
     Extents blocks;    // with no addresses
   };
-  // The blocks that either chain has written, zeroed or trimmed since they parted. It reads no map
-  // that they share. They may be of different revisions, at each of which its top layer was named.
+  // The blocks that either chain has written, patched, zeroed or trimmed since they parted. It
+  // reads no map that they share. They may be of different revisions, at each of which its top
+  // layer was named.
   Task<Difference> compare(const Chain& other, BlockRange range) const;
 
+  // Whether both have the same layers, each at the same revision.
+  bool operator==(const Chain&) const = default;
   // Whether it has an earlier version of any of these layers.
   bool predates(const std::map<LayerId, Revision>& layers) const;
 

@@ -11,6 +11,7 @@ namespace {
 // A longer lookup is a survey, not a read: it asks every layer, and leaves no views behind.
 constexpr uint64_t kMaxViewedBlocks = View::kWindowBlocks;
 constexpr uint32_t kLayersInFlight = 64;
+constexpr size_t kViewedRemembered = 16;
 
 }  // namespace
 
@@ -21,7 +22,8 @@ Chain::Link::Link(std::shared_ptr<Chains::Registry> registry, std::shared_ptr<co
       id_(layer.record.id()),
       revision_(layer.revision),
       depth_(parent_ ? parent_->depth_ + 1 : 0),
-      map_(registry_->pages, layer.record) {
+      map_(registry_->pages, layer.record),
+      has_patches_(map_.has_patches() || (parent_ && parent_->has_patches_)) {
   Chains::Registry::Path& path = registry_->paths[path_key()];
   if (path.links++ == 0) path.view_id = registry_->pages.new_view_id();
   view_id_ = path.view_id;
@@ -42,6 +44,12 @@ void Chain::Link::leave_registry() const {
   registry_->links.erase({parent_.get(), id_, revision_});
   if (--registry_->paths[path_key()].links == 0) registry_->paths.erase(path_key());
   if (parent_) --parent_->children_;
+}
+
+void Chain::Link::note_viewed(BlockRange window) const {
+  std::erase(viewed_, window.first);
+  if (viewed_.size() == kViewedRemembered) viewed_.erase(viewed_.begin());
+  viewed_.push_back(window.first);
 }
 
 const Chain::Link& Chain::Link::at_depth(uint32_t depth) const {
@@ -114,6 +122,7 @@ Task<Extents> Chain::Link::lookup(std::shared_ptr<const Link> top, BlockRange ra
   Extents found;
   for (uint64_t block = range.first; block < range.end();) {
     const BlockRange window = View::window_of(block);
+    top->note_viewed(window);
     const PageCache::Item* cached = pages.find(top->view_key(window));
     const PageCache::Item item =
         cached != nullptr ? *cached
@@ -165,14 +174,24 @@ Task<Chain::Difference> Chain::Link::compare(std::shared_ptr<const Link> one,
                                              std::shared_ptr<const Link> other, BlockRange range) {
   std::vector<const Link*> links = apart(one.get(), other.get());
   std::ranges::copy(apart(other.get(), one.get()), std::back_inserter(links));
-  for (const Link* link : links)
+  for (const Link* link : links) {
     range = intersect(range, co_await link->map_.next_range(range.first));
+    if (!link->map_.has_patches()) continue;
+    range = intersect(range, patched_by(co_await link->map_.next_range(patches_of(range).first)));
+  }
 
   Extents changed;
   for (const Link* link : links) {
     Extents entries;
     for (const Extent& extent : co_await link->map_.lookup(range)) {
       append(entries, {extent.blocks, std::nullopt});
+    }
+    if (link->map_.has_patches()) {
+      Extents patched;
+      for (const Extent& patch : co_await link->map_.lookup(patches_of(range))) {
+        append(patched, {patched_by(patch.blocks), std::nullopt});
+      }
+      entries = overlay(entries, patched);
     }
     if (!entries.empty()) changed = overlay(changed, entries);
     PageCache& pages = link->registry_->pages;

@@ -35,6 +35,10 @@ class Chain::Link {
   LayerId id() const { return id_; }
   Revision revision() const { return revision_; }
   const Link* parent() const { return parent_.get(); }
+  std::shared_ptr<const Link> shared_parent() const { return parent_; }
+  bool has_patches() const { return has_patches_; }  // with its ancestors
+  // The first blocks of the last few windows in which a lookup has had to wait.
+  std::vector<uint64_t> viewed() const { return viewed_; }
 
   static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
   bool try_lookup(BlockRange range, Extents& found) const;
@@ -47,6 +51,7 @@ class Chain::Link {
     return PageCache::view_key(view_id_, window.first);
   }
   void leave_registry() const;
+  void note_viewed(BlockRange window) const;
   const Link& at_depth(uint32_t depth) const;
   // The layers from `top` down that are not in the chain of `other`.
   static std::vector<const Link*> apart(const Link* top, const Link* other);
@@ -62,9 +67,11 @@ class Chain::Link {
   Revision revision_;
   uint32_t depth_;
   LayerMap map_;
+  bool has_patches_;
   uint64_t view_id_ = 0;
   mutable size_t children_ = 0;
   mutable bool registered_ = true;
+  mutable std::vector<uint64_t> viewed_;
   mutable std::vector<const Link*> lineage_;  // by depth; only for links that are read from
 };
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/pool/blocks.h"
+#include "protocol/pool/lost_sectors.h"
 
 namespace millpond::map {
 
@@ -20,6 +20,14 @@ struct BlockRange {
 
 // Every block that a map can describe.
 inline constexpr BlockRange kAllBlocks{0, uint64_t{1} << 52};
+
+// Where a map keeps the patches of a disk's blocks, and the way back.
+inline BlockRange patches_of(BlockRange blocks) {
+  return {blocks.first + pool::kFirstPatch, blocks.count};
+}
+inline BlockRange patched_by(BlockRange patches) {
+  return {patches.first - pool::kFirstPatch, patches.count};
+}
 
 // Empty if they do not overlap.
 inline BlockRange intersect(BlockRange a, BlockRange b) {

@@ -7,7 +7,9 @@
 namespace millpond::map {
 namespace {
 
-constexpr uint8_t kRootVersion = 1;
+constexpr uint8_t kPlainRoot = 1;
+// A program that knows no patches would read past them, so it must refuse the map.
+constexpr uint8_t kPatchedRoot = 2;
 // Longer ranges may hold too many extents to gather without a rest.
 constexpr uint64_t kMaxBlocksAtOnce = 1024;
 constexpr uint64_t kExtentsPerRange = 8192;
@@ -43,7 +45,9 @@ LayerMap::LayerMap(PageCache& pages, const pb::Layer& layer) {
   };
   ByteSpan rest = bytes_in(layer.map());
   const auto header = load<RootHeader>(rest);
-  if (header.version != kRootVersion) throw bad("an unknown version");
+  if (header.version != kPlainRoot && header.version != kPatchedRoot) {
+    throw bad("an unknown version");
+  }
   if (header.levels == 0 || header.levels > kMaxLevels) throw bad("an impossible header");
   rest = rest.subspan(sizeof header);
   for (uint8_t i = 0; i < header.levels; ++i) {
@@ -61,12 +65,18 @@ void LayerMap::store_in(pb::Layer& layer) const {
   std::string& root = *layer.mutable_map();
   root.clear();
   if (version_->levels.empty()) return;
-  add_bytes(root,
-            bytes_of(RootHeader{kRootVersion, static_cast<uint8_t>(version_->levels.size())}));
+  add_bytes(root, bytes_of(RootHeader{has_patches() ? kPatchedRoot : kPlainRoot,
+                                      static_cast<uint8_t>(version_->levels.size())}));
   for (const Level& level : version_->levels) {
     add_bytes(root, bytes_of(level.cursor));
     add_bytes(root, level.tree.top()->encoded());
   }
+}
+
+bool LayerMap::has_patches() const {
+  return std::ranges::any_of(version_->levels, [](const Level& level) {
+    return level.tree.top()->summary().extent.blocks.end() > pool::kFirstPatch;
+  });
 }
 
 std::optional<Extents> LayerMap::try_lookup(BlockRange range) const {

@@ -29,6 +29,9 @@ class LayerMap {
   // As that, into `found`, which must be empty and whose memory it reuses.
   bool try_lookup(BlockRange range, Extents& found) const;
 
+  // False if it has no entry for any patch.
+  bool has_patches() const;
+
   // A range from `first` that is not empty and holds a few thousand extents at most, for walking a
   // map of any size in bounded memory. The last one ends with kAllBlocks.
   Task<BlockRange> next_range(uint64_t first) const;

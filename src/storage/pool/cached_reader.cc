@@ -89,6 +89,20 @@ Task<SealedRuns> CachedReader::read_with(
   co_return runs;
 }
 
+Task<> CachedReader::load_ahead(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader,
+                                Address address, uint32_t count) {
+  const Address end = address + count;
+  auto next = first_load_past(address);
+  for (; next != loads_.end() && (*next)->first() <= address; ++next) address = (*next)->end();
+  const Address until = next == loads_.end() ? end : std::min(end, (*next)->first());
+  if (until <= address) co_return;
+  Load load(  // NOLINT(misc-const-correctness): those who join change it
+      *this, address, until.slot - address.slot);
+  const SealedRun run = co_await loader(address, until.slot - address.slot);
+  if (load.promise()) load.promise()->set(run);
+  cache_.insert(address, run);
+}
+
 void append_runs(Rope& message, const SealedRuns& runs) {
   for (const SealedRun& run : runs) message.push_back(run.seals);
   for (const SealedRun& run : runs) message.push_back(run.data);

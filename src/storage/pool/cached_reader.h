@@ -28,6 +28,9 @@ class CachedReader {
   // With a loader of this call's own. It may still join, and fail with, the load of another.
   Task<SealedRuns> read_with(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader,
                              Address address, uint32_t count, Favour favour = Favour::kNo);
+  // Loads what it can with one call. If that throws, those who have joined it load for themselves.
+  Task<> load_ahead(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader, Address address,
+                    uint32_t count);
 
   // A hit needs no coroutine: try `cache().find` first.
   ExtentCache& cache() { return cache_; }

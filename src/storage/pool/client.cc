@@ -15,7 +15,7 @@ constexpr int kMostNodesGreeted = 32;
 
 Task<> list_copies(Peers& peers, NodeId node, GroupId group, std::set<StoredSegment>& all) {
   for (SegmentId from;;) {
-    const Inventory page = co_await peers.inventory(node, group, from, kInventoryPage);
+    const Inventory page = co_await peers.inventory(node, group, from, kInventoryPage, true);
     all.insert(page.segments.begin(), page.segments.end());
     if (page.segments.size() < kInventoryPage) co_return;
     from = successor(page.segments.back().id);
@@ -97,7 +97,9 @@ void Client::set_local_copies(LocalCopies* local) { state_->local = local; }
 void Client::connect_ahead() {
   if (state_->peers.directory().view().nodes_size() > kMostNodesGreeted) return;
   for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {
-    if (!view.up() || !state_->greeted.insert(view.node().id()).second) continue;
+    if (!view.up()) continue;
+    state_->peers.connect_to_shards(view.node());
+    if (!state_->greeted.insert(view.node().id()).second) continue;
     state_->tidying.spawn(greet(state_->peers, view.node().id()));
   }
 }
@@ -117,6 +119,12 @@ Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag,
   co_return data;
 }
 
+Task<SealedRuns> Client::read_sealed(Address address, uint32_t count) {
+  check_range(address, count);
+  state_->counts.all += count;
+  return state_->cached.read(address, count, Favour::kNo);
+}
+
 bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {
   SealedRuns runs;
   if (cache().find(address, count, runs) < count) return false;
@@ -134,6 +142,16 @@ Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag
   SealedRun run = co_await state_->copies.read(address, count, purpose);
   check_tags(address, {run}, tag);
   co_return Rope{std::move(run.data)};
+}
+
+Task<> Client::read_ahead(Address address, uint32_t count) {
+  check_range(address, count);
+  if (state_->local != nullptr && state_->local->holds(address)) co_return;
+  const auto loader = [this](Address first, uint32_t blocks) {
+    state_->counts.ahead += blocks;
+    return state_->copies.read(first, blocks, Purpose::kGuest);
+  };
+  co_await state_->cached.load_ahead(loader, address, count);
 }
 
 Task<std::vector<Block>> Client::read_blocks(Address address, uint32_t count) {

@@ -26,6 +26,7 @@ struct ReadCounts {
   uint64_t all = 0;
   uint64_t from_local_copies = 0;
   uint64_t from_nodes = 0;
+  uint64_t ahead = 0;  // from nodes too, before any guest asked
 };
 
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
@@ -37,8 +38,14 @@ class Client : public BlockSource {
 
   Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
   Task<Rope> read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour);
-  // The same at once, appended to `data`, if the cache has them all. The caller counts them.
+  // The same with their seals, whatever their tags.
+  Task<SealedRuns> read_sealed(Address address, uint32_t count);
+  // As read_for_guest at once, appended to `data`, if the cache has them all. The caller counts
+  // them.
   bool try_read(Address address, uint32_t count, uint64_t tag, Rope& data);
+  // Brings blocks from a node into the cache, up to the first that is nearer or on its way. A guest
+  // that wants them meanwhile waits for this, and asks for itself if it fails.
+  Task<> read_ahead(Address address, uint32_t count);
 
   // Checked blocks from the nodes, with one request to each for many steps. For kUpkeep it throws
   // kUnavailable if a node is slow to answer.

@@ -18,12 +18,6 @@ constexpr Duration kUpkeepPatience = 1s;
 constexpr uint32_t kLateReadsToAvoid = 3;
 constexpr uint32_t kMaxHints = 16;
 
-SealedRun join_blocks(const SealedBlocks& blocks) {
-  Rope message;
-  append_blocks(message, blocks);
-  return decode_run(flatten(message), static_cast<uint32_t>(blocks.size()));
-}
-
 }  // namespace
 
 struct CopyReader::Round {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/cluster/level.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -47,7 +48,9 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
                                         const Rope& body) {
   Rope message{encode_transfer(transfer)};
   message.insert(message.end(), body.begin(), body.end());
-  rpc::Caller& caller = peers.caller(transfer.node, Lane::kBackground);
+  const bool is_awaited = transfer.purpose == Purpose::kGuest;
+  rpc::Caller& caller =
+      peers.caller(transfer.node, is_awaited ? Lane::kLongRead : Lane::kBackground);
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());
@@ -81,14 +84,18 @@ Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rop
 Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
   ByReference message{.disk = parcel.origin->disk};
   absl::flat_hash_map<uint32_t, uint32_t> numbers;
+  const auto renumber = [&](uint32_t& record) {
+    const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
+    if (is_new) message.records.push_back(parcel.origin->records[record]);
+    record = number->second;
+  };
   message.slots.reserve(named.size());
   for (size_t slot = 0; slot < named.size(); ++slot) {
     message.slots.push_back({std::nullopt, parcel.sealed[slot]});
     if (!named[slot]) continue;
-    const uint32_t record = *parcel.blocks[slot].record;
-    const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
-    if (is_new) message.records.push_back(parcel.origin->records[record]);
-    message.slots.back().record = number->second;
+    Source& source = message.slots.back().source.emplace(*parcel.blocks[slot].source);
+    renumber(source.record);
+    if (source.second) renumber(*source.second);
   }
   return encode_references(message);
 }
@@ -96,12 +103,17 @@ Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
 // False if the copy must be sent by value after all.
 Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parcel) {
   Health& health = peers.health(transfer.node);
-  if (parcel.origin == nullptr || std::ranges::count(parcel.origin->logs, transfer.node) == 0) {
-    co_return false;
-  }
+  const Origin::Log* log = parcel.origin ? parcel.origin->log_of(transfer.node) : nullptr;
+  if (log == nullptr) co_return false;
   std::vector<bool> named;
   named.reserve(parcel.blocks.size());
-  for (const Block& block : parcel.blocks) named.push_back(block.record.has_value());
+  const pb::NodeView* node = peers.directory().node(transfer.node);
+  const bool takes_pieces = node != nullptr && node->node().level() >= cluster::kSectorsLevel;
+  for (const Block& block : parcel.blocks) {
+    const std::optional<Source>& source = block.source;
+    named.push_back(source && (takes_pieces || !source->is_pieced) && log->holds[source->record] &&
+                    (!source->second || log->holds[*source->second]));
+  }
   while (peers.env().now() >= health.by_value_until &&
          std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences)) {
     Result<pb::PoolDone> answer =
@@ -132,7 +144,8 @@ Task<> send_copy(Peers& peers, Transfer transfer, const Parcel& parcel,
     if (!co_await send_by_reference(peers, transfer, parcel)) {
       Rope body;
       append_blocks(body, parcel.sealed);
-      co_await send(peers, kWrite, transfer, std::move(body));
+      const WriteMethod method = transfer.address.segment.is_straight() ? kWriteStraight : kWrite;
+      co_await send(peers, method, transfer, std::move(body));
     }
     health.writes.succeeded(env.now());
   } catch (const Error& error) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster/ailment.h"
+
 namespace millpond::pool {
 namespace {
 
@@ -19,25 +21,45 @@ double usual_fill(const pb::ClusterView& view) {
   return used / capacity;
 }
 
-}  // namespace
+bool is_welcoming(Peers& peers, NodeId id, double most_fill) {
+  const pb::NodeView* node = peers.directory().node(id);
+  return node != nullptr && cluster::stores_well(*node) &&
+         static_cast<double>(node->pool_used_bytes()) <=
+             most_fill * static_cast<double>(node->pool_capacity_bytes());
+}
 
-GroupId group_at(Peers& peers, const Nodes& logs) {
-  const pb::ClusterView& view = peers.directory().view();
-  const double most_fill = usual_fill(view) + kMostExtraFill;
-  for (const NodeId id : logs) {
-    const pb::NodeView* node = peers.directory().node(id);
-    if (node == nullptr || peers.env().now() < peers.health(id).by_value_until ||
-        static_cast<double>(node->pool_used_bytes()) >
-            most_fill * static_cast<double>(node->pool_capacity_bytes())) {
-      return 0;
+uint64_t blocks_held(Peers& peers, const Origin& origin, const pb::Group& group) {
+  uint64_t blocks = 0;
+  for (const NodeId node : group.nodes()) {
+    const Origin::Log* log = origin.log_of(node);
+    if (log != nullptr && peers.env().now() >= peers.health(node).by_value_until) {
+      blocks += log->blocks;
     }
   }
+  return blocks;
+}
+
+}  // namespace
+
+const Origin::Log* Origin::log_of(NodeId node) const {
+  const auto found = std::ranges::find(logs, node, &Log::node);
+  return found == logs.end() ? nullptr : &*found;
+}
+
+GroupId group_at(Peers& peers, const Origin& origin) {
+  const pb::ClusterView& view = peers.directory().view();
+  const double most_fill = usual_fill(view) + kMostExtraFill;
+  const auto welcomes = [&](NodeId node) { return is_welcoming(peers, node, most_fill); };
+  uint64_t most_held = kLeastReferences;
   absl::InlinedVector<GroupId, 8> found;
   for (const pb::GroupView& listed : view.groups()) {
     const pb::Group& group = listed.group();
-    if (!group.closed() && std::ranges::is_permutation(group.nodes(), logs)) {
-      found.push_back(group.id());
+    const uint64_t held = blocks_held(peers, origin, group);
+    if (held < most_held || group.closed() || !std::ranges::all_of(group.nodes(), welcomes)) {
+      continue;
     }
+    if (std::exchange(most_held, held) < held) found.clear();
+    found.push_back(group.id());
   }
   return found.empty() ? 0 : found[peers.env().random() % found.size()];
 }

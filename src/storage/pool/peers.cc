@@ -41,18 +41,28 @@ rpc::Caller& Peers::shard(NodeId node, Address address, Lane lane) {
   return caller(node, lane);
 }
 
+void Peers::connect_to_shards(const pb::Node& node) {
+  for (const std::string& address : node.shard_addresses()) {
+    for (const Lane lane : {Lane::kSmall, Lane::kLongRead, Lane::kBackground}) {
+      shards_.find(address, std::to_underlying(lane));
+    }
+  }
+}
+
 Task<pb::PoolPingReply> Peers::ping(NodeId node, Duration timeout) {
   pb::PoolPingRequest request;
   request.set_node(node);
   co_return co_await caller(node, Lane::kSmall).call(kPing, std::move(request), timeout);
 }
 
-Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit) {
+Task<Inventory> Peers::inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit,
+                                 bool copies_nothing) {
   pb::InventoryRequest request;
   request.set_node(node);
   request.set_group(group);
   *request.mutable_from() = name_of(from);
   request.set_limit(limit);
+  request.set_copies_nothing(copies_nothing);
   const pb::InventoryReply reply =
       co_await caller(node, Lane::kBackground).call(kInventory, std::move(request), 10s);
   co_return Inventory{reply.boot(), decode_segments(reply.segments())};

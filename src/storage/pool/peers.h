@@ -24,6 +24,7 @@ struct Health {
   uint32_t late_reads = 0;      // in a row
   Time full_until = Time::min();
   Time by_value_until = Time::min();  // it has refused references
+  Time on_trial_until = Time::min();  // it has been called slow
   WriteQueue writing;
 };
 
@@ -53,9 +54,12 @@ class Peers {
   rpc::Caller& shard(NodeId node, Address address, Lane lane);
   // For kRead. Upkeep, in the background, must see what the drive holds, so it asks no shard.
   rpc::Caller& reader(NodeId node, Address address, Lane lane);
+  // Starts to make every connection that shard() would.
+  void connect_to_shards(const pb::Node& node);
 
   Task<pb::PoolPingReply> ping(NodeId node, Duration timeout);
-  Task<Inventory> inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit);
+  Task<Inventory> inventory(NodeId node, GroupId group, SegmentId from, uint32_t limit,
+                            bool copies_nothing = false);
 
  private:
   rpc::Network& network_;

@@ -15,9 +15,11 @@ constexpr double kQueueAversion = 4;
 // Differences in nodes' times well below this say nothing about their speed.
 constexpr Duration kNoticeableWait = 200ms;
 constexpr Duration kLongestWaitIfPreferred = 2s;
+// A slow pool looks sound once it has been spared. For this long it gets one segment at a time.
+constexpr Duration kTrialLasts = 10s;
 
 // A group is as fit as its worst node.
-enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kSlow, kGood };
+enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kSlow, kSlowLink, kGood };
 
 Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
   if (group.closed()) return Fitness::kOutOfReach;
@@ -28,15 +30,20 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
     if (node == nullptr || !node->up() || node->pool_capacity_bytes() == 0) {
       return Fitness::kOutOfReach;
     }
-    const Health& health = peers.health(id);
+    Health& health = peers.health(id);
+    if (node->ailment() == pb::SLOW_DRIVE) health.on_trial_until = now + kTrialLasts;
     if (room_on(*node, purpose) < bytes || now < health.full_until) {
       worst = std::min(worst, Fitness::kFull);
     } else if (health.writes.is_avoided(now)) {
       worst = std::min(worst, Fitness::kDoubtful);
     } else if (node->node().draining()) {
       worst = std::min(worst, Fitness::kDraining);
-    } else if (!peers.takes_segments_well(id)) {
+    } else if (!cluster::stores_well(*node)) {
       worst = std::min(worst, cluster::is_usable(*node) ? Fitness::kSlow : Fitness::kDoubtful);
+    } else if (now < health.on_trial_until && health.writing.blocks() > 0) {
+      worst = std::min(worst, Fitness::kSlow);
+    } else if (!peers.takes_segments_well(id)) {
+      worst = std::min(worst, Fitness::kSlowLink);
     }
   }
   return worst;
@@ -109,7 +116,7 @@ Placement placement_in(const pb::GroupView& view, Fitness fitness) {
 std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
                                       uint64_t bytes, Purpose purpose) {
   if (const pb::GroupView* view = groups.find(preferred);
-      view != nullptr && fitness_of(peers, view->group(), bytes, purpose) == Fitness::kGood &&
+      view != nullptr && fitness_of(peers, view->group(), bytes, purpose) >= Fitness::kSlowLink &&
       keeps_up(peers, view->group())) {
     return placement_in(*view, Fitness::kGood);
   }

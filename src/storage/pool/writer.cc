@@ -46,8 +46,7 @@ Task<Placement> Writer::place(uint32_t blocks, const Origin* origin) {
       current_ = 0;
       blocks_in_current_ = 0;
     }
-    const GroupId home =
-        origin != nullptr && origin->stays ? group_at(state.peers, origin->logs) : 0;
+    const GroupId home = origin != nullptr && origin->stays ? group_at(state.peers, *origin) : 0;
     std::optional<Placement> placement = choose_group(
         state.peers, state.groups, home != 0 ? home : current_, blocks * kBlockBytes, purpose_);
     if (placement) {

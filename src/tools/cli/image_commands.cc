@@ -1,6 +1,6 @@
 #include <absl/strings/str_join.h>
 
-#include "protocol/images/images.h"
+#include "protocol/images/orders.h"
 #include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
@@ -30,10 +30,8 @@ struct WarmArguments {
   std::vector<std::string> hosts;
 };
 
-Task<> warm_host(rpc::Network& network, LayerId layer, Warming& warming) {
+Task<> warm_host(rpc::Network& network, pb::WarmOrder order, Warming& warming) {
   Env& env = network.env();
-  pb::WarmOrder order;
-  order.set_layer(layer);
   for (Time gained = env.now(); !warming.progress.finished(); co_await env.sleep(kWarmInterval)) {
     const auto progress =
         co_await attempt(network.peer(warming.address).call(images::kWarm, order, 5s));
@@ -68,9 +66,13 @@ Task<> show_warming(Env& env, const std::vector<Warming>& all) {
 Task<> warm_hosts(rpc::Network& network, LayerId layer, std::vector<Warming>& all) {
   TaskGroup display(network.env());
   display.spawn(show_warming(network.env(), all));
+  std::vector<std::string> addresses(all.size());
+  std::ranges::transform(all, addresses.begin(), &Warming::address);
   std::vector<Task<>> hosts;
   hosts.reserve(all.size());
-  for (Warming& warming : all) hosts.push_back(warm_host(network, layer, warming));
+  for (pb::WarmOrder& order : images::warm_orders(layer, addresses)) {
+    hosts.push_back(warm_host(network, std::move(order), all[hosts.size()]));
+  }
   co_await run_all(network.env(), std::move(hosts));
 }
 
@@ -137,6 +139,13 @@ void list_images(Context& context) {
                or_dash(absl::StrJoin(image.warm_on(), " "))});
   }
   table.print();
+  for (const pb::ImageStatus& image : status.images()) {
+    if (!image.memory_only()) continue;
+    fmt::print(stderr,
+               "{0} may be a desktop's own, so hosts keep it in memory only. If it is not, run "
+               "`millpond image warm {0}`.\n",
+               image.name());
+  }
 }
 
 }  // namespace

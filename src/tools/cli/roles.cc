@@ -116,6 +116,7 @@ void run_manager(Context& context, const std::string& name) {
                                    .name = manager.name,
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
+  os::prefer_huge_pages();
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return serve_manager(network, config.etcd, manager.options);
   });

@@ -62,13 +62,18 @@ Task<> ask_host(rpc::Network& network, pb::HostStatus host, const SlowArguments&
   }
 }
 
+std::string_view role_of(const pb::SlowStep& step) {
+  if (step.queue() == control::kMetadataQueue) return "manager";
+  return step.machine().empty() ? "host" : "node";
+}
+
 std::vector<Share> shares_of(const std::vector<Found>& found) {
   std::map<std::string_view, double> counts;
   for (const Found& one : found) ++counts[one.kind()];
   std::map<std::pair<std::string, std::string>, Share> by_queue;
   for (const Found& one : found) {
     for (const pb::SlowStep& step : one.request.steps()) {
-      const std::string queue = (step.machine().empty() ? "host: " : "node: ") + step.queue();
+      const std::string queue = fmt::format("{}: {}", role_of(step), step.queue());
       Share& share = by_queue[{std::string(one.kind()), queue}];
       const double part = static_cast<double>(step.us()) / static_cast<double>(one.request.us()) /
                           counts[one.kind()];

@@ -81,6 +81,8 @@ Json cache_json(const pb::CacheReport& cache) {
           {"file_read_bytes", cache.file_read_bytes()},
           {"node_read_bytes", cache.node_read_bytes()},
           {"fetched_ahead_bytes", cache.fetched_ahead_bytes()},
+          {"from_hosts_bytes", cache.from_hosts_bytes()},
+          {"to_hosts_bytes", cache.to_hosts_bytes()},
           {"memory_bytes", cache.memory_bytes()},
           {"memory_capacity_bytes", cache.memory_capacity_bytes()},
           {"file_bytes", cache.file_bytes()},

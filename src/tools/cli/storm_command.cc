@@ -114,6 +114,8 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
           "Run part I of N, counting from 0")
       ->type_name("I/N")
       ->needs(start);
+  command.add_option("--desktops-per-host", options.desktops_per_host, "If hosts suffice; else 30")
+      ->check(CLI::Range(1U, 1000000U));
   command.add_option("--threads", options.threads, "The client's; else one for 150 desktops")
       ->check(CLI::Range(1U, 1024U));
   command

@@ -82,7 +82,16 @@ void export_disk(Context& context, const Transfer& transfer) {
     const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
                       .format = "raw",
                       .size = snapshot_info(context, meta::parse_path(snapshot)).size()};
-    write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite);
+    try {
+      write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite);
+    } catch (const Error& error) {
+      // qemu-img drops the reason that the host gives with an error.
+      if (!std::string_view(error.what()).contains("error while reading")) throw;
+      throw Error(error.code(),
+                  "{}. Unless this machine's host has stopped, no good copy of that data is left: "
+                  "run `millpond check`",
+                  error.what());
+    }
   };
   if (path.snapshot.empty()) {
     // A disk is read through a snapshot, so that its guest may go on writing, on any host.

@@ -7,6 +7,8 @@
 
 namespace millpond::bench {
 
+inline constexpr size_t kDesktopsPerHost = 30;
+
 // The share of requests that have each length: 4 KiB, less, 8, 16, 32 and 64 KiB.
 using Sizes = std::array<double, 6>;
 

@@ -8,6 +8,7 @@
 #include "runtime/base/units.h"
 #include "tools/storm/mix.h"
 #include "tools/storm/site.h"
+#include "tools/storm/workload.h"
 
 namespace millpond::bench {
 
@@ -49,6 +50,7 @@ struct Options {
   uint32_t shards = 1;
   std::optional<int64_t> start_at;  // in seconds since 1970
 
+  uint32_t desktops_per_host = kDesktopsPerHost;  // more only if the hosts are too few
   std::optional<uint32_t> threads;
   std::vector<Watched> watched;  // besides those that the site knows of
   bool keep = false;             // the disks

@@ -36,7 +36,9 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
   if (given_disks != 0 && given_disks < seats.size()) {
     throw Error(Code::kInvalid, "{} desktops need as many URIs, not {}", seats.size(), given_disks);
   }
-  if (!hosts.empty()) busy_hosts = std::min(hosts.size(), ceil_div(seats.size(), kDesktopsPerHost));
+  if (!hosts.empty()) {
+    busy_hosts = std::min(hosts.size(), ceil_div(seats.size(), options.desktops_per_host));
+  }
   if (!options.closed_loop && given_disks == 0) {
     clones = share_of(options.clones.value_or(std::min(kSiteClones, desktops * 10 / 3)));
     snapshots = share_of(options.snapshots.value_or(kMaxDefaultSnapshots));

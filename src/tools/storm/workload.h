@@ -6,8 +6,6 @@
 
 namespace millpond::bench {
 
-inline constexpr size_t kDesktopsPerHost = 30;
-
 // How busy a desktop is, as a multiple of the average, by its rank from 0 (idlest) to 1.
 double activity_at(double rank);
 

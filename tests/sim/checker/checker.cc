@@ -32,6 +32,18 @@ bool overlaps_restore(const History& history, const Access& access) {
          });
 }
 
+// A zeroing does only if it covers a part of a block that a snapshot may keep as it was.
+bool adds_data(const History& history, const Access& write) {
+  if (write.stamp != kZeros) return true;
+  if ((write.first | write.count) % (kBlockBytes / kSectorBytes) == 0) return false;
+  const size_t disk = history.sessions[write.session].disk;
+  return history.disks[disk].origin || history.disks[disk].exported < write.time.end ||
+         std::ranges::count(history.restores, disk, &History::Restore::disk) > 0 ||
+         std::ranges::any_of(history.snapshots, [&](const History::Snapshot& snapshot) {
+           return snapshot.disk == disk && snapshot.taken.start < write.time.end;
+         });
+}
+
 class Checker {
  public:
   Checker(const History& history, Pass pass)
@@ -132,10 +144,8 @@ class Checker {
         std::ranges::any_of(history_.full_file_systems, [&](const Interval& full) {
           return full.start < access.time.end && access.time.start < full.end;
         });
-    const bool stores_blocks =
-        access.stamp != kZeros || (access.first | access.count) % (kBlockBytes / kSectorBytes) != 0;
     const bool may_lack_space =
-        (history_.pool_may_fill || met_full_file_system) && write && stores_blocks;
+        (history_.pool_may_fill || met_full_file_system) && write && adds_data(history_, access);
     if ((access.outcome == Outcome::kFailed && !withdrawn) ||
         (access.outcome == Outcome::kNoSpace && !may_lack_space)) {
       report(write ? Guarantee::kOverload : Guarantee::kFresh, access,

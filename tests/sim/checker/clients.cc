@@ -46,11 +46,14 @@ bool Clients::had_exited(const Session& session, Tick by) const {
 }
 
 bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
-  return session.client && std::ranges::any_of(history_.sessions, [&](const Session& other) {
-           return other.disk == session.disk && !other.snapshot && other.host == session.host &&
-                  other.client != session.client && other.opened < by &&
-                  !had_exited(other, history_.clients[*session.client].life.start);
-         });
+  if (!session.client) return false;
+  return std::ranges::any_of(history_.accesses, [&](const History::Access& access) {
+    const Session& other = history_.sessions[access.session];
+    return access.kind == History::Kind::kWrite && access.time.start < by &&
+           other.disk == session.disk && other.host == session.host &&
+           other.client != session.client &&
+           !had_exited(other, history_.clients[*session.client].life.start);
+  });
 }
 
 bool Clients::outlived_a_restore(const Session& session) const {

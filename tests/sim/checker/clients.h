@@ -13,7 +13,8 @@ class Clients {
   explicit Clients(const History& history);
 
   bool had_exited(const History::Session& session, Tick by) const;
-  // Whether another client has had the disk on the same host, in this one's life and by then.
+  // Whether another client has sent a write to the disk on the same host, in this one's life and by
+  // then.
   bool may_have_had_a_rival(const History::Session& session, Tick by) const;
 
   // Neither may be true of a client that has kept its hold. The first is of an opening, and the

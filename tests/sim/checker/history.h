@@ -26,6 +26,7 @@ struct History {
   struct Disk {
     std::string name;
     std::optional<size_t> origin;  // the snapshot that it is a clone of
+    Tick exported = kForever;      // when an export first asked for a snapshot of it
   };
 
   struct Snapshot {

@@ -26,6 +26,11 @@ Task<> eventually(Stage& stage, std::function<Task<>()> check, Duration patience
   }
 }
 
+bool mentions(const pb::ClusterStatus& status, std::string_view words) {
+  return std::ranges::any_of(status.problems(),
+                             [&](const pb::Problem& one) { return one.what().contains(words); });
+}
+
 Task<> require_health(Stage& stage) {
   const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
   const auto up = [](const auto& members) {
@@ -39,7 +44,11 @@ Task<> require_health(Stage& stage) {
                 up(status.hosts()));
   }
   // A pool that is full has no room to rebuild lost copies in.
-  if (status.health() == "ok" || (stage.plan.pool_may_fill && !stage.emptied)) co_return;
+  const bool lacks_room =
+      mentions(status, "no other node has room") || mentions(status, "writes are refused");
+  const bool excused = stage.plan.pool_may_fill && !stage.emptied && lacks_room &&
+                       !mentions(status, "are being rebuilt");
+  if (status.health() == "ok" || excused) co_return;
   std::string problems;
   for (const pb::Problem& problem : status.problems()) {
     problems += fmt::format("; {} ({})", problem.what(), problem.why());
@@ -77,6 +86,13 @@ Task<> read_disk(Stage& stage, Operator& people, size_t disk) {
 Task<> require_no_faults(Stage& stage) {
   const pb::CheckReport report = co_await stage.admin.call(admin::kCheck, {});
   if (report.faults().empty()) co_return;
+  // Guests may fill the pool while a node is only away, before anything is set aside for its
+  // copies.
+  if (stage.plan.pool_may_fill && report.faults_size() == 1 &&
+      report.faults(0).contains("not rebuilt yet") &&
+      mentions(co_await stage.admin.call(admin::kStatus, {}), "no other node has room")) {
+    co_return;
+  }
   throw Error(Code::kDamaged, "check found: {}", fmt::join(report.faults(), "; "));
 }
 

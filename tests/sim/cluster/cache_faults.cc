@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/images/images.h"
+#include "protocol/images/orders.h"
 
 namespace millpond::sim {
 namespace {
@@ -15,8 +15,12 @@ Task<> warm_a_snapshot(Stage& stage, const Member& host) {
   for (const pb::Disk& disk : stage.cluster.store().records(meta::disks())) {
     if (disk.id() == snapshot.disk()) request.set_snapshot(disk.name() + "@" + snapshot.name());
   }
-  pb::WarmOrder order;
-  order.set_layer((co_await stage.admin.call(images::kName, request)).layer());
+  const LayerId layer = (co_await stage.admin.call(images::kName, request)).layer();
+  std::vector<std::string> squad{host.name() + ":1"};
+  for (const Member* other : stage.cluster.members(Role::kHost)) {
+    if (other != &host && stage.random.chance(0.5)) squad.push_back(other->name() + ":1");
+  }
+  const pb::WarmOrder order = images::warm_orders(layer, squad).front();
   co_await stage.network.peer(host.name() + ":1").call(images::kWarm, order, 1s);
 }
 
@@ -48,6 +52,7 @@ Task<> meddle_with_caches(Stage& stage) {
     drive.full = random.chance(0.1);
     drive.read_latency = drive.write_latency = {50us, 500us, random.one_of({0.0, 0.0, 0.5}), 5s};
     if (random.chance(0.2)) copy = drive.save();
+    if (random.chance(0.1)) drive.overwrite(random.chance(0.5) ? copy : Drive::Image());
     if (random.chance(0.05)) swap_file(stage, host, copy);
   }
 }

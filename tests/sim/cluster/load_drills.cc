@@ -182,6 +182,52 @@ Fault slower_drive(Drive& (Member::*which)(size_t) const, int times) {
   };
 }
 
+void narrow_link(World& /*world*/, Member& node) {
+  node.process.uplink.speed = node.process.downlink.speed = kPoolSpeed / 2;
+}
+
+// Runs on, and gives the part of the time in which `status` calls a node slow or lossy.
+double part_named(Trial& trial, Duration until) {
+  double polls = 0;
+  double named = 0;
+  for (; trial.now() < until; ++polls) {
+    trial.run_until(trial.now() + 1s);
+    named += std::ranges::any_of(trial.status().problems(), [](const auto& problem) {
+      return problem.what().contains(" is slow") || problem.what().contains(" is lossy");
+    });
+  }
+  return named / polls;
+}
+
+// Hosts spare the link at once, after which a small call passes it as quickly as any other.
+void drill_naming(Score& score) {
+  constexpr int kNodes = 4;
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {asking("desktop", 60, 0.6, kNodes - 1, 10)});
+  score.at_most("the part of the time in which a sound node is named", part_named(trial, 10s), 0);
+  narrow_link(trial.world, trial.node(0));
+  trial.run_until(24s);
+  score.at_least("and one whose link has been narrow for 15 s", part_named(trial, 75s), 1);
+  trial.node(0).process.uplink.speed = trial.node(0).process.downlink.speed = 0;
+  trial.run_until(90s);
+  score.at_most("and one whose link has been mended for 15 s", part_named(trial, 100s), 0);
+}
+
+// With three nodes, the others have no pool to spare, and hosts try the slow one now and then.
+void drill_slow_pool_of_three(Score& score) {
+  constexpr int kNodes = 3;
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {asking("hog", 60, 3, kNodes)});
+  trial.run_until(20s);
+  slower_drive(&Member::pool, 10)(trial.world, trial.node(0));
+  trial.run_until(35s);
+  score.at_least("the part of the time in which it is named", part_named(trial, 240s), 0.9);
+  Duration worst = 60s;
+  for (Duration at = worst; at < 240s; at += 1s) {
+    if (trial.speed("hog", at, at + 1s) < trial.speed("hog", worst, worst + 1s)) worst = at;
+  }
+  score.at_least("the worst second, as a part of what two pools can take",
+                 trial.speed("hog", worst, worst + 1s) / Trial::capacity(kNodes - 1), 0.75);
+}
+
 // At 80% of what the others can carry, through the rebuilding of its copies.
 void drill_stopped_node(Score& score, const Fault& stop) {
   constexpr int kNodes = 4;
@@ -248,6 +294,36 @@ void drill_crowd(Score& score, size_t scale) {
                 2 * in_ms(trial.reads("desktop", 0s, 1s).percentile(0.99)));
 }
 
+// The logs turn over several times a second, and the manager stalls for 2 s in every 15.
+void drill_tiny_logs(Score& score) {
+  constexpr int kNodes = 4;
+  constexpr size_t kDisks = 20;
+  constexpr double kRate = 50;
+  Plan plan = busy_plan(kNodes, 2, 4 * kMiB);
+  plan.copies = 3;
+  Trial trial(score, plan, {{"desktop", kDisks, kRate}});
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
+  Process& manager = trial.stage.cluster.members(Role::kManager).front()->process;
+  double least_speed = kDisks * kRate;
+  for (Duration at = 10s; at < 70s; at += 15s) {
+    trial.run_until(at);
+    manager.pause();
+    trial.run_until(at + 2s);
+    manager.resume();
+    trial.run_until(at + 15s);
+    least_speed = std::min(least_speed, trial.speed("desktop", at + 3s, at + 15s));
+  }
+  score.at_least("writes after a stall, as a part of what is asked", least_speed / kDisks / kRate,
+                 0.95);
+  score.at_most("the longest write in ms, against two stalls",
+                in_ms(trial.writes("desktop", 0s, 70s).longest()), 4000);
+}
+
+double moves() {
+  return static_cast<double>(probe_counts()["disk.epoch_replaced"] +
+                             probe_counts()["appender.fenced"]);
+}
+
 // Each host's link carries half of what its guests ask, and the logs need not destage meanwhile.
 void drill_narrow_uplinks(Score& score) {
   constexpr int kHosts = 3;
@@ -255,13 +331,9 @@ void drill_narrow_uplinks(Score& score) {
   constexpr double kCarried = double{kUplinkSpeed} * kHosts / 2 / (kBlockBytes + 128);
   Trial trial(score, busy_plan(4, kHosts, kLogBytes),
               {{"hog", 30, 2 * kCarried / 30}, {"light", 6, 1, 2}});
-  const auto moves = [] {
-    return static_cast<double>(probe_counts()["disk.epoch_replaced"] +
-                               probe_counts()["appender.fenced"]);
-  };
   const double moves_before = moves();
   for (const Member* host : trial.stage.cluster.members(Role::kHost)) {
-    host->process.uplink_speed = kUplinkSpeed;
+    host->process.uplink.speed = kUplinkSpeed;
   }
   trial.run_until(50s);
   score.at_least("writes a second, as a part of what the links carry",
@@ -270,6 +342,66 @@ void drill_narrow_uplinks(Score& score) {
   score.at_most("disks that changed their logs or their host", moves() - moves_before, 0);
   score.at_most("p99 of light disks' reads in ms, against a lease",
                 in_ms(trial.reads("light", 0s, 50s).percentile(0.99)), 500);
+}
+
+// As on most switches, what the links cannot carry waits in the senders' sockets.
+void drill_shallow_links(Score& score) {
+  constexpr int kNodes = 3;
+  constexpr uint64_t kLinkSpeed = 8 * kMiB;
+  constexpr double kCarried = double{kLinkSpeed} * kNodes / 2 / (kWriteBytes + 128);
+  Trial trial(score, busy_plan(kNodes, 3, 2 * kLogBytes),
+              {{"hog", 60, 3 * kCarried / 60, 0, kWriteBytes}, {"light", 12, 5, 5}});
+  for (size_t i = 0; i < kNodes; ++i) {
+    Link& link = trial.node(i).process.downlink;
+    link.speed = kLinkSpeed;
+    link.is_shallow = true;
+  }
+  trial.run_until(25s);
+  score.at_least("hogs' writes a second, as a part of what the links carry",
+                 trial.speed("hog", 3s, 25s) / kCarried, 0.95);
+  score.at_least("Jain's index of the hogs", trial.writes("hog", 3s, 25s).fairness(), 0.98);
+  score.at_most("p99 of light disks' writes in ms",
+                in_ms(trial.writes("light", 3s, 25s).percentile(0.99)), 20);
+  score.at_most("p99 of their reads in ms", in_ms(trial.reads("light", 3s, 25s).percentile(0.99)),
+                20);
+}
+
+// There are more nodes than one log set, and their links carry `1 / load` of what two copies need.
+void drill_narrow_nodes(Score& score, double load, bool one_dies) {
+  constexpr int kNodes = 8;
+  constexpr size_t kDisks = 96;
+  constexpr size_t kLight = 16;
+  constexpr uint64_t kLinkSpeed = 4 * kMiB;
+  constexpr double kTwoCopies = 2 * (kBlockBytes + 128);
+  constexpr Duration kFrom = 10s;
+  constexpr Duration kTo = 50s;
+  const double carried = double{kLinkSpeed} * (kNodes - int{one_dies}) / kTwoCopies;
+  Plan plan = busy_plan(kNodes, 2 * kNodes, kLogBytes);
+  plan.repair_delay = 1h;
+  Trial trial(score, plan, {{"desktop", kDisks, load * carried / kDisks}, {"light", kLight, 1, 2}});
+  const auto intake = [&] {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < kNodes; ++i) bytes += trial.node(i).process.downlink.carried();
+    return static_cast<double>(bytes);
+  };
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).process.downlink.speed = kLinkSpeed;
+  const double moves_before = moves();
+  trial.run_until(kFrom);
+  const double intake_before = intake();
+  if (one_dies) trial.node(0).process.kill();
+  trial.run_until(kTo);
+  const double speed = trial.speed("desktop", kFrom, kTo) + trial.speed("light", kFrom, kTo);
+  score.at_most("the nodes' intake, as a multiple of two copies",
+                (intake() - intake_before) / in_seconds(kTo - kFrom) / speed / kTwoCopies, 1.2);
+  score.at_least("writes a second, as a part of what is asked and carried",
+                 speed / carried / std::min(load, 1.0), 0.9);
+  score.at_least("Jain's index", trial.writes("desktop", kFrom, kTo).fairness(), 0.98);
+  score.at_most("disks that changed their logs or their host", moves() - moves_before,
+                one_dies ? (kDisks + kLight) / 2 : 0);
+  score.at_most("p99 of light disks' writes in ms",
+                in_ms(trial.writes("light", kFrom, kTo).percentile(0.99)), 500);
+  score.at_most("p99 of their reads in ms",
+                in_ms(trial.reads("light", kFrom, kTo).percentile(0.99)), 500);
 }
 
 // As a guest that was restarted on whichever host the disk has moved to.
@@ -317,7 +449,13 @@ Drills all_drills() {
       {"overload-3", [](Score& score) { drill_overload(score, 3); }},
       {"overload-packed", [](Score& score) { drill_overload(score, 3, true); }},
       {"crowd", [](Score& score) { drill_crowd(score, 8); }},
+      {"tiny-logs", drill_tiny_logs},
       {"narrow-uplinks", drill_narrow_uplinks},
+      {"narrow-nodes-0.8", [](Score& score) { drill_narrow_nodes(score, 0.8, false); }},
+      {"narrow-nodes-1.5", [](Score& score) { drill_narrow_nodes(score, 1.5, false); }},
+      {"narrow-nodes-3", [](Score& score) { drill_narrow_nodes(score, 3, false); }},
+      {"narrow-nodes-killed", [](Score& score) { drill_narrow_nodes(score, 0.8, true); }},
+      {"shallow-links", drill_shallow_links},
       {"takeover", drill_takeover},
       {"killed", stopped(kill_node)},
       {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},
@@ -329,6 +467,9 @@ Drills all_drills() {
       {"slow-log-100", slow(slower_drive(&Member::log, 100))},
       {"slow-link-10", slow([](World&, Member& node) { node.process.network_delay = 800us; })},
       {"slow-link-100", slow([](World&, Member& node) { node.process.network_delay = 8ms; })},
+      {"narrow-link", slow(narrow_link)},
+      {"narrow-link-named", drill_naming},
+      {"slow-pool-of-three", drill_slow_pool_of_three},
       {"lossy-link", slow([](World&, Member& node) { node.process.loss_rate = 0.02; })},
   };
 }
@@ -346,6 +487,9 @@ bool run_load_drill(const std::string& name, uint64_t seed, bool by_second) {
   fmt::print("{}, seed {}\n", name, seed);
   Score score(seed, by_second);
   std::ranges::find(drills, name, &Drills::value_type::first)->second(score);
+  if (by_second) {
+    for (const auto& [probe, passes] : probe_counts()) fmt::print("probe {} {}\n", probe, passes);
+  }
   return score.is_met();
 }
 

@@ -55,7 +55,8 @@ int main(int argc, char** argv) try {
   CLI::App* drill = app.add_subcommand("drill", "Hold a busy cluster against its targets");
   drill->add_option("name", drills, "All of them by default")->check(CLI::IsMember(drills));
   drill->add_option("--seed", drill_seed)->capture_default_str();
-  drill->add_flag("--seconds", by_second, "Print each second's figures");
+  drill->add_flag("--seconds", by_second,
+                  "Print each second's figures, and the rare paths reached");
 
   CLI11_PARSE(app, argc, argv);
   if (drill->parsed()) {

@@ -8,9 +8,19 @@
 
 namespace millpond::sim {
 
+namespace {
+
+bool is_excused_lack(const Stage& stage, const Error& error, std::string_view reason) {
+  return error.code() == Code::kNoSpace && !reason.empty() &&
+         std::string_view(error.what()).contains(reason) &&
+         (stage.plan.pool_may_fill || !stage.history.full_file_systems.empty());
+}
+
+}  // namespace
+
 template <class Request, class Reply>
 Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Request request,
-                                       std::vector<Code> refusals) {
+                                       std::vector<Code> refusals, std::string_view lack) {
   const auto text = [&] { return request.GetTypeName() + " " + request.ShortDebugString(); };
   const bool logging = spdlog::should_log(spdlog::level::info);
   if (logging) spdlog::info("command {:#x}: {}", method.id, text());
@@ -26,7 +36,7 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
       probe("sim.command_undecided");
       co_return Fate::kUnknown;
     }
-    if (std::ranges::count(refusals, error.code()) > 0) {
+    if (std::ranges::count(refusals, error.code()) > 0 || is_excused_lack(stage_, error, lack)) {
       co_return is_left_open(error) ? Fate::kRefusedLate : Fate::kRefused;
     }
     throw Error(error.code(), "{} failed with code {}: {}", text(),
@@ -111,7 +121,8 @@ Task<bool> Operator::attach(size_t disk, std::optional<size_t> host, bool force)
   request.set_force(force);
   History::Attach& record =
       stage_.history.attaches.emplace_back(History::Attach{disk, host, {.start = stage_.tick()}});
-  const Fate fate = co_await command(admin::kAttach, request, {Code::kNotFound, Code::kBusy});
+  const Fate fate = co_await command(admin::kAttach, request, {Code::kNotFound, Code::kBusy},
+                                     "its snapshot is still in the log");
   if (fate != Fate::kUnknown) record.time.end = stage_.tick();
   record.refused = fate == Fate::kRefused;
   co_return fate == Fate::kDone;
@@ -242,10 +253,8 @@ Task<> Operator::detach() {
   pb::DetachRequest request;
   request.add_names(stage_.history.disks[disk].name);
   request.set_force(random_.chance(0.5));
-  std::vector refusals{Code::kNotFound, Code::kBusy};
-  const bool may_be_full = stage_.plan.pool_may_fill || !stage_.history.full_file_systems.empty();
-  if (!request.force() && may_be_full) refusals.push_back(Code::kNoSpace);
-  co_await command(admin::kDetach, request, refusals);
+  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy},
+                   request.force() ? "" : "its log cannot be destaged");
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }

@@ -29,10 +29,10 @@ class Operator {
   using Command = Task<> (Operator::*)();
 
   // Fails the run if the command ends with an error that is not among `refusals`, and does not
-  // leave its fate unknown.
+  // leave its fate unknown. Where space may run out, it may also lack that for the reason `lack`.
   template <class Request, class Reply>
   Task<Fate> command(rpc::Method<Request, Reply> method, Request request,
-                     std::vector<Code> refusals);
+                     std::vector<Code> refusals, std::string_view lack = "");
 
   Task<> give_commands(std::vector<Command> enabled);
   Task<> create();

@@ -59,8 +59,9 @@ Task<> Transfers::import_disk(uint64_t intent) {
 Task<> Transfers::export_disk(uint64_t intent) {
   pb::SnapshotRequest request;
   request.mutable_intent()->set_id(intent);
-  request.set_snapshot(fmt::format(
-      "{}@exporting-{}", stage_.history.disks[stage_.random.pick(people_.disks())].name, intent));
+  History::Disk& disk = stage_.history.disks[stage_.random.pick(people_.disks())];
+  disk.exported = std::min(disk.exported, stage_.tick());
+  request.set_snapshot(fmt::format("{}@exporting-{}", disk.name, intent));
   request.set_temporary(true);
   co_await succeeds(admin::kCreateSnapshot, request);
 }

@@ -245,6 +245,11 @@ void Drive::restore(Image image) {
   unsynced_.clear();
 }
 
+void Drive::overwrite(const Image& image) {
+  durable_.blocks = image.blocks;
+  unsynced_.clear();
+}
+
 void Drive::flip_bit(uint64_t offset, int bit) {
   const uint64_t index = offset / kBlockBytes;
   const auto it = unsynced_.find(index);

@@ -46,6 +46,8 @@ class Drive {
   // An old copy, as a backup would take it; restore() and wipe() need the file to be closed.
   Image save() const;
   void restore(Image image);
+  // The same while it is open, as `dd conv=notrunc` would. What the copy lacks becomes zeros.
+  void overwrite(const Image& image);
   void wipe() { restore({}); }
 
   // The present contents, at once and at any alignment.

@@ -60,6 +60,20 @@ Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
   co_return reply;
 }
 
+Task<std::optional<meta::Store::Keys>> MemoryStore::changed_keys(pb::ChangeQuery query) {
+  if (!names_changes || query.after() < compacted_) co_return std::nullopt;
+  const auto is_covered = [&](const Version& version) {
+    return version.revision > query.after() && version.revision <= query.through();
+  };
+  Keys keys;
+  for (const auto& [key, history] : keys_) {
+    if (key.starts_with(query.prefix()) && std::ranges::any_of(history, is_covered)) {
+      keys.push_back(key);
+    }
+  }
+  co_return keys;
+}
+
 const MemoryStore::Version* MemoryStore::version_at(const History& history, Revision revision) {
   const auto later = std::ranges::upper_bound(history, revision, {}, &Version::revision);
   return later != history.begin() && std::prev(later)->value ? &*std::prev(later) : nullptr;
@@ -115,6 +129,7 @@ pb::CommitReply MemoryStore::commit_now(const pb::CommitRequest& request) {
     for (const std::string& key : request.erases()) {
       if (last_change(key) != 0) change(key, std::nullopt);
     }
+    reply.set_makers(revision_ == next ? 1 : 0);
     if (on_commit && revision_ == next) on_commit(request);
   }
   reply.set_revision(revision_);

@@ -20,6 +20,7 @@ class MemoryStore final : public meta::Store {
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
 
   // The same, at once and without faults. Both throw kInvalid for what etcd would refuse.
   pb::ReadReply read_now(const pb::ReadRequest& request) const;
@@ -45,6 +46,7 @@ class MemoryStore final : public meta::Store {
   Latency latency{200us, 2ms};  // each way
   Duration timeout = 2s;        // after which a call with no answer throws
   bool available = true;
+  bool names_changes = true;  // as managers can, for tests that have none
   double lost_request_rate = 0;
   double lost_reply_rate = 0;
   // How often a commit times out, and is applied up to `lateness` after that.

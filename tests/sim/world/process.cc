@@ -117,13 +117,6 @@ void Process::set_clock(Time time) {
   clock_set_to_ = time;
 }
 
-Duration Process::time_to_send(uint64_t bytes) {
-  if (uplink_speed == 0) return {};
-  uplink_busy_until_ =
-      std::max(uplink_busy_until_, world_.now()) + Duration(bytes * (1s / 1ns) / uplink_speed);
-  return uplink_busy_until_ - world_.now();
-}
-
 void Process::set_drift(double drift) {
   set_clock(clock());
   drift_ = drift;

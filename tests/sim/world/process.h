@@ -8,6 +8,7 @@
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
 #include "sim/world/drive.h"
+#include "sim/world/link.h"
 #include "sim/world/random.h"
 
 namespace millpond::sim {
@@ -85,10 +86,8 @@ class Process {
   // What is, or will be, behind `path`.
   Drive& drive(const std::string& path);
 
-  // How long until these bytes have left the machine. All its connections share one queue.
-  Duration time_to_send(uint64_t bytes);
-
-  uint64_t uplink_speed = 0;  // in bytes a second, or zero for any
+  Link uplink;
+  Link downlink;
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
   std::string stuck_thread;  // the name of one that runs nothing
@@ -103,7 +102,6 @@ class Process {
   bool powered_ = true;
   bool paused_ = false;
   double drift_ = 0;
-  Duration uplink_busy_until_{};
   Duration clock_set_at_{};
   Time clock_set_to_;
   std::map<std::string, Drive> drives_;

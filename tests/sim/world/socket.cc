@@ -8,6 +8,7 @@ namespace millpond::sim {
 namespace {
 
 constexpr Duration kRetransmit = 200ms;
+constexpr size_t kPacketBytes = 9000;
 
 }  // namespace
 
@@ -138,9 +139,14 @@ void Socket::hear_end() {
   drained_.notify_all();
 }
 
+bool Socket::is_shallow() const {
+  return !local_ && (process_.uplink.is_shallow || remote_.downlink.is_shallow);
+}
+
 void Socket::flush_soon() {
   if (backlog_.size() == 0 || std::exchange(flush_due_, true)) return;
-  world_.after(0ns, [self = shared_from_this()] { self->flush(); });
+  world_.after(std::max(passed_at_ - world_.now(), 0ns),
+               [self = shared_from_this()] { self->flush(); });
 }
 
 void Socket::flush() {
@@ -149,7 +155,8 @@ void Socket::flush() {
   const size_t window = std::max(wires_.window, peer ? peer->wanted_ : 0);
   if (backlog_.size() == 0 || unread_ >= window) return;
 
-  Bytes bytes = backlog_.pop(std::min(backlog_.size(), window - unread_));
+  Bytes bytes = backlog_.pop(
+      std::min({backlog_.size(), window - unread_, is_shallow() ? kPacketBytes : SIZE_MAX}));
   unread_ += bytes.size();
   wires_.bytes_sent_ += bytes.size();
   world_.add_to_trace(checksum(bytes));
@@ -159,14 +166,19 @@ void Socket::flush() {
     bytes = bytes.slice(split);
   }
   send(std::move(bytes));
+  if (is_shallow()) flush_soon();
   drained_.notify_all();
 }
 
 void Socket::send(Bytes bytes) {
-  const Duration delay =
-      local_ ? 0ns : process_.time_to_send(bytes.size()) + wires_.delay(process_, remote_);
-  packets_.push_back({world_.now() + delay, std::move(bytes)});
-  deliver_after(delay);
+  Duration arrival = world_.now();
+  if (!local_) {
+    arrival = remote_.downlink.carry(process_.uplink.carry(arrival, bytes.size()), bytes.size());
+    if (is_shallow()) passed_at_ = arrival;
+    arrival += wires_.delay(process_, remote_);
+  }
+  packets_.push_back({arrival, std::move(bytes)});
+  deliver_after(arrival - world_.now());
 }
 
 void Socket::deliver_after(Duration delay) {

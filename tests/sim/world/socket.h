@@ -50,6 +50,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
     Bytes bytes;
   };
 
+  bool is_shallow() const;
   void flush_soon();
   void flush();
   void send(Bytes bytes);
@@ -68,6 +69,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool broken_ = false;
   bool flush_due_ = false;
   bool delivery_due_ = false;
+  Duration passed_at_{};  // when its last packet has left a shallow link
   Queue backlog_;
   std::deque<Packet> packets_;
   size_t unread_ = 0;  // sent, and not yet read by the peer's process

@@ -59,18 +59,32 @@ TEST_F(GovernorTest, WhileDisksWaitItRaisesTheShareByDegreesAndNeverLetsGo) {
   // Half the log comes free at once.
   const uint64_t share = governor_.grant().share;
   for (int i = 0; i < 100; ++i) {
-    governor_.note_waiting(Time() + steps_ * 50ms);
+    governor_.note_waiting(Time() + steps_ * 50ms, true);
     ASSERT_TRUE(step(0.45, 0.4));
     if (i == 10) EXPECT_LT(governor_.grant().share, share * 5 / 4);
   }
   // They are all in debt, so nothing comes in, and the log drains.
   for (int i = 0; i < 100; ++i) {
     const Time now = Time() + ++steps_ * 50ms;
-    governor_.note_waiting(now);
+    governor_.note_waiting(now, true);
     governor_.update(now,
                      {.fill = 0.1, .room_bytes = static_cast<uint64_t>(kRoom), .weight = kDisks});
     ASSERT_NE(governor_.grant().share, 0);
   }
+}
+
+TEST_F(GovernorTest, AShareThatDisksWaitForRisesThoughNoneHasWrittenMuchHere) {
+  for (int i = 1; i <= 100; ++i) step(i * kStep, i * kStep);
+  const auto share_after_a_while = [&](bool is_lowest) {
+    for (int i = 0; i < 200; ++i) {
+      const Time now = Time() + ++steps_ * 50ms;
+      governor_.note_waiting(now, is_lowest);
+      governor_.update(now, {.room_bytes = static_cast<uint64_t>(kRoom), .weight = kDisks});
+    }
+    return governor_.grant().share;
+  };
+  EXPECT_LT(share_after_a_while(false), kRoom / 100);
+  EXPECT_GT(share_after_a_while(true), kRoom);
 }
 
 }  // namespace

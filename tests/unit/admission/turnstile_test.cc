@@ -36,8 +36,15 @@ class TurnstileTest : public testing::Test {
     turnstile.set_limits(limits);
   }
 
-  Task<> admit(log::RecordHeader header) {
-    if (!turnstile.try_admit_write(header)) co_await turnstile.admit_write(header, {});
+  // Leaves the pool with so much slack for `need`.
+  void show_slack(int64_t slack, Need need) {
+    show_pool(kGiB, 800 * kMiB);
+    show_pool(kGiB, 800 * kMiB, (*pool_slack(directory.view(), need) - slack) * 2 / 3);
+    world.run_for(200ms);
+  }
+
+  Task<> admit(log::RecordHeader header, Need need = Need::kData) {
+    if (!turnstile.try_admit_write(header, need)) co_await turnstile.admit_write(header, {}, need);
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {
@@ -166,25 +173,58 @@ TEST_F(TurnstileTest, AtTheLineWritesAreRefusedAndZeroingsGoOn) {
   const Result<> refused = world.run(host, attempt(admit({.length = kBlockBytes})));
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().code(), Code::kNoSpace);
-  EXPECT_LT(time_of(admit({.length = kGiB, .kind = log::Kind::kZero})), 1ms);
-  EXPECT_FALSE(world.run(host, attempt(admit({.length = 512, .kind = log::Kind::kZero}))));
+  EXPECT_LT(time_of(admit({.length = kGiB, .kind = log::Kind::kZero}, Need::kNone)), 1ms);
   show_pool(kGiB, 800 * kMiB, 100 * kMiB);
   world.run_for(200ms);
   EXPECT_LT(time_of(admit({.length = kBlockBytes})), 1ms);
+}
+
+TEST_F(TurnstileTest, WritesWaitOutALargeDebtUnlessThePoolIsFullWithoutIt) {
+  show_pool(kGiB, 580 * kMiB, 420 * kMiB);
+  TaskGroup waiting(env);
+  waiting.spawn(admit({.length = kBlockBytes}));
+  world.run_for(10min);
+  EXPECT_FALSE(waiting.empty());
+  show_pool(kGiB, 600 * kMiB);
+  world.run_for(200ms);
+  EXPECT_TRUE(waiting.empty());
+
+  show_pool(kGiB, 990 * kMiB, 420 * kMiB);
+  world.run_for(200ms);
+  const Result<> refused = world.run(host, attempt(admit({.length = kBlockBytes})));
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code(), Code::kNoSpace);
+}
+
+TEST_F(TurnstileTest, PartsOfSharedBlocksGetHalfTheReserveAndOwnOnesWaitForTheRest) {
+  const log::RecordHeader part{.length = 512, .kind = log::Kind::kZero};
+  show_slack(-int64_t{kMiB}, Need::kData);
+  EXPECT_FALSE(turnstile.try_admit_write({.length = 512}));
+  EXPECT_TRUE(turnstile.try_admit_write(part, Need::kHiding));
+  show_slack(-int64_t{kMiB}, Need::kHiding);
+  EXPECT_FALSE(world.run(host, attempt(admit(part, Need::kHiding))));
+  EXPECT_TRUE(turnstile.try_admit_write(part, Need::kPatching));
+  show_slack(-int64_t{kMiB}, Need::kPatching);
+  TaskGroup waiting(env);
+  waiting.spawn(admit(part, Need::kPatching));
+  world.run_for(2min);
+  EXPECT_FALSE(waiting.empty());
+  show_slack(kMiB, Need::kPatching);
+  EXPECT_TRUE(waiting.empty());
 }
 
 TEST_F(TurnstileTest, SmallZeroingsThatFreeNothingStopWithinTheMargin) {
   show_pool(kGiB, 800 * kMiB, 160 * kMiB);
   const log::RecordHeader small{.length = kBlockBytes, .kind = log::Kind::kZero};
   uint64_t admitted = 0;
-  while (admitted < 1'000'000 && turnstile.try_admit_write(small)) ++admitted;
+  while (admitted < 1'000'000 && turnstile.try_admit_write(small, Need::kHiding)) ++admitted;
   EXPECT_GT(admitted, 10'000);
   EXPECT_LT(admitted * pool_bytes_for(0, kBlockBytes, true), 16 * kMiB);
-  EXPECT_FALSE(world.run(host, attempt(admit(small))));
-  EXPECT_TRUE(turnstile.try_admit_write({.length = kMiB, .kind = log::Kind::kZero}));
+  EXPECT_FALSE(world.run(host, attempt(admit(small, Need::kHiding))));
+  EXPECT_TRUE(turnstile.try_admit_write({.length = kMiB, .kind = log::Kind::kZero}, Need::kNone));
   show_pool(kGiB, 800 * kMiB, 100 * kMiB);
   world.run_for(200ms);
-  EXPECT_TRUE(turnstile.try_admit_write(small));
+  EXPECT_TRUE(turnstile.try_admit_write(small, Need::kHiding));
 }
 
 }  // namespace

@@ -59,6 +59,15 @@ TEST_F(CacheFileTest, GivesWhatWasStoredAfterARestartWithOneDeviceRead) {
   EXPECT_EQ(read(2, 0, 1), 0);
 }
 
+TEST_F(CacheFileTest, AChunkLeavesOutWhatItsHeaderCannotList) {
+  std::vector<Fetched> pieces;
+  for (uint32_t run = 0; run <= kMostChunkRuns; ++run) pieces.push_back(piece(1, 2 * run, 1));
+  world.run(host, file->store(Chunk::pack(pieces, {}, true)));
+  reopen();
+  EXPECT_EQ(read(1, 2 * (kMostChunkRuns - 1), 1), 1);
+  EXPECT_EQ(read(1, 2 * kMostChunkRuns, 1), 0);
+}
+
 TEST_F(CacheFileTest, NeverGivesADamagedBlock) {
   for (uint32_t segment = 0; segment < 7; ++segment) store(segment);
   EXPECT_FALSE(file->has_room());

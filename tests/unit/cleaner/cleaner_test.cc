@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "site.h"
 #include "storage/cleaner/census.h"
 #include "storage/pool/writer.h"
@@ -72,6 +74,52 @@ TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
     site.world.run_for(10s);
     EXPECT_THAT(site.segments(), IsEmpty());
     EXPECT_EQ(site.layer_count(), 0U);
+  }
+}
+
+std::vector<std::string> describe(const Census& census) {
+  std::vector<std::string> lines;
+  lines.reserve(census.layers.size());
+  for (const auto& [id, layer] : census.layers) {
+    lines.push_back(
+        fmt::format("{:x} at {}: {} {} {} '{}' {}", id, layer.revision, layer.readers, layer.in_use,
+                    layer.can_clean, layer.owner,
+                    fmt::join(LayerSet(layer.children.begin(), layer.children.end()), ",")));
+  }
+  for (const auto& [id, heir] : std::map(census.absorbers.begin(), census.absorbers.end())) {
+    lines.push_back(fmt::format("{:x} in {:x}", id, heir));
+  }
+  return lines;
+}
+
+TEST(Cleaner, ACensusThatFollowsChangesIsAsOneTakenAfresh) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Site site(seed);
+    sim::Process& cleaner = site.start_cleaner();
+    make_image(site, 400);
+    CensusTaker taker(site.meta);
+    int read_all = 0;
+    for (int step = 0; step < 100; ++step) {
+      act_at_random(site, step);
+      site.world.run_for(1ms * (site.world.random()() % 2000));
+      if (site.world.random()() % 3 == 0) continue;
+      cleaner.pause();
+      site.world.run_for(10ms);
+      const std::vector<std::string> before = describe(taker.census());
+      taker.take_touched();
+      read_all += site.run(taker.update()) ? 1 : 0;
+      const std::vector<std::string> after = describe(taker.census());
+      ASSERT_EQ(after, describe(site.run(take_census(site.meta)))) << seed << " " << step;
+      const LayerSet touched = taker.take_touched();
+      for (const std::string& line : before) {
+        const LayerId id = std::stoull(line, nullptr, 16);
+        const bool moved_on = line.contains(" in ") && taker.census().heir_of(id) != nullptr;
+        EXPECT_TRUE(std::ranges::count(after, line) == 1 || touched.contains(id) || moved_on)
+            << line;
+      }
+      cleaner.resume();
+    }
+    EXPECT_LT(read_all, 10);  // at first, and after new groups, which change the cluster's record
   }
 }
 
@@ -198,7 +246,7 @@ TEST(Cleaner, ListsThePoolAgainAsSoonAfterListingsThatWereSlow) {
 
 TEST(Cleaner, ListsThePoolOnceAfterTheLastChangeHoweverSlowItsSurveys) {
   Site site;
-  site.store.latency = {10ms, 10ms};
+  site.world.wires().latency = {50ms, 50ms};
   site.start_cleaner();
   site.world.run_for(1s);
   site.create("a");

@@ -116,6 +116,13 @@ TEST(Config, RefusesACacheWhereANodeStoresData) {
               testing::ThrowsMessage<Error>(HasSubstr("cache: node a stores data there")));
 }
 
+TEST(Config, GivesAHostThatSystemdRunsACacheFile) {
+  EXPECT_EQ(Draft(kFile, kSample).parse().hosts[0].cache_path, "");
+  setenv("STATE_DIRECTORY", "/var/lib/millpond", 1);
+  EXPECT_EQ(Draft(kFile, kSample).parse().hosts[0].cache_path, "/var/lib/millpond/cache-a");
+  unsetenv("STATE_DIRECTORY");
+}
+
 TEST(Draft, KeepsTheRestOfTheFile) {
   Draft draft(kFile, kSample);
   EXPECT_EQ(draft.text(), kSample);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <algorithm>
+
 namespace millpond::disk {
 namespace {
 
@@ -59,6 +61,37 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
     }
     RC_ASSERT(disk == model);
   }));
+}
+
+// What a node makes of a block's source.
+Bytes pieced_together(const std::vector<TailRecord>& records, const Batch& batch, uint64_t block,
+                      pool::Source source) {
+  std::vector<uint8_t> disk(kDiskBlocks * kBlockBytes);
+  for (const uint32_t number : {source.record, source.second.value_or(source.record)}) {
+    const TailRecord& record = records.at(batch.records.at(number).seq - records.front().range.seq);
+    std::ranges::copy(ByteSpan(record.data), &disk[record.range.offset]);
+  }
+  return Bytes::copy(ByteSpan(disk).subspan(block * kBlockBytes, kBlockBytes));
+}
+
+TEST(Batch, NamesABlockOnlyByRecordsThatGiveAllOfIt) {
+  size_t pairs = 0;
+  EXPECT_TRUE(rc::check([&] {
+    const std::vector<TailRecord> records = random_records();
+    const Survivors survivors = find_survivors(records);
+    std::vector<Remains> bases;
+    bases.reserve(survivors.partial_blocks.size());
+    for (const uint64_t block : survivors.partial_blocks) {
+      bases.push_back({Bytes::copy(std::vector<uint8_t>(kBlockBytes, block % 2 * kOldByte))});
+    }
+    const Batch batch = assemble(survivors, bases);
+    for (const pool::Block& block : batch.blocks) {
+      if (!block.source) continue;
+      pairs += block.source->second.has_value();
+      RC_ASSERT(block.data == pieced_together(records, batch, block.tag, *block.source));
+    }
+  }));
+  EXPECT_GT(pairs, 0);
 }
 
 TEST(Batch, NoticesABitThatHasFlippedInMemory) {

@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -107,6 +108,22 @@ TEST(Version, OnlySupportedReleasesPass) {
   }
 }
 
+LOOP_TEST(Store, AsksWhoIsUpOverOneConnectionHoweverManyAsk) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const std::unique_ptr<meta::Store> store = open_store(env, cluster.options());
+  const auto descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  co_await store->members();
+  const ptrdiff_t before = descriptors();
+  std::vector<Task<std::vector<meta::Store::Member>>> askers;
+  askers.reserve(100);
+  for (int i = 0; i < 100; ++i) askers.push_back(store->members());
+  for (const auto& members : co_await gather(env, std::move(askers))) EXPECT_TRUE(members.at(0).up);
+  EXPECT_EQ(descriptors(), before);
+}
+
 LOOP_TEST(Store, KeepsItsContract) {
   TestCluster cluster(env, 1);
   co_await cluster.start_all();
@@ -128,20 +145,26 @@ Task<> check_rivals(Env& env, meta::Store& store) {
     commits.push_back(store.commit(request));
   }
   const std::vector<pb::CommitReply> replies = co_await gather(env, std::move(commits), 300);
-  std::set<int64_t> revisions;
+  std::map<int64_t, uint32_t> revisions;  // with the commits that share each
   std::vector<Task<pb::ReadReply>> reads;
   for (size_t i = 0; i < replies.size(); ++i) {
     EXPECT_NE(replies[i].applied(), replies[i ^ 1].applied());
-    if (replies[i].applied()) revisions.insert(replies[i].revision());
+    if (replies[i].applied()) ++revisions[replies[i].revision()];
     reads.push_back(store.read(lookup(fmt::format("key/{}", i))));
   }
   EXPECT_LT(revisions.size(), 100);
   const std::vector<pb::ReadReply> found = co_await gather(env, std::move(reads));
   for (size_t i = 0; i < replies.size(); ++i) {
     EXPECT_EQ(value_in(found[i]), replies[i].applied() ? "mine" : "absent");
+    EXPECT_EQ(replies[i].makers(), replies[i].applied() ? revisions[replies[i].revision()] : 0);
     if (!replies[i].applied()) continue;
     EXPECT_EQ(found[i].results(0).entries(0).revision(), replies[i].revision());
   }
+  pb::CommitRequest erasure;
+  erasure.add_erases("key/0");
+  erasure.add_erases("key/1");
+  EXPECT_EQ((co_await store.commit(erasure)).makers(), 1);
+  EXPECT_EQ((co_await store.commit(erasure)).makers(), 0);
 }
 
 Task<> batch_rivals(Env& env) {

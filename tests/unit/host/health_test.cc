@@ -70,6 +70,29 @@ TEST_P(Health, IsNotOkOnceAnIdleDriveHasFailed) {
   EXPECT_THAT(problems(), HasSubstr(is(spare, "down: its drive has failed")));
 }
 
+// The errors begin just before a destage, so that no trial write meets them first.
+TEST_P(Health, IsNotOkOnceAPoolsDataWritesFail) {
+  client->write(0, 1);
+  const ProbeCount failed("poolstore.write_error");
+  for (const sim::Member* node : nodes()) node->pool().write_error_rate = 1;
+  snapshot("d@s");
+  ASSERT_TRUE(eventually([&] { return failed() >= 2; }, 100ms));
+  world.run_for(6s);
+  for (const sim::Member* node : nodes()) {
+    EXPECT_THAT(problems(), HasSubstr(is(node, "down: its drive has failed")));
+  }
+}
+
+TEST_P(Health, IsNotOkWithNoHostUp) {
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  world.run_for(3s);
+  EXPECT_EQ(health(), "unavailable");
+  EXPECT_THAT(problems(), HasSubstr("no host is up"));
+  cluster.start(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(5s);
+  EXPECT_EQ(health(), "ok");
+}
+
 TEST_P(Health, IsNotOkWhileANodesPacketsToHostsAreLost) {
   for (size_t i = 0; i < 3; ++i) wires.cut_one_way(spare->process, host(i));
   world.run_for(4s);

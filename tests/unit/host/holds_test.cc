@@ -1,6 +1,7 @@
 // Clients that keep their disks, or stay out, across their connections.
 #include <gmock/gmock.h>
 
+#include "protocol/meta/holds.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/migration.h"
 #include "unit/host/site.h"
@@ -33,9 +34,26 @@ class Holding : public Site {
     vm.reset();
   }
 
+  pb::Client meta_client(const sim::Program& process) {
+    pb::Client known;
+    known.set_host(host(0).name());
+    *known.mutable_process() = meta::to_record(process.name());
+    return known;
+  }
+
   void restart_host(size_t index, Duration down = 0s) {
     restart(*cluster.members(sim::Role::kHost)[index], [&] { world.run_for(down); });
     world.run_for(3s);
+  }
+
+  // The host does not hear that it has suspended the hold. The manager is left paused.
+  void come_back_without_the_metadata() {
+    cluster.store().latency = {20ms, 20ms};
+    wires.reset_connections(host(0));
+    ASSERT_TRUE(eventually([&] { return record().holds(0).state() == pb::Hold::SUSPENDED; }));
+    manager().pause();
+    client = open(0, "d", vm->name());
+    client->write(0, 3);
   }
 
   // Each gives the refusal, if there is one.
@@ -210,6 +228,66 @@ TEST_P(Holding, AReaderThatCameFirstKeepsNobodyFromWriting) {
   open(0, "d", vm->name())->write(0, 5);
 }
 
+TEST_P(Holding, NorDoesItAfterARestartOfTheHost) {
+  stop_vm();
+  const ProcessName& watcher = newcomer();
+  auto reader = open(0, "d", watcher);
+  restart_host(0);
+  vm = start();
+  client = open(0, "d", vm->name());
+  client->write(0, 3);
+  reader = open(0, "d", watcher);
+  EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
+}
+
+// The host dies as it commits the hold: with the disk here, detached, and still to be recovered.
+TEST_P(Holding, NorDoesAnOpeningThatWasNeverAnswered) {
+  const std::array<std::function<void()>, 3> preparations{[] {}, [&] { detach(/*force=*/true); },
+                                                          [&] {
+                                                            attach(1, /*force=*/true);
+                                                            host(1).kill();
+                                                          }};
+  for (const auto& prepare : preparations) {
+    stop_vm();
+    world.run_for(1s);
+    prepare();
+    const Process unanswered = start();
+    TaskGroup killer(stage.env);
+    cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
+      if (meta::find_hold(record(), meta_client(*unanswered)) == nullptr) return;
+      killer.spawn(after(0ns, [&] { host(0).kill(); }));
+    };
+    ASSERT_FALSE(try_open(0, "d", unanswered->name()));
+    cluster.store().on_commit = nullptr;
+    killer.cancel();
+    restart_host(0);
+    ASSERT_NE(meta::find_hold(record(), meta_client(*unanswered)), nullptr);
+    vm = start();
+    client = open(0, "d", vm->name());
+    client->write(0, 3);
+  }
+}
+
+// Its hold is granted while a write of the client before it is numbered, and that is then lost.
+TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
+  for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
+  client->send_write(0, 9);
+  world.run_for(10ms);
+  stop_vm();
+  vm = start();
+  TaskGroup killer(stage.env);
+  killer.spawn(after(100ms, [&] { host(0).kill(); }));
+  ASSERT_FALSE(try_open(0, "d", vm->name()));
+  ASSERT_NE(meta::find_hold(record(), meta_client(*vm)), nullptr);
+  restart(*cluster.members(sim::Role::kHost)[0], [&] { wires.heal_all(); });
+  world.run_for(3s);
+  client = open(0, "d", vm->name());
+  ASSERT_EQ(client->read(0), 2);
+  client->write(0, 2);
+  restart_host(0);
+  expect_held();
+}
+
 TEST_P(Holding, AClientThatCameDuringAnOutageGetsItsHoldAfterwards) {
   stop_vm();
   world.run_for(100ms);
@@ -315,6 +393,34 @@ TEST_P(Holding, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
     other.reset();
     EXPECT_FALSE(client && client->succeeds(client->send_write(0, 4))) << lead / 1ms;
   }
+}
+
+TEST_P(Holding, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
+  ASSERT_NO_FATAL_FAILURE(come_back_without_the_metadata());
+  manager().resume();
+  world.run_for(10s);
+  EXPECT_EQ(record().holds(0).state(), pb::Hold::HELD);
+  const auto other = open(0, "d", newcomer());
+  EXPECT_FALSE(other->succeeds(other->send_write(0, 4)));
+  client->write(0, 5);
+}
+
+TEST_P(Holding, OneThatComesBackWithoutTheMetadataAndIsCutOffKeepsItsDisk) {
+  ASSERT_NO_FATAL_FAILURE(come_back_without_the_metadata());
+  // The host can now never learn how its commit ended, and so cuts the VM off.
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key((meta::disks() / record().id()).text);
+  put.set_value(meta::encode_value(0, record()));
+  cluster.store().commit_now(commit);
+  cluster.store().compact(cluster.store().revision());
+  world.run_for(5s);
+  manager().resume();
+  world.run_for(10s);
+  ASSERT_FALSE(client->is_open());
+  const auto other = open(0, "d", newcomer());
+  EXPECT_FALSE(other->succeeds(other->send_write(0, 4)));
+  EXPECT_EQ(open(0, "d", vm->name())->read(0), 3);
 }
 
 TEST_P(Holding, AFormerClientStaysOutOfTheNextDiskOfThatName) {
@@ -432,6 +538,20 @@ TEST_P(Holding, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
   ASSERT_EQ(migrate(owner), "");
   open(owner, "d", newcomer())->write(0, 3);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
+  pb::LimitsRequest limits;
+  limits.set_name("d");
+  limits.set_bytes_per_second(64 * kKiB);
+  command(admin::kSetLimits, limits);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  const Duration start = world.now();
+  for (int read = 0; read < 3; ++read)
+    ASSERT_TRUE(moved->succeeds(moved->send_read(0, 256 * kKiB)));
+  EXPECT_GT(world.now() - start, 7s);
+  EXPECT_LT(world.now() - start, 13s);
 }
 
 TEST_P(Holding, ALeaveThatNobodyUsesLapses) {

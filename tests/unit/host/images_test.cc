@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/cluster/figures.h"
+#include "protocol/images/orders.h"
+#include "protocol/pool/protocol.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/nbd_client.h"
 #include "unit/probe_count.h"
@@ -138,6 +141,22 @@ class Images : public testing::Test {
       world.run_for(200ms);
     }
   }
+  // `squad` may also name addresses at which no host answers.
+  void warm_together(const std::vector<size_t>& hosts, const std::vector<std::string>& squad) {
+    pb::NameImageRequest name;
+    name.set_snapshot("golden@v1");
+    const auto orders = images::warm_orders(command(images::kName, name).layer(), squad);
+    for (int tries = 0, finished = 0; finished < std::ssize(hosts); ++tries) {
+      ASSERT_LT(tries, 100);
+      world.run_for(200ms);
+      finished = 0;
+      for (const size_t index : hosts) {
+        rpc::Caller& caller = stage.network.peer(squad[index]);
+        finished +=
+            int{world.run(stage.process, caller.call(images::kWarm, orders[index], 1s)).finished()};
+      }
+    }
+  }
   void restart(size_t index, const std::function<void()>& meanwhile = [] {}) {
     host(index).process.kill();
     meanwhile();
@@ -147,6 +166,10 @@ class Images : public testing::Test {
   pb::CacheReport report(size_t index) {
     world.run_for(1s);
     return command(admin::kStatus, {}).hosts(static_cast<int>(index)).cache();
+  }
+  pb::CacheReport report_now(size_t index) {
+    rpc::Caller& caller = stage.network.peer(host(index).name() + ":1");
+    return world.run(stage.process, caller.call(cluster::kFigures, {}, 1s)).host().cache();
   }
   uint64_t fetched(size_t index) {
     const pb::CacheReport cache = report(index);
@@ -189,12 +212,125 @@ TEST_F(Images, ABootInAnotherOrderOnAColdHostFindsItsBlocksFetchedOnce) {
   EXPECT_EQ(image.warm_on(0), "host0");
 }
 
+TEST_F(Images, ABusyHostStopsFetchingAheadWhatItsGuestsDoNotRead) {
+  boot(2, "golden-0001", boot_reads(1));
+  Reads reads = boot_reads(1);
+  reads.resize(reads.size() / 4);
+  sim::NbdClient client = open(0, "golden-0002");
+  // The host is busy before it hears of the set, and stays so.
+  for (const uint64_t block : reads) {
+    request(client, nbd::kCmdRead, block, kReadBlocks);
+    world.run_for(2ms);
+  }
+  const pb::CacheReport cache = report_now(0);
+  EXPECT_GT(cache.fetched_ahead_bytes(), 0);
+  EXPECT_LT(cache.fetched_ahead_bytes(), cache.read_bytes() / 2);
+  EXPECT_EQ(cache.file_bytes(), 0);
+}
+
+TEST_F(Images, ABusyHostKeepsAheadOfAGuestThatFollowsAnother) {
+  Reads reads = boot_reads(1);
+  boot(2, "golden-0001", reads);
+  reads.resize(reads.size() / 4);
+  sim::NbdClient client = open(0, "golden-0002");
+  for (const uint64_t block : reads) {
+    request(client, nbd::kCmdRead, block, kReadBlocks);
+    world.run_for(2ms);
+  }
+  const pb::CacheReport cache = report_now(0);
+  EXPECT_LT(cache.node_read_bytes(), cache.read_bytes() / 3);
+  EXPECT_LT(cache.node_read_bytes() + cache.fetched_ahead_bytes(), cache.read_bytes() * 3 / 2);
+}
+
 TEST_F(Images, AfterARestartBootsComeFromTheFile) {
   learn();
   warm(0, "golden@v1");
   restart(0);
   boot(0, "golden-0003", boot_reads());
   EXPECT_LT(fetched(0), kSetBytes / 20);
+}
+
+TEST_F(Images, NeighbouringPatchesComeFromTheFile) {
+  constexpr uint32_t kPatched = 400;
+  {
+    sim::NbdClient client = open(2, "golden-0001");
+    for (uint64_t block = 0; block < kPatched; ++block) {
+      client.send({.command = nbd::kCmdWrite,
+                   .offset = block * kBlockBytes + block % 7 * kSectorBytes,
+                   .length = kSectorBytes},
+                  contents(1, block, 1).slice(0, kSectorBytes));
+      ASSERT_EQ(world.run(stage.process, client.receive()).error, 0);
+    }
+  }
+  snapshot_and_clone("golden-0001@v2", "next", 9);
+  Reads reads;
+  for (uint64_t block = 0; block < kPatched; block += kReadBlocks) reads.push_back(block);
+  boot(2, "next-0001", reads);
+  world.run_for(10s);
+  warm(0, "golden-0001@v2");
+  restart(0);
+  boot(0, "next-0002", reads);
+  EXPECT_LT(fetched(0), kPatched * kBlockBytes / 10);
+}
+
+TEST_F(Images, ASquadFetchesTheSetFromTheNodesOnce) {
+  learn();
+  warm_together({0, 1}, {"host0:1", "host1:1"});
+  EXPECT_LT(fetched(0) + fetched(1), kSetBytes * 11 / 10);
+  EXPECT_GT(report(0).from_hosts_bytes(), kSetBytes / 3);
+  EXPECT_EQ(report(0).from_hosts_bytes(), report(1).to_hosts_bytes());
+  restart(0);
+  boot(0, "golden-0003", boot_reads());
+  EXPECT_LT(fetched(0), kSetBytes / 20);
+}
+
+TEST_F(Images, AHostThatIsWarmGivesItsShareFromItsFile) {
+  learn();
+  warm(1, "golden@v1");
+  restart(1);
+  warm_together({0}, {"host0:1", "host1:1"});
+  EXPECT_GT(report(1).to_hosts_bytes(), kSetBytes / 3);
+  EXPECT_EQ(fetched(1), 0);
+}
+
+TEST_F(Images, MembersOfASquadThatAreFrozenGoneOrWrongCostOnlyTime) {
+  learn();
+  rpc::Router router;
+  router.on(images::kShare, [](pb::ShareRequest request) -> Task<Rope> {
+    uint32_t blocks = 0;
+    for (const pool::Step& step : pool::decode_steps(request.steps())) blocks += step.count;
+    Bytes wrong = Bytes::allocate(blocks * (sizeof(pool::Seal) + kBlockBytes));
+    std::memset(wrong.mutable_data(), 7, wrong.size());
+    co_return Rope{wrong};
+  });
+  const rpc::Server wrong(stage.network, stage.env.listen("users:1"), router);
+  host(1).process.pause();
+  warm_together({0}, {"host0:1", "host1:1", "users:1", "nobody:1"});
+  EXPECT_GT(report(0).from_hosts_bytes(), 0);
+  boot(0, "golden-0003", boot_reads());
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
+}
+
+TEST_F(Images, AHostGivesNoShareOfAnImageThatItKnowsUnderAnotherId) {
+  learn();
+  const pb::Image image = stage.cluster.store().records(images::records()).at(0);
+  const auto is_given = [&](uint64_t id) {
+    pb::ShareRequest request;
+    request.set_layer(image.layer());
+    request.set_image(id);
+    rpc::Caller& caller = stage.network.peer("host0:1");
+    return world.run(stage.process, attempt(caller.call(images::kShare, request, 5s))).has_value();
+  };
+  EXPECT_TRUE(is_given(image.id()));
+  EXPECT_FALSE(is_given(image.id() + 1));
+}
+
+TEST_F(Images, TheFirstBootOfAnImageFindsMostOfALongRunFetchedAhead) {
+  Reads reads;
+  for (uint64_t block = 0; block < kImageBlocks / 4; block += kReadBlocks) reads.push_back(block);
+  boot(0, "golden-0001", reads);
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 10);
+  EXPECT_LT(fetched(0), kSetBytes * 11 / 10);
 }
 
 TEST_F(Images, AnIdleHostFetchesAnImageThatItHasNeverServed) {
@@ -247,12 +383,26 @@ TEST_F(Images, ADesktopsOwnDataNeverReachesTheFile) {
   learn();
   write(0, "golden-0003", 9, kImageBlocks / 4);
   snapshot_and_clone("golden-0003@mine", "restored", 7);
-  for (const char* disk : {"golden-0003", "restored-0001", "restored-0002"}) {
-    boot(0, disk, boot_reads(), 1, kImageBlocks / 4);
+  boot(0, "golden-0003", boot_reads(), 1, kImageBlocks / 4);
+  for (const char* disk : {"restored-0001", "restored-0002"}) {
+    boot(1, disk, boot_reads(), 1, kImageBlocks / 4);
   }
-  world.run_for(2min);
+  pb::CloneRequest more;
+  more.set_snapshot("golden-0003@mine");
+  more.set_name("more");
+  more.set_count(13);
+  command(admin::kClone, more);
+  for (const char* disk : {"more-0001", "more-0002", "more-0003"}) {
+    boot(1, disk, boot_reads(), 1, kImageBlocks / 4);
+  }
+  world.run_for(15min);
+  const pb::ClusterStatus status = command(admin::kStatus, {});
+  ASSERT_EQ(status.images_size(), 2);
+  EXPECT_TRUE(status.images(0).memory_only() && !status.images(1).memory_only());
   EXPECT_GE(blocks_on_disk(0, 1), kSetBytes / kBlockBytes);
-  EXPECT_EQ(blocks_on_disk(0, 9), 0);
+  EXPECT_EQ(blocks_on_disk(0, 9) + blocks_on_disk(1, 9), 0);
+  warm(0, "golden-0003@mine");
+  EXPECT_GT(blocks_on_disk(0, 9), 0) << "an operator has called it an image";
 }
 
 TEST_F(Images, ADeletedImageLeavesTheFileAndTheMetadata) {

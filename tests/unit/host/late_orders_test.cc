@@ -1,6 +1,7 @@
 // Orders that are held up, on their way or half done, until their command has failed.
 #include <gmock/gmock.h>
 
+#include "protocol/meta/era.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
@@ -122,9 +123,10 @@ TEST_P(LateOrders, AnAttachStaysUndoneWhenItsClientGivesUpAtOnce) {
 }
 
 TEST_P(LateOrders, OneThatWentUnansweredEndsItsEraThoughTheNextSucceeds) {
-  pb::HelloRequest greeting;
-  greeting.set_want_revision(true);
-  const int64_t era = command(admin::kHello, greeting).era();
+  const auto eras_ended = [this] {
+    return cluster.store().records(meta::Prefix<pb::Era>{meta::era_key(0).text}).size();
+  };
+  ASSERT_EQ(eras_ended(), 0);
   wires.cut(host(0), host(1));
   TaskGroup faults(stage.env);
   faults.spawn(after(100ms, [this] {
@@ -132,7 +134,7 @@ TEST_P(LateOrders, OneThatWentUnansweredEndsItsEraThoughTheNextSucceeds) {
     wires.heal_all();
   }));
   admin::require_success(command(admin::kAttach, attach_request()));
-  EXPECT_GT(command(admin::kHello, greeting).era(), era);
+  EXPECT_EQ(eras_ended(), 1);
 }
 
 TEST_P(LateOrders, ADetachLeavesTheDiskAttached) {
@@ -275,11 +277,13 @@ TEST_P(LateOrders, AResetThatIsCutShortAtAnyPointStillBarsItsClientsHost) {
   request.set_snapshot("d@s");
   request.set_force(true);
   const auto end_era = [this] {
-    pb::CommitRequest commit;
-    pb::Entry& put = *commit.add_puts();
-    put.set_key(meta::era_key().text);
-    put.set_value(meta::encode_value(0, pb::Era()));
-    cluster.store().commit_now(commit);
+    for (uint32_t calendar = 0; calendar < meta::kCalendars; ++calendar) {
+      pb::CommitRequest commit;
+      pb::Entry& put = *commit.add_puts();
+      put.set_key(meta::era_key(calendar).text);
+      put.set_value(meta::encode_value(0, pb::Era()));
+      cluster.store().commit_now(commit);
+    }
   };
   for (Duration delay = 0ms; delay < 60ms; delay += 1ms) {
     client = open(0);

@@ -122,6 +122,26 @@ TEST_P(LostNodes, BlankPoolsDoNotVouchForEachOther) {
   EXPECT_EQ(open(1)->read(0), 1);
 }
 
+TEST_P(LostNodes, GroupsThatLostEveryNodeAreReusedOnceNoMapNamesThem) {
+  for (uint64_t block = 0; block < 20; ++block) {
+    client = open(0);
+    client->write(block + 1, 1);
+    write_and_detach();
+    snapshot(fmt::format("d@s{}", block));
+  }
+  wipe(*first);
+  wipe(*second);
+  world.run_for(1min);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "unavailable");
+  pb::RemoveRequest snapshots;
+  for (int i = 0; i < 20; ++i) snapshots.add_names(fmt::format("d@s{}", i));
+  admin::require_success(command(admin::kRemoveSnapshots, snapshots));
+  pb::RemoveRequest disks;
+  disks.add_names("d");
+  admin::require_success(command(admin::kRemoveDisks, disks));
+  await_health();
+}
+
 TEST_P(LostNodes, CheckNamesOneThatHasNoRoomForASegmentThatItLacks) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
   write_and_detach();

@@ -29,5 +29,42 @@ TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
   EXPECT_EQ(client->read(201), 1);
 }
 
+// Each removal has the cleaner move block 200, while a destage that needs it is held up.
+TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
+  snapshot("d@a");
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 64)));
+  snapshot("d@b");
+  ASSERT_TRUE(client->succeeds(client->send_write(64, 3, 96)));
+  snapshot("d@c");
+  world.run_for(2s);
+  for (const size_t other : {1, 2}) host(other).kill();
+  const auto remove = [&](const char* name) {
+    pb::RemoveRequest removal;
+    removal.add_names(name);
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+    world.run_for(2min);
+  };
+  const ProbeCount missed("pool.copy_missing");
+  const ProbeCount moved_again("disk.base_moved_again");
+
+  wires.cut(host(0), manager());
+  remove("d@a");
+  ASSERT_TRUE(client->succeeds(client->send_trim(200 * kBlockBytes + 512, 512)));
+  ASSERT_TRUE(eventually([&] { return missed() > 0; }, 3min));
+  world.run_for(1s);
+  wires.heal_all();
+  for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
+  world.run_for(10s);
+  remove("d@b");
+  wires.heal_all();
+  world.run_for(30s);
+
+  EXPECT_EQ(moved_again(), 1);
+  client.reset();
+  detach();
+  EXPECT_EQ(*open(0)->read_bytes(200).data(), 1);
+}
+
 }  // namespace
 }  // namespace millpond::host

@@ -100,6 +100,20 @@ TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
   expect_written(2);
 }
 
+TEST_P(Scattered, WhatWentToTheSpareIsAttachedAtTheFirstTry) {
+  const ProbeCount lacking("pool.references_lacking");
+  first->process.network_delay = 20ms;
+  for (uint64_t block = 0; block < kBlocks; ++block) {
+    if (block == 10) first->process.network_delay = {};
+    if (block == 20) world.run_for(2s);
+    clone->write(3 * block, value_of(block));
+  }
+  destage();
+  EXPECT_EQ(scattered(), 2);
+  EXPECT_EQ(lacking(), 0);
+  expect_a_whole_copy_on(*first);
+}
+
 TEST_P(Scattered, WhatALogLacksIsSent) {
   const ProbeCount lacking("pool.references_lacking");
   for (uint64_t block = 0; block < kBlocks; ++block) {

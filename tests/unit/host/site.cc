@@ -9,13 +9,13 @@
 namespace millpond::host {
 namespace {
 
-sim::Plan quiet_plan() {
+sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes) {
   sim::Plan plan{};
   plan.copies = 2;
   plan.nodes = plan.hosts = 3;
   plan.managers = 1;
-  plan.log_bytes = 4 * kMiB;
-  plan.pool_bytes = 256 * kMiB;
+  plan.log_bytes = log_bytes;
+  plan.pool_bytes = pool_bytes;
   plan.cache_bytes = kMiB;
   plan.host_bytes = 64 * kMiB;
   plan.repair_delay = 1min;
@@ -47,23 +47,28 @@ Task<> Client::receive() {
   open_ = false;
 }
 
-Client::Ticket Client::send(uint16_t command, uint64_t block, uint32_t blocks, Bytes payload) {
-  connection_.send({.command = command,
-                    .cookie = ++last_ticket_,
-                    .offset = block * kBlockBytes,
-                    .length = static_cast<uint32_t>(blocks * kBlockBytes)},
-                   std::move(payload));
+Client::Ticket Client::send(uint16_t command, uint64_t offset, uint32_t length, Bytes payload) {
+  connection_.send(
+      {.command = command, .cookie = ++last_ticket_, .offset = offset, .length = length},
+      std::move(payload));
   return last_ticket_;
 }
 
 Client::Ticket Client::send_write(uint64_t block, uint8_t value, uint32_t blocks) {
-  return send(nbd::kCmdWrite, block, blocks, filled(value, block, blocks));
+  return send(nbd::kCmdWrite, block * kBlockBytes, blocks * kBlockBytes,
+              filled(value, block, blocks));
 }
 
-Client::Ticket Client::send_read(uint64_t block) { return send(nbd::kCmdRead, block, 1, {}); }
+Client::Ticket Client::send_trim(uint64_t offset, uint32_t length) {
+  return send(nbd::kCmdTrim, offset, length, {});
+}
+
+Client::Ticket Client::send_read(uint64_t block, uint32_t length) {
+  return send(nbd::kCmdRead, block * kBlockBytes, length, {});
+}
 
 Client::Ticket Client::send_block_status(uint64_t block) {
-  return send(nbd::kCmdBlockStatus, block, 1, {});
+  return send(nbd::kCmdBlockStatus, block * kBlockBytes, kBlockBytes, {});
 }
 
 bool Client::has_succeeded(Ticket ticket) const {
@@ -83,13 +88,19 @@ const sim::NbdClient::Reply& Client::reply_to(Ticket ticket) {
 
 void Client::write(uint64_t block, uint8_t value) { reply_to(send_write(block, value)); }
 
+void Client::write_bytes(uint64_t offset, Bytes data) {
+  const auto length = static_cast<uint32_t>(data.size());
+  reply_to(send(nbd::kCmdWrite, offset, length, std::move(data)));
+}
+
 int Client::read(uint64_t block) {
   const Bytes& data = reply_to(send_read(block)).data;
   EXPECT_TRUE(data == filled(*data.data(), block, 1));
   return *data.data();
 }
 
-Site::Site() : world(GetParam()), plan(quiet_plan()) {
+Site::Site(uint64_t pool_bytes, uint64_t log_bytes)
+    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes)) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");
@@ -121,10 +132,10 @@ bool Site::eventually(const std::function<bool()>& done, Duration limit) {
   return done();
 }
 
-void Site::create(const std::string& disk) {
+void Site::create(const std::string& disk, uint64_t blocks) {
   pb::CreateDiskRequest request;
   request.set_name(disk);
-  request.set_size(kDiskBlocks * kBlockBytes);
+  request.set_size(blocks * kBlockBytes);
   command(admin::kCreateDisk, request);
 }
 

@@ -24,7 +24,8 @@ class Client {
   Client(sim::Stage& stage, sim::NbdClient connection);
 
   Ticket send_write(uint64_t block, uint8_t value, uint32_t blocks = 1);
-  Ticket send_read(uint64_t block);
+  Ticket send_trim(uint64_t offset, uint32_t length);
+  Ticket send_read(uint64_t block, uint32_t length = kBlockBytes);
   Ticket send_block_status(uint64_t block);
   // Whether the request is carried out, by the time that `limit` or the connection is over.
   bool succeeds(Ticket ticket, Duration limit = kPatience);
@@ -32,12 +33,16 @@ class Client {
 
   // Both throw if the request does not succeed.
   void write(uint64_t block, uint8_t value);
+  void write_bytes(uint64_t offset, Bytes data);
   int read(uint64_t block);
+  Bytes read_bytes(uint64_t block, uint32_t length = kBlockBytes) {
+    return reply_to(send_read(block, length)).data;
+  }
 
   bool is_open() const { return open_; }
 
  private:
-  Ticket send(uint16_t command, uint64_t block, uint32_t blocks, Bytes payload);
+  Ticket send(uint16_t command, uint64_t offset, uint32_t length, Bytes payload);
   const sim::NbdClient::Reply& reply_to(Ticket ticket);
   Task<> receive();
 
@@ -55,7 +60,7 @@ class Site : public testing::TestWithParam<int> {
  protected:
   static constexpr uint64_t kDiskBlocks = 1024;
 
-  Site();
+  explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB);
 
   sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
@@ -72,7 +77,7 @@ class Site : public testing::TestWithParam<int> {
   Result<Reply> try_command(rpc::Method<Request, Reply> method, Request request) {
     return world.run(stage.process, attempt(stage.admin.call(method, std::move(request))), 1min);
   }
-  void create(const std::string& disk);
+  void create(const std::string& disk, uint64_t blocks = kDiskBlocks);
   void snapshot(const std::string& path);
   void make_clone(const std::string& snapshot, const std::string& name);
   void attach(size_t host, bool force = false);

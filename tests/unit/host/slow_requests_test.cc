@@ -54,9 +54,30 @@ TEST_P(SlowRequests, AReadIsBlamedOnTheNodeThatItAsked) {
   snapshot("d@s");
   make_clone("d@s", "clone");
   const std::unique_ptr<Client> guest = open(1, "clone");
+  world.run_for(50ms);  // for its first lease
   for (const sim::Member* node : nodes()) node->process.network_delay = 10ms;
   guest->read(0);
   EXPECT_THAT(blamed(10ms, "host1", "clone"), testing::MatchesRegex("node[0-9] network"));
+}
+
+// The cleaner moves a block, and the host is not told.
+TEST_P(SlowRequests, AWaitForMetadataIsBlamedOnNoNode) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
+  snapshot("d@old");
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 128)));
+  snapshot("d@image");
+  make_clone("d@image", "clone");
+  const std::unique_ptr<Client> guest = open(1, "clone");
+  wires.cut(host(1), manager());
+  pb::RemoveRequest removal;
+  removal.add_names("d@old");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  world.run_for(2min);
+  manager().network_delay = 20ms;
+  wires.heal_all();
+  world.run_for(3s);
+  EXPECT_EQ(guest->read(200), 1);
+  EXPECT_EQ(blamed(20ms, "host1", "clone"), "manager0:1 metadata");
 }
 
 TEST_P(SlowRequests, AnOperatorsLimitIsNamed) {

@@ -303,6 +303,29 @@ TEST_F(Commands, ARefusedRemovalStaysRefusedWhenAFrozenManagerWakes) {
   EXPECT_GT(probe_counts()["manager.era_over"], 0U);
 }
 
+TEST_F(Commands, AnEndedEraCutsShortOnlyTheCommandsOfItsCalendar) {
+  const auto era_for = [&](uint64_t intent) {
+    pb::HelloRequest hello;
+    hello.set_want_revision(true);
+    hello.set_intent(intent);
+    return ask(admin::kHello, hello).era();
+  };
+  const auto create_in = [&](Revision era, const std::string& name) {
+    auto request = about<pb::CreateDiskRequest>(name);
+    request.set_size(kGiB);
+    request.mutable_intent()->set_era(era);
+    return send_raw(admin::kCreateDisk, request, name[0], store.revision()).has_value();
+  };
+  const Revision ended = era_for(3);
+  const Revision other = era_for(5);
+  pb::HelloRequest ending;
+  ending.set_era(ended);
+  const Revision next = ask(admin::kStartEra, ending).era();
+  EXPECT_FALSE(create_in(ended, "a"));
+  EXPECT_TRUE(create_in(other, "b"));
+  EXPECT_TRUE(create_in(next, "c"));
+}
+
 TEST_F(Commands, TakeEffectOnceWhenTheirManagerDiesAtAnyStep) {
   desktops(1);
   int round = 0;

@@ -1,6 +1,7 @@
 // A site with so many hosts that they rest between heartbeats, and are sent differences.
 #include "protocol/cluster/methods.h"
 #include "unit/manager/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::manager {
 namespace {
@@ -43,6 +44,78 @@ TEST_F(LargeSite, RestingHostsAreUpKeepTheirNamesAndFailOverAsQuickly) {
   world.run_for(3100ms);
   process("m1").kill();
   EXPECT_EQ(hosts_up(), kHosts - 1);
+}
+
+TEST_F(LargeSite, HostsThatAllLackTheGroupsTakeTurns) {
+  pb::CommitRequest request;
+  for (GroupId id = 1000; id < 1100; ++id) {
+    pb::Group group;
+    group.set_id(id);
+    group.add_boots(std::string(2000, 'x'));
+    pb::Entry& put = *request.add_puts();
+    put.set_key((meta::groups() / id).text);
+    put.set_value(meta::encode_value(1, group));
+  }
+  const ProbeCount put_off("manager.view_put_off");
+  store.commit_now(request);
+  world.run_for(15s);
+  EXPECT_GT(put_off(), 0);
+  for (const auto& [name, host] : hosts) EXPECT_TRUE(host.uplink->directory().group(1099)) << name;
+  EXPECT_EQ(hosts_up(), kHosts);
+}
+
+using Following = Site;
+
+TEST_F(Following, StatusReadsOnlyChangedDisksAndStillNoticesWhatTheLedgersMissed) {
+  start(2, 3, 1);
+  desktops(40, "h0");
+  world.run_for(5s);
+  const ProbeCount read_all("manager.census_read_all");
+  process("h0").kill();
+  world.run_for(5s);
+  EXPECT_EQ(ask(admin::kStatus).stranded_disks(), 40);
+  EXPECT_EQ(read_all(), 0);
+
+  pb::CommitRequest behind_their_backs;
+  behind_their_backs.add_erases((meta::disks() / disk("desk-0007").id()).text);
+  store.commit_now(behind_their_backs);
+  EXPECT_EQ(ask(admin::kStatus).stranded_disks(), 39);
+  EXPECT_GT(read_all(), 0);
+}
+
+using Outage = Site;
+
+TEST_F(Outage, DoesNotUseUpThePatienceThatACommandNeedsAfterIt) {
+  start(1, 3, 1);
+  create("a");
+  process("m0").kill();
+  process("h0").kill();
+  world.after(9s, [&] { start_manager("m0"); });
+  world.after(12s, [&] { process("m0").kill(); });
+  world.after(13s, [&] { start_manager("m0"); });
+  world.after(14s, [&] { start_host("h0", "h0"); });
+  EXPECT_EQ(attach({"a"}).outcomes(0).host(), "h0");
+}
+
+using Crowd = Site;
+
+TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
+  start(1, 3, 3);
+  const ProbeCount composed("manager.status_composed");
+  Env& env = process("operator").env();
+  const auto after = [](Env& clock, Duration delay,
+                        Task<pb::ClusterStatus> question) -> Task<pb::ClusterStatus> {
+    co_await clock.sleep(delay);
+    co_return co_await std::move(question);
+  };
+  std::vector<Task<pb::ClusterStatus>> askers;
+  askers.reserve(900);
+  for (int i = 0; i < 900; ++i) askers.push_back(after(env, i * 1ms, call(admin::kStatus, {})));
+  world.after(880ms, [&] { process("n0").kill(); });
+  const auto reports = world.run(process("operator"), gather(env, std::move(askers)));
+  EXPECT_EQ(reports.front().health(), "ok");
+  EXPECT_EQ(reports.back().health(), "degraded");
+  EXPECT_LT(composed(), 50);
 }
 
 using Differences = Site;

@@ -65,10 +65,14 @@ TEST(LogDeal, FirstChoicesAreAGroupAndStayEven) {
   }
   LogDeal deal;
   deal.update(records);
+  size_t fits = 0;
   for (const auto& [name, host] : records.hosts) {
     const std::vector<NodeId> hand = deal.of(name);
     EXPECT_TRUE(pairs.contains({hand.at(0), hand.at(1)})) << name;
+    fits += pairs.count({hand.at(0), hand.at(2)}) + pairs.count({hand.at(1), hand.at(2)});
   }
+  // A spare drawn at random would make a group with one first choice in eight.
+  EXPECT_GT(fits, records.hosts.size() * 3 / 4);
   EXPECT_LE(std::ranges::max(loads_of(records) | std::views::values), 9);
 }
 

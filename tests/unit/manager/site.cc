@@ -4,6 +4,7 @@
 
 #include "manager/role/manager.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/level.h"
 #include "sim/world/remote_store.h"
 
 namespace millpond::manager {
@@ -65,6 +66,7 @@ Task<> Site::run_node(Node& node, std::string name) {
   rpc::Network network(env, handshake_);
   pb::Node record;
   record.set_name(name);
+  record.set_level(cluster::kOwnLevel);
   record.set_id(node.id);
   record.set_boot(fmt::format("{:016x}", env.random()));
   record.set_domain(name);
@@ -112,6 +114,7 @@ Task<> Site::run_host(Host& host) {
   });
   pb::Host record;
   record.set_name(host.report.name());
+  record.set_level(cluster::kOwnLevel);
   record.set_session(host.report.session());
   record.set_address(host.process->name() + ":1");
   record.set_socket("/run/mill pond/" + record.name());

@@ -49,6 +49,24 @@ struct ChainRig : Rig {
   Chains chains{cache};
 };
 
+TEST(Chain, ABlockThatIsOnlyPatchedHasChanged) {
+  ChainRig rig;
+  const pb::Layer image = rig.add_layer(nullptr, {{{0, 100}, rig.pool.new_segment()}});
+  const pb::Layer clone = rig.add_layer(
+      &image, {{{3, 1}, rig.pool.new_segment()}, {patches_of({7, 2}), rig.pool.new_segment()}});
+  const Chain::Difference difference = rig.run(rig.load(clone).compare(rig.load(image), {0, 100}));
+  EXPECT_EQ(difference.end, 100);
+  EXPECT_EQ(difference.blocks, (Extents{{{3, 1}, std::nullopt}, {{7, 2}, std::nullopt}}));
+}
+
+TEST(Chain, OnlyAMapWithPatchesHasARootThatOlderProgramsRefuse) {
+  ChainRig rig;
+  pb::Layer layer = rig.add_layer(nullptr, {{{0, 100}, rig.pool.new_segment()}});
+  EXPECT_EQ(layer.map().front(), 1);
+  rig.change(layer, {{patches_of({7, 1}), rig.pool.new_segment()}});
+  EXPECT_EQ(layer.map().front(), 2);
+}
+
 TEST(Chain, EveryBranchOfATreeAgreesWithItsModel) {
   EXPECT_TRUE(rc::check([](uint64_t seed, bool tiny_cache) {
     constexpr uint64_t kDiskBlocks = 30'000;
@@ -124,6 +142,19 @@ TEST(Chain, ViewsAreSharedAndOutliveAMoveOfBlocks) {
   EXPECT_EQ(rig.data_in(rig.load(top), {0, 8192}), overlay(overlay(old, {&moved, 1}), shadow));
   EXPECT_EQ(rig.data_in(before, {0, 8192}), old);
   EXPECT_EQ(rig.cache.used_bytes(), used);
+}
+
+TEST(Chain, OneThatIsToReplaceAnotherHasItsViewsBeforehand) {
+  ChainRig rig;
+  const pb::Layer image = rig.add_layer(nullptr, rig.scatter(2000, 8192));
+  const Chain before = rig.load(rig.add_layer(&image, rig.scatter(2000, 8192)));
+  const Chain after = rig.load(rig.add_layer(&image, rig.scatter(2000, 8192)));
+  rig.data_in(before, {0, 1});
+
+  Extents found;
+  ASSERT_FALSE(after.try_lookup({0, 1}, found));
+  rig.run(after.prepare_to_replace(before));
+  EXPECT_TRUE(after.try_lookup({0, 1}, found));
 }
 
 TEST(Chain, RefusesLayersThatAreUnfinishedGoneOrInALoop) {

@@ -28,6 +28,10 @@ class ScriptedStore : public Store {
     throw Error(Code::kUnavailable, "no answer");
   }
 
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
+    return store_.changed_keys(std::move(query));
+  }
+
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
   int entries_read = 0;
 
@@ -113,7 +117,9 @@ TEST_F(MetaTest, AMirrorListsWhatTheStoreHoldsAtAnyRevision) {
     return entries;
   };
   Env& env = process.env();
+  rival_puts({cluster_key().text});
   for (int round = 0; round < 40; ++round) {
+    memory.names_changes = round % 3 != 0;
     // The keys grow in number, lopsidedly, and then dwindle.
     const uint64_t additions = round < 20 ? env.random() % 2000 : env.random() % 3;
     const uint64_t removals = round < 20 ? env.random() % 3 : env.random() % 3000;

@@ -126,7 +126,9 @@ class Rig {
   // Every committed segment is whole on every member of its group.
   void expect_all_copies() {
     world.run_for(300ms);
-    Peers peers(network, directory);
+    // Each is asked once, so not on a connection from before its node lost power.
+    rpc::Network fresh(host.env(), handshake);
+    Peers peers(fresh, directory);
     GroupRecords groups(directory, {host.env(), store});
     CopyReader reader(peers, groups);
     for (const Written& written : committed) {
@@ -188,6 +190,7 @@ class Rig {
   std::deque<Node> nodes;
   repair::Reports reports;
   Duration repair_delay = 10s;
+  bool caches_writes = false;  // which would hide most damage from reads
   bool host_hears_news = true;
 
   sim::Process& host = world.process("host");
@@ -262,6 +265,7 @@ class Rig {
     }
     poolstore::Options options = node.options;
     options.shards = shards.reader(env);
+    if (caches_writes) options.cache = std::bind_front(&shard::Shards::offer, shards);
     const auto service = co_await poolstore::Service::open(own_network, options, record.boot());
     record.set_id(node.id = service->id());
     const shard::Shards::Attachment attachment(

@@ -32,6 +32,32 @@ class ShardTest : public testing::Test, protected Rig {
   Node* holder = nullptr;
 };
 
+class OfferTest : public testing::Test, protected Rig {
+ protected:
+  OfferTest() {
+    caches_writes = true;
+    start_cluster(2);
+  }
+
+  uint64_t bytes_read_for(const Written& segment) {
+    const auto total = [this] {
+      return nodes[0].drive().counts().bytes_read + nodes[1].drive().counts().bytes_read;
+    };
+    const uint64_t before = total();
+    const Rope data = world.run(host, client.read(segment.address + 3, 1, 3, Purpose::kPage));
+    EXPECT_TRUE(flatten(data) == content_of(segment.seed, 3));
+    return total() - before;
+  }
+};
+
+TEST_F(OfferTest, WhatIsStoredFillsIdleMemoryAndDisplacesNothing) {
+  const Written first = write(50);
+  Written last;
+  for (int i = 0; i < 40; ++i) last = write(50);
+  EXPECT_EQ(bytes_read_for(first), 0);
+  EXPECT_GT(bytes_read_for(last), 0);
+}
+
 TEST_F(ShardTest, ABlockCostsItsOwnBytesOnceWhicheverPortIsAsked) {
   ASSERT_TRUE(is_block(ask_shard(0), 0));
   const uint64_t before = holder->drive().counts().bytes_read;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "node/pool/settler.h"
+#include "protocol/log/packing.h"
 #include "runtime/base/checksum.h"
 #include "sim/world/world.h"
 #include "unit/pool/contents.h"
@@ -10,7 +11,12 @@
 namespace millpond::poolstore {
 namespace {
 
-// A store, and a log with one record that starts a sector before block 5 and ends with block 20.
+Bytes sectors(uint8_t fill, size_t count) {
+  return Bytes::copy(std::vector<uint8_t>(count * kSectorBytes, fill));
+}
+
+// A store, and a log whose first record starts a sector before block 5 and ends with block 20. The
+// second, which is packed, lies within block 4, and the third within block 21.
 class BorrowerTest : public testing::Test {
  protected:
   static constexpr uint64_t kOffset = 5 * kBlockBytes - kSectorBytes;
@@ -18,21 +24,14 @@ class BorrowerTest : public testing::Test {
   static constexpr Name kName{1, {1, 1, 1}};
 
   BorrowerTest() {
-    Rope pieces{Bytes::zeros(kSectorBytes)};
+    Rope pieces{sectors('c', 1)};
     for (uint32_t slot = 0; slot < kCount; ++slot) pieces.push_back(pool::content_of(1, slot));
     data = flatten(pieces);
-    Bytes chunk = Bytes::allocate_aligned(round_up(data.size(), kBlockBytes));
-    std::ranges::copy(ByteSpan(data), chunk.mutable_data());
-    run(log->write(layout.start_of(0), chunk, File::Durability::kOnReturn));
     while (space.prepared() < layout.chunks) space.add_prepared();
     space.open(0, 1);
-    index.add({.disk = 7,
-               .epoch = 1,
-               .entry = {.seq = 1,
-                         .length = data.size(),
-                         .offset_sectors = kOffset / kSectorBytes,
-                         .data_checksum = checksum(data),
-                         .sector = static_cast<uint32_t>(layout.start_of(0) / kSectorBytes)}});
+    add_record(kOffset, data);
+    add_record(4 * kBlockBytes + kSectorBytes, sectors('a', 4), true);
+    add_record(21 * kBlockBytes + 2 * kSectorBytes, sectors('b', 3));
     space.close(0);
     tasks.spawn(borrower.return_pins());
   }
@@ -42,10 +41,36 @@ class BorrowerTest : public testing::Test {
   T run(Task<T> task) {
     return world.run(process, std::move(task));
   }
+  void add_record(uint64_t offset, const Bytes& bytes, bool packed = false) {
+    const Bytes stored = packed ? log::pack(bytes) : bytes;
+    const uint64_t position = layout.start_of(0) + logged.size() * 128 * kKiB;
+    Bytes padded = Bytes::allocate_aligned(round_up(stored.size(), kBlockBytes));
+    std::fill_n(padded.mutable_data(), padded.size(), 0xee);
+    std::ranges::copy(ByteSpan(stored), padded.mutable_data());
+    run(log->write(position, padded, File::Durability::kOnReturn));
+    logged.push_back({1, logged.size() + 1, pool::part_checksums(offset, bytes)});
+    logstore::Entry entry{.seq = logged.size(),
+                          .length = bytes.size(),
+                          .offset_sectors = offset / kSectorBytes,
+                          .data_checksum = checksum(bytes),
+                          .sector = static_cast<uint32_t>(position / kSectorBytes)};
+    entry.packed_sectors = packed ? stored.size() / kSectorBytes : 0;
+    index.add({.disk = 7, .epoch = 1, .entry = entry});
+  }
+  // Its first slot is block 4, from two records, and its last is block 21.
+  pool::ByReference pieced_message() const {
+    pool::ByReference made = message(4);
+    made.records = logged;
+    made.slots.front() = {pool::Source{1, true, 0}, {seal_of(kName.address(0), 4, block_4), {}}};
+    made.slots.back() = {pool::Source{2, true},
+                         {seal_of(kName.address(kCount - 1), 21, block_21), {}}};
+    return made;
+  }
   pool::ByReference message(uint64_t first_tag = 5) const {
-    pool::ByReference made{.disk = 7, .records = {{1, 1, pool::part_checksums(kOffset, data)}}};
+    pool::ByReference made{.disk = 7, .records = {logged.front()}};
     for (uint32_t slot = 0; slot < kCount; ++slot) {
-      made.slots.push_back({0, {seal_of(kName.address(slot), first_tag + slot, 0U), {}}});
+      made.slots.push_back(
+          {pool::Source{0}, {seal_of(kName.address(slot), first_tag + slot, 0U), {}}});
     }
     return made;
   }
@@ -68,6 +93,9 @@ class BorrowerTest : public testing::Test {
   std::unique_ptr<Store> store = run(Store::open(env, "pool", 16 * kMiB));
   Borrower borrower{env, *store, remote, "log"};
   Bytes data;
+  std::vector<pool::LoggedRecord> logged;
+  const Bytes block_4 = flatten({sectors(0, 1), sectors('a', 4), sectors(0, 2), sectors('c', 1)});
+  const Bytes block_21 = flatten({sectors(0, 2), sectors('b', 3), sectors(0, 3)});
   TaskGroup tasks{env};
 };
 
@@ -92,6 +120,27 @@ TEST_F(BorrowerTest, TakesNoChecksumsButThoseOfTheLoggedBytes) {
 TEST_F(BorrowerTest, LacksBlocksThatTheRecordDoesNotCoverWhole) {
   EXPECT_THAT(put(message(4))->lacking(), testing::ElementsAre(0));
   EXPECT_THAT(put(message(6))->lacking(), testing::ElementsAre(kCount - 1));
+}
+
+TEST_F(BorrowerTest, PiecesBlocksTogetherFromRecordsAndZeros) {
+  ASSERT_TRUE(put(pieced_message())->lacking().empty());
+  EXPECT_EQ(process.drive("log").counts().reads, 0);
+  const auto blocks = run(store->read(kName.address(), kCount));
+  EXPECT_TRUE(is_complete(*blocks));
+  EXPECT_EQ(blocks->front().data, block_4);
+  EXPECT_EQ(blocks->back().data, block_21);
+  process.cut_power();
+  process.restore_power();
+  EXPECT_EQ(run(Store::open(env, "pool", 16 * kMiB))->pins(), store->pins());
+}
+
+TEST_F(BorrowerTest, LacksAPiecedBlockThatIsNotTheHosts) {
+  pool::ByReference over_data = pieced_message();
+  over_data.slots.back().block.seal = seal_of(kName.address(kCount - 1), 21, sectors('b', 8));
+  EXPECT_THAT(put(over_data)->lacking(), testing::ElementsAre(kCount - 1));
+  pool::ByReference backwards = pieced_message();
+  backwards.slots.front().source = {0, true, 1};
+  EXPECT_THAT(put(backwards)->lacking(), testing::ElementsAre(0));
 }
 
 TEST_F(BorrowerTest, TakesAReferenceOnlyWithRoomToSettleIt) {

@@ -187,6 +187,21 @@ TEST_F(StoreTest, ReusesDeletedSpaceAndLaterGivesItBack) {
   EXPECT_LT(drive.allocated_bytes(), 100 * kKiB);
 }
 
+TEST_F(StoreTest, FailsOnceItsDataWritesKeepFailingThoughNoMoreCome) {
+  ASSERT_TRUE(put(1, 8));
+  const uint64_t used = store->used_bytes();
+  for (const Duration lasting : {1500ms, 5000ms}) {
+    EXPECT_EQ(store->failure(), "");
+    drive.write_error_rate = 1;
+    EXPECT_FALSE(put(2, 8));
+    world.run_for(lasting);
+    drive.write_error_rate = 0;
+    world.run_for(5s);
+    EXPECT_EQ(store->used_bytes(), used);
+  }
+  EXPECT_THAT(store->failure(), testing::HasSubstr("takes no more writes"));
+}
+
 TEST_F(StoreTest, AFullFileSystemStopsOnlyGrowth) {
   ASSERT_TRUE(put(1, 100) && put(2, 100));
   drive.full = true;

@@ -44,5 +44,12 @@ TEST_F(ThrottleTest, ABacklogDoesNotWaitForASlowLog) {
   EXPECT_LT(time_for(256 * kMiB), 1s);  // 4 s at the least speed
 }
 
+TEST_F(ThrottleTest, ASyncThatAGuestAwaitsComesSooner) {
+  EXPECT_EQ(throttle.sync_interval(/*is_awaited=*/true), 0ms);
+  fill_log(100 * kMiB, 5);
+  EXPECT_GT(throttle.sync_interval(true), 0ms);
+  EXPECT_LT(throttle.sync_interval(true), throttle.sync_interval(false));
+}
+
 }  // namespace
 }  // namespace millpond::poolstore

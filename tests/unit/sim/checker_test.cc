@@ -133,12 +133,20 @@ TEST_F(ClientsTest, NoneWritesAgainAfterAnother) {
 }
 
 TEST_F(ClientsTest, OnlyASecondOneIsDenied) {
+  write(vm, 2);
   close(vm);
   Story rival = *this;
   rival.answer(rival.send(rival.open_as(rival.start_client(), 0), 1), Outcome::kDenied);
   EXPECT_EQ(rival.verdict(), kAllowed);
   end_client(client);
   answer(send(open_as(start_client(), 0), 1), Outcome::kDenied);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(ClientsTest, OneThatHasOnlyReadIsNobodysRival) {
+  read(vm, kZeros);
+  EXPECT_EQ(verdict(), kAllowed);
+  answer(send(open_as(start_client(), 0), 2), Outcome::kDenied);
   EXPECT_EQ(verdict(), kOneWriter);
 }
 
@@ -369,12 +377,26 @@ TEST_F(CheckerTest, AFullFileSystemExcusesOnlyTheWritesOfItsTime) {
   EXPECT_EQ(verdict(), kAllowed);
 }
 
+TEST_F(CheckerTest, AnExportsSnapshotExcusesTheTrimsAfterIt) {
+  history.pool_may_fill = true;
+  answer(send(vm, kZeros), Outcome::kNoSpace);
+  const Interval trim = history.accesses.back().time;
+  history.disks[0].exported = trim.end + 1;
+  EXPECT_EQ(verdict(), kOverload);
+  history.disks[0].exported = trim.start;
+  EXPECT_EQ(verdict(), kAllowed);
+}
+
 TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
   answer(send(vm, 1), Outcome::kNoSpace);
   EXPECT_EQ(verdict(), kOverload);
   history.pool_may_fill = true;
   EXPECT_EQ(verdict(), kAllowed);
   Story refused_trim = *this;
+  refused_trim.answer(refused_trim.send(vm, kZeros), Outcome::kNoSpace);
+  EXPECT_EQ(refused_trim.verdict(), kOverload);
+  refused_trim = *this;
+  refused_trim.snapshot();
   refused_trim.answer(refused_trim.send(vm, kZeros), Outcome::kNoSpace);
   EXPECT_EQ(refused_trim.verdict(), kAllowed);
   refused_trim.history.accesses.back().count = kBlockBytes / kSectorBytes;

@@ -1,0 +1,67 @@
+#include "host/appender/line.h"
+
+namespace millpond::appender {
+namespace {
+
+constexpr Duration kAppendTimeout = 3s;
+
+}  // namespace
+
+Line::Line(rpc::Network& network, SessionId session, Events events)
+    : network_(network), session_(session), events_(std::move(events)), tasks_(env()) {
+  router_.on(log::kAcks, [this](const auto& /*from*/, const Bytes& acks) { on_acks(acks); });
+  router_.on(log::kDestageWanted, [this](const auto& /*from*/, const pb::DestageWanted& wanted) {
+    for (const DiskId disk : wanted.disks()) events_.destage_wanted(disk);
+  });
+  tasks_.spawn(keep_connected());
+}
+
+Line::~Line() {
+  if (connection_) connection_->close();
+}
+
+void Line::append(uint16_t notice, ByteSpan preamble, const Bytes& data) {
+  if (unanswered_++ == 0) progress_ = env().now();
+  connection_->notify_bytes(notice, preamble, {data});
+}
+
+void Line::release(const pb::Release& release) {
+  if (connected()) connection_->notify(log::kRelease, release);
+}
+
+Task<> Line::keep_connected() {
+  for (;;) {
+    co_await attempt(watch_connection());
+    if (connection_) set_connection(nullptr);
+    co_await env().sleep(kReconnectPause);
+  }
+}
+
+Task<> Line::watch_connection() {
+  set_connection(co_await network_.connect(events_.address(), &router_));
+  while (connected() && !is_silent(env().now(), kAppendTimeout)) {
+    if (unanswered_ > 0) {
+      pb::StillHere here;
+      here.set_session(session_);
+      connection_->notify(log::kStillHere, here);
+    }
+    co_await env().sleep_until(next_renewal(env().now()));
+  }
+}
+
+void Line::set_connection(std::shared_ptr<rpc::Connection> connection) {
+  if (connection_) connection_->close();
+  connection_ = std::move(connection);
+  unanswered_ = 0;
+  events_.reconnected();
+}
+
+void Line::on_acks(const Bytes& message) {
+  progress_ = env().now();
+  for (const log::Ack& ack : log::decode_acks(message)) {
+    if (unanswered_ > 0) --unanswered_;
+    events_.answered(ack);
+  }
+}
+
+}  // namespace millpond::appender

@@ -1,0 +1,66 @@
+// One connection for appends to a node's log, which is made again when it breaks or falls silent.
+// Owned by the host's thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "protocol/log/protocol.h"
+#include "runtime/io/task_group.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::appender {
+
+inline constexpr Duration kRenewEvery = 200ms;
+inline constexpr Duration kReconnectPause = 100ms;
+
+// All of a host's periodic work falls on the same instants, and so shares its wake-ups.
+inline Time next_renewal(Time now) {
+  return now - now.time_since_epoch() % kRenewEvery + kRenewEvery;
+}
+
+class Line {
+ public:
+  struct Events {
+    std::function<std::string()> address;
+    std::function<void(const log::Ack&)> answered;
+    std::function<void(DiskId)> destage_wanted;
+    // It has lost its connection or made a new one: nothing sent before will be answered.
+    std::function<void()> reconnected;
+  };
+
+  Line(rpc::Network& network, SessionId session, Events events);
+  ~Line();
+
+  bool connected() const { return connection_ && connection_->is_open(); }
+  uint64_t unanswered() const { return unanswered_; }
+  // It has answered no append for `patience`, and so is not just working through a queue.
+  bool is_silent(Time now, Duration patience) const {
+    return unanswered_ > 0 && now > progress_ + patience;
+  }
+
+  // It must be connected.
+  void append(uint16_t notice, ByteSpan preamble, const Bytes& data);
+  void release(const pb::Release& release);
+
+ private:
+  Env& env() const { return network_.env(); }
+
+  Task<> keep_connected();
+  Task<> watch_connection();
+  void set_connection(std::shared_ptr<rpc::Connection> connection);
+  void on_acks(const Bytes& message);
+
+  rpc::Network& network_;
+  const SessionId session_;
+  const Events events_;
+  rpc::Router router_;
+  std::shared_ptr<rpc::Connection> connection_;
+  uint64_t unanswered_ = 0;
+  Time progress_;  // the last answer, or the first append after a time with none unanswered
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::appender

@@ -1,0 +1,33 @@
+#include "host/disk/obstacles.h"
+
+#include "protocol/meta/obstacle.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::disk {
+
+Task<> report_obstacle(Tenure& tenure, Error why) {
+  if (!meta::obstacle_of(tenure.record()).empty()) co_return;
+  probe("disk.obstacle_reported");
+  const Tenure::Lock lock = co_await tenure.lock();
+  co_await tenure.commit(lock, meta::Urgency::kNormal,
+                         [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+                           meta::set_obstacle(disk, why.what());
+                         });
+}
+
+Task<> require_no_obstacle(meta::Reader& reader, LayerId layer) {
+  for (LayerId next = layer; next != 0;) {
+    const auto found = co_await reader.get(meta::layers() / next);
+    if (!found) co_return;
+    next = found->record.parent();
+    if (found->record.disk() == 0) continue;
+    const auto filler = co_await reader.get(meta::disks() / found->record.disk());
+    if (filler && filler->record.owner().empty()) continue;
+    if (!filler || meta::obstacle_of(filler->record).empty()) co_return;
+    throw Error(Code::kNoSpace,
+                "its snapshot is still in the log of disk {}, which cannot be destaged: {}",
+                filler->record.name(), meta::obstacle_of(filler->record));
+  }
+}
+
+}  // namespace millpond::disk

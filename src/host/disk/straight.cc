@@ -1,0 +1,127 @@
+#include "host/disk/straight.h"
+
+#include <algorithm>
+
+#include "host/disk/pointer.h"
+#include "protocol/cluster/level.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::disk {
+namespace {
+
+// In writes of the least size. With fewer queued, the pool's two syncs cost more than they save.
+constexpr uint64_t kDeepQueue = 8;
+constexpr Duration kLongestGap = 1s;
+
+// A write that takes this many times the usual is sent through the log, which can do without a
+// node.
+constexpr int kLateAfter = 3;
+constexpr Duration kLeastPatience = 50ms;
+constexpr Duration kGiveUpAfter = 5s;
+constexpr Duration kRestAfterFailure = 1s;
+
+bool is_zeros(const Bytes& block) {
+  return block.data()[0] == 0 && std::memcmp(block.data(), block.data() + 1, block.size() - 1) == 0;
+}
+
+}  // namespace
+
+Straight::Draft::Draft(Straight& straight, uint64_t offset, Bytes data)
+    : offset(offset),
+      data(std::move(data)),
+      straight_(straight),
+      first_name_(straight.next_),
+      writer_(straight.context_.pool, straight.next_, pool::Purpose::kGuest) {
+  straight_.floor_.begin_write(first_name_.counter);
+}
+
+Straight::Draft::~Draft() {
+  straight_.floor_.end_write(first_name_.counter);
+  if (is_late_) --straight_.late_drafts_;
+  if (!is_numbered_) writer_.discard();
+}
+
+Straight::Share Straight::note_write(uint64_t offset, uint64_t length) {
+  if (!is_large(offset, length)) return {queued_bytes_, 0};
+  if (queued_bytes_ + length >= kDeepQueue * context_.budget.least_straight()) {
+    const Time now = context_.env.now();
+    run_bytes_ = (now < run_ends_ ? run_bytes_ : 0) + length;
+    run_ends_ = now + kLongestGap;
+  }
+  return {queued_bytes_, length};
+}
+
+bool Straight::is_streaming() const {
+  const Time now = context_.env.now();
+  return run_bytes_ >= context_.budget.batch && now < run_ends_ && now >= resting_until_ &&
+         late_drafts_ == 0 && pauses_ == 0 && tenure_.record().cuts().empty() &&
+         context_.links.directory().view().level() >= cluster::kStraightLevel;
+}
+
+Duration Straight::patience() const { return std::max(kLateAfter * usual_wait_, kLeastPatience); }
+
+Task<Straight::Drafts> Straight::store(uint64_t offset, Bytes data) {
+  const pb::Layer& layer = stack_.filling().record;
+  next_.layer = layer.id();
+  next_.term = layer.term() | pool::kStraight;
+  Drafts drafts;
+  for (uint64_t done = 0; done < data.size(); done += log::kMaxPointedBytes) {
+    const uint64_t length = std::min(log::kMaxPointedBytes, data.size() - done);
+    drafts.push_back(std::make_shared<Draft>(*this, offset + done, data.slice(done, length)));
+    tasks_.spawn(write(drafts.back()));
+  }
+  const Time deadline = context_.env.now() + patience();
+  for (const std::shared_ptr<Draft>& draft : drafts) {
+    if (!draft->is_done_) co_await draft->done_.wait_until(deadline);
+    if (draft->is_done_) continue;
+    probe("straight.late");
+    draft->is_late_ = true;
+    ++late_drafts_;
+  }
+  co_return drafts;
+}
+
+// It outlives a caller that has stopped waiting, so that the pool's client learns which node is
+// at fault.
+Task<> Straight::write(std::shared_ptr<Draft> draft) {
+  Env& env = context_.env;
+  const Time began = env.now();
+  std::vector<pool::Block> blocks;
+  std::vector<bool> stored;
+  for (uint64_t at = 0; at < draft->data.size(); at += kBlockBytes) {
+    Bytes block = draft->data.slice(at, kBlockBytes);
+    stored.push_back(!is_zeros(block));
+    if (stored.back()) blocks.push_back({(draft->offset + at) / kBlockBytes, std::move(block)});
+  }
+  if (blocks.empty()) {
+    // They take no room in the log, or in the pool.
+  } else if (const Result<pool::Address> segment = co_await attempt(
+                 with_timeout(env, kGiveUpAfter, draft->writer_.write(std::move(blocks))))) {
+    draft->pointer_ = make_pointer(draft->offset, *segment, stored);
+    usual_wait_ += (std::min(env.now() - began, patience()) - usual_wait_) / 8;
+  } else {
+    probe("straight.failed");
+    resting_until_ = env.now() + kRestAfterFailure;
+  }
+  draft->is_done_ = true;
+  draft->done_.notify_all();
+}
+
+std::optional<log::Record> Straight::take_pointer(Draft& draft, Seq seq) {
+  if (!draft.pointer_) return std::nullopt;
+  if (pauses_ > 0 || draft.first_name_.layer != tenure_.record().layer()) {
+    probe("straight.overtaken_by_cut");
+    return std::nullopt;
+  }
+  probe("straight.pointer");
+  draft.is_numbered_ = true;
+  floor_.note_pointer(seq, draft.first_name_.counter);
+  return draft.pointer_;
+}
+
+void Straight::raise_floor(const pb::Disk& disk, pb::Layer& layer) {
+  floor_.note_destaged(tenure_.record().destaged());
+  floor_.raise(disk, layer, next_.counter);
+}
+
+}  // namespace millpond::disk

@@ -1,0 +1,103 @@
+// One disk's large writes that go straight to segments, with only a pointer in the log. Owned by
+// the host's thread. journal/large-writes.md has the reasons.
+//
+// Such a segment holds acknowledged data that no map names yet. StraightFloor keeps it from the
+// sweep, and the nodes keep it from being missed by repair: see node/pool/versions.h.
+#pragma once
+
+#include "host/disk/stack.h"
+#include "host/disk/straight_floor.h"
+#include "storage/pool/writer.h"
+
+namespace millpond::disk {
+
+class Straight {
+ public:
+  // One part of a write. Its segment is deleted with it, unless its pointer has been numbered.
+  class Draft {
+   public:
+    Draft(Straight& straight, uint64_t offset, Bytes data);
+    Draft(const Draft&) = delete;
+    ~Draft();
+
+    const uint64_t offset;
+    const Bytes data;
+
+   private:
+    friend class Straight;
+
+    Straight& straight_;
+    const pool::SegmentId first_name_;
+    pool::Writer writer_;
+    std::optional<log::Record> pointer_;
+    bool is_done_ = false;
+    bool is_late_ = false;
+    bool is_numbered_ = false;
+    Condition done_;
+  };
+  using Drafts = std::vector<std::shared_ptr<Draft>>;
+
+  // Adds to a count for as long as it lasts.
+  class [[nodiscard]] Share {
+   public:
+    Share(uint64_t& count, uint64_t amount) : count_(count), amount_(amount) { count_ += amount_; }
+    Share(const Share&) = delete;
+    ~Share() { count_ -= amount_; }
+
+   private:
+    uint64_t& count_;
+    const uint64_t amount_;
+  };
+
+  Straight(Context& context, const Tenure& tenure, const Stack& stack)
+      : context_(context), tenure_(tenure), stack_(stack), tasks_(context.env) {}
+
+  void inherit(Seq last) { floor_.inherit(last); }
+
+  // Every write holds one until it is answered.
+  Share note_write(uint64_t offset, uint64_t length);
+  // Whether this write is part of a stream, which wants bandwidth more than a quick answer.
+  bool suits(uint64_t offset, uint64_t length) const {
+    return is_large(offset, length) && is_streaming();
+  }
+
+  // Returns once every part is in the pool, or it is no longer worth waiting for the rest.
+  Task<Drafts> store(uint64_t offset, Bytes data);
+  // The record that the caller must number as `seq` at once. Nothing if that part has to go through
+  // the log after all.
+  std::optional<log::Record> take_pointer(Draft& draft, Seq seq);
+
+  // A pointer must lie in the layer that its segment is named for. So a snapshot holds one of these
+  // until it has committed, and cuts no earlier than last_pointer().
+  Share pause() { return {pauses_, 1}; }
+  Seq last_pointer() const { return floor_.last_pointer(); }
+
+  // For a commit of both records, in which `layer` is the one that is filling.
+  void raise_floor(const pb::Disk& disk, pb::Layer& layer);
+
+ private:
+  bool is_large(uint64_t offset, uint64_t length) const {
+    return length >= context_.budget.least_straight() && (offset | length) % kBlockBytes == 0;
+  }
+  bool is_streaming() const;
+  Duration patience() const;
+  Task<> write(std::shared_ptr<Draft> draft);
+
+  Context& context_;
+  const Tenure& tenure_;
+  const Stack& stack_;
+
+  uint64_t queued_bytes_ = 0;  // of large writes
+  uint64_t run_bytes_ = 0;     // of those that have found a deep queue, with no long gap
+  Time run_ends_ = Time::min();
+  Duration usual_wait_ = 20ms;
+  size_t late_drafts_ = 0;
+  Time resting_until_ = Time::min();
+  uint64_t pauses_ = 0;
+
+  pool::SegmentId next_;  // its counter runs on from layer to layer
+  StraightFloor floor_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::disk

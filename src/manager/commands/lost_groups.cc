@@ -1,0 +1,42 @@
+#include "manager/commands/lost_groups.h"
+
+#include "manager/repair/check.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kLeastWalkPause = 10s;
+constexpr Duration kMostWalkPause = 1h;
+
+bool has_lost_group(const cluster::Directory& directory) {
+  return std::ranges::any_of(directory.view().groups(), [&](const pb::GroupView& each) {
+    return std::ranges::none_of(each.group().nodes(),
+                                [&](NodeId node) { return directory.node(node) != nullptr; });
+  });
+}
+
+Task<> reuse_if_unnamed(Context& context) {
+  const pb::ClusterView before_walk = context.overview.directory().view();
+  if (!(co_await context.cleaner.check_maps({})).problems.empty()) co_return;
+  probe("manager.lost_groups_reused");
+  co_await repair::reuse_lost_groups(before_walk, context.meta);
+}
+
+}  // namespace
+
+Task<> reuse_lost_groups_unasked(Context& context, std::function<bool()> is_mine) {
+  for (Backoff backoff(kLeastWalkPause, kMostWalkPause);;) {
+    co_await backoff.wait(context.env());
+    // Restored metadata may not know of all that the groups held.
+    const bool trusted = !context.roster.records().cluster.deletion_stopped();
+    if (is_mine() && trusted && has_lost_group(context.overview.directory())) {
+      co_await attempt(reuse_if_unnamed(context));
+    } else {
+      backoff.reset();
+    }
+  }
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,74 @@
+#include "manager/images/bulletin.h"
+
+#include <algorithm>
+
+#include "runtime/base/probe.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kBetweenUpdates = 50ms;
+constexpr Duration kPartsKeptFor = 2min;
+
+bool asks_for_parts(const pb::ReadRequest& request) {
+  const auto is_part = [prefix = images::all_parts().text](const pb::KeyRange& range) {
+    return range.end().empty() && range.begin().starts_with(prefix);
+  };
+  return request.revision() != 0 && !request.ranges().empty() &&
+         std::ranges::all_of(request.ranges(), is_part);
+}
+
+}  // namespace
+
+Bulletin::Bulletin(Env& env, meta::Store& store)
+    : env_(env),
+      store_(store),
+      updates_(env, [this] { return update(); }, {.pause = kBetweenUpdates}) {}
+
+Task<pb::ReadReply> Bulletin::read(pb::ReadRequest request) {
+  if (images::Catalogue::is_update(request)) return read_records(std::move(request));
+  if (asks_for_parts(request)) return read_parts(std::move(request));
+  return store_.read(std::move(request));
+}
+
+Task<> Bulletin::update() {
+  if (env_.now() >= parts_kept_until_) {
+    parts_ = {};
+    parts_kept_until_ = env_.now() + kPartsKeptFor;
+  }
+  meta::Reader reader({env_, store_, 0s}, meta::Urgency::kAtLeisure);
+  co_await catalogue_.update(reader);
+}
+
+Task<pb::ReadReply> Bulletin::read_records(pb::ReadRequest request) {
+  co_await updates_.next();
+  co_return catalogue_.answer(request);
+}
+
+Task<pb::ReadReply> Bulletin::read_parts(pb::ReadRequest request) {
+  pb::ReadReply reply;
+  reply.set_revision(request.revision());
+  pb::ReadRequest rest;
+  rest.set_revision(request.revision());
+  rest.set_can_wait(request.can_wait());
+  std::vector<pb::RangeResult*> gaps;
+  for (const pb::KeyRange& range : request.ranges()) {
+    pb::RangeResult* result = reply.add_results();
+    if (const auto kept = parts_.find(range.begin()); kept != parts_.end()) {
+      probe("images.part_from_memory");
+      *result->add_entries() = kept->second;
+    } else {
+      *rest.add_ranges() = range;
+      gaps.push_back(result);
+    }
+  }
+  if (gaps.empty()) co_return reply;
+  pb::ReadReply found = co_await store_.read(std::move(rest));
+  for (int i = 0; i < found.results_size(); ++i) {
+    for (const pb::Entry& entry : found.results(i).entries()) parts_[entry.key()] = entry;
+    *gaps.at(i) = std::move(*found.mutable_results(i));
+  }
+  co_return reply;
+}
+
+}  // namespace millpond::manager

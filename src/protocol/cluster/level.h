@@ -1,0 +1,20 @@
+// What a program can read, as one number that rises with each new format or message. Nodes and
+// hosts state theirs in their records, and managers in their pulses. ClusterView.level is the least
+// of them all, running or not. Nothing is written in a form of a higher level than its readers
+// have.
+#pragma once
+
+#include <cstdint>
+
+namespace millpond::cluster {
+
+// Pieced blocks in a write by reference, and patches in maps.
+inline constexpr uint32_t kSectorsLevel = 1;
+// Eras of more than one calendar.
+inline constexpr uint32_t kCalendarsLevel = 1;
+// Straight segments, and pointers to them in logs.
+inline constexpr uint32_t kStraightLevel = 2;
+
+inline constexpr uint32_t kOwnLevel = kStraightLevel;
+
+}  // namespace millpond::cluster

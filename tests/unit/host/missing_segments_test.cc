@@ -1,0 +1,134 @@
+// Segments that maps name and no node has, as after a restore of old metadata.
+#include <gmock/gmock.h>
+
+#include "protocol/meta/keys.h"
+#include "storage/pool/peers.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+
+// The disk is detached, and has so many scattered blocks that its map has pages in the pool.
+class MissingSegments : public Site {
+ protected:
+  MissingSegments() {
+    for (uint64_t block = 0; block < kDiskBlocks; block += 2) client->write(block, 1);
+    client.reset();
+    detach();
+  }
+
+  // Those of data, or also the small ones that hold the map. Of one layer, or of all.
+  void erase(bool with_map, LayerId layer = 0) {
+    cluster::Directory directory;
+    pb::ClusterView view;
+    for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+      *view.add_nodes()->mutable_node() = node;
+    }
+    directory.update(view);
+    pool::Peers peers(stage.network, directory);
+    for (const pb::Group& group : cluster.store().records(meta::groups())) {
+      for (const NodeId node : group.nodes()) {
+        auto found = world.run(stage.process, peers.inventory(node, group.id(), {}, 1000)).segments;
+        std::erase_if(found, [&](const auto& each) {
+          return (!with_map && each.blocks < 16) || (layer != 0 && each.id.layer != layer);
+        });
+        pb::EraseRequest request;
+        request.set_node(node);
+        request.set_segments(pool::encode_segments(found));
+        world.run(stage.process,
+                  peers.caller(node, pool::Lane::kSmall).call(pool::kErase, request, 1s));
+      }
+    }
+    // They would go on serving the blocks from memory.
+    for (sim::Member* node : nodes()) restart(*node);
+    world.run_for(5s);
+  }
+
+  template <class Request>
+  std::string run(rpc::Method<Request, pb::Outcomes> method, const std::string& name,
+                  Request request = {}) {
+    request.add_names(name);
+    return command(method, request).outcomes(0).error();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MissingSegments, kSeeds);
+
+TEST_P(MissingSegments, ThoseOfDataCostOnlyTheirBlocks) {
+  erase(/*with_map=*/false);
+  client = open(1);
+  ASSERT_TRUE(client->succeeds(client->send_trim(0, 512)));
+  client->write(2, 2);
+  snapshot("d@s");
+  const auto exported = open(0, "d@s");
+  EXPECT_EQ(exported->read(2), 2);
+  EXPECT_FALSE(exported->succeeds(exported->send_read(0)));
+  EXPECT_TRUE(exported->is_open());
+  ASSERT_TRUE(client->succeeds(client->send_trim(512, kBlockBytes - 512)));
+  client.reset();
+  detach();
+  EXPECT_EQ(open(2)->read(0), 0);
+}
+
+TEST_P(MissingSegments, ThoseOfAnImageDoNotTakeAClonesPatchesWithThem) {
+  snapshot("d@gold");
+  make_clone("d@gold", "c");
+  erase(/*with_map=*/false);
+  const Bytes written = Bytes::copy(std::vector<uint8_t>(kSectorBytes, 7));
+  client = open(1, "c");
+  client->write_bytes(0, written);
+  snapshot("c@s");
+  const auto exported = open(2, "c@s");
+  EXPECT_TRUE(exported->read_bytes(0, kSectorBytes) == written);
+  EXPECT_FALSE(exported->succeeds(exported->send_read(0)));
+}
+
+TEST_P(MissingSegments, ThoseOfPatchesDoNotUncoverTheImage) {
+  snapshot("d@gold");
+  make_clone("d@gold", "c");
+  client = open(1, "c");
+  for (uint64_t block = 0; block < 32; block += 2) {
+    client->write_bytes(block * kBlockBytes, Bytes::copy(std::vector<uint8_t>(kSectorBytes, 7)));
+  }
+  const LayerId patched = record("c").layer();
+  snapshot("c@s");
+  world.run_for(1s);
+  erase(/*with_map=*/false, patched);
+  const auto exported = open(2, "c@s");
+  EXPECT_FALSE(exported->succeeds(exported->send_read(0, kSectorBytes)));
+  EXPECT_EQ(exported->read(32), 1);
+}
+
+TEST_P(MissingSegments, ThoseOfAMapGiveErrorsThatSaySo) {
+  create("blank");
+  snapshot("blank@s");
+  erase(/*with_map=*/true);
+  client = open(1);
+  EXPECT_FALSE(client->succeeds(client->send_read(0), 2s));
+  EXPECT_TRUE(client->is_open());
+  client->write(0, 2);
+  snapshot("d@s");
+  make_clone("d@s", "clone");
+
+  const auto names_cause = HasSubstr("cannot be destaged: data is missing");
+  EXPECT_FALSE(try_open(0, "d@s"));
+  EXPECT_THAT(refusal, names_cause);
+  EXPECT_THAT(run(admin::kAttach, "clone"), names_cause);
+  EXPECT_THAT(command(admin::kStatus, {}).problems(0).why(), HasSubstr("data is missing"));
+  client.reset();
+  EXPECT_THAT(run(admin::kDetach, "d"), names_cause);
+  attach(2);
+
+  EXPECT_EQ(run(admin::kRemoveDisks, "clone"), "");
+  EXPECT_EQ(run(admin::kRemoveSnapshots, "d@s"), "");
+  pb::ResetRequest reset;
+  reset.set_snapshot("blank@s");
+  reset.set_force(true);
+  EXPECT_EQ(run(admin::kReset, "d", reset), "");
+  EXPECT_EQ(open(0)->read(0), 0);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+}
+
+}  // namespace
+}  // namespace millpond::host

@@ -1,0 +1,155 @@
+// Large writes that go straight to the pool are there whatever befalls their host or their layer.
+#include "protocol/meta/catalog.h"
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class StraightWrites : public Site {
+ protected:
+  static constexpr uint32_t kLarge = 64;  // blocks
+  // The cleaner has swept by then.
+  static constexpr Duration kSweep = 50s;
+
+  void fill_disk(uint8_t value) {
+    std::vector<Client::Ticket> tickets;
+    for (uint64_t block = 0; block < kDiskBlocks; block += kLarge) {
+      tickets.push_back(client->send_write(block, value, kLarge));
+    }
+    for (const Client::Ticket ticket : tickets) ASSERT_TRUE(client->succeeds(ticket));
+  }
+  // For a second from now large writes go straight. The tail is empty.
+  void begin_stream() {
+    // Long enough for the logs, which take its start, to stop giving credits.
+    for (int round = 0; round < 8; ++round) {
+      world.run_for(700ms);
+      fill_disk(9);
+    }
+    snapshot("d@streaming");
+    ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
+    world.run_for(20ms);
+  }
+  void write_straight(uint8_t value) {
+    const ProbeCount pointer("straight.pointer");
+    ASSERT_TRUE(client->succeeds(client->send_write(0, value, kLarge)));
+    ASSERT_EQ(pointer(), 1);
+  }
+  // From a host that has nothing cached, once the cleaner has had its chance.
+  void expect_to_last(uint8_t value) {
+    detach(/*force=*/true);
+    world.run_for(kSweep);
+    attach(2);
+    const std::unique_ptr<Client> reader = open(2);
+    EXPECT_EQ(reader->read(0), value);
+    EXPECT_EQ(reader->read(kLarge - 1), value);
+    EXPECT_EQ(reader->read(kLarge), 9);
+    world.run(stage.process, sim::check_copies(stage));
+  }
+  uint64_t bytes_written() const {
+    uint64_t bytes = 0;
+    for (const sim::Member* node : nodes()) {
+      bytes += node->log().counts().bytes_written + node->pool().counts().bytes_written;
+    }
+    return bytes;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StraightWrites, kSeeds);
+
+TEST_P(StraightWrites, AStreamIsWrittenOnceForEachCopy) {
+  begin_stream();
+  const uint64_t before = bytes_written();
+  for (uint8_t value = 1; value <= 4; ++value) fill_disk(value);
+  EXPECT_LT(bytes_written() - before, 4 * kDiskBlocks * kBlockBytes * 5 / 2);
+  EXPECT_EQ(client->read(kDiskBlocks - 1), 4);
+}
+
+TEST_P(StraightWrites, LargeWritesThatComeOneByOneStayInTheLog) {
+  const ProbeCount pointer("straight.pointer");
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kLarge)));
+  EXPECT_EQ(pointer(), 0);
+}
+
+TEST_P(StraightWrites, AreReadBesideLaterWritesBeforeTheyAreDestaged) {
+  begin_stream();
+  const Seq destaged = record().destaged();
+  write_straight(1);
+  client->write(1, 2);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 2);
+  EXPECT_EQ(client->read(2), 1);
+  EXPECT_EQ(record().destaged(), destaged);
+}
+
+TEST_P(StraightWrites, OutlastTheSweepOfATermThatHasEnded) {
+  begin_stream();
+  write_straight(1);
+  for (size_t index = 0; index < 3; ++index) host(index).kill();
+  // As a new owner does, which then dies too.
+  const std::vector<pb::Layer> layers = cluster.store().records(meta::layers());
+  pb::Layer layer = *std::ranges::find(layers, record().layer(), &pb::Layer::id);
+  meta::next_term(layer);
+  meta::Transaction claim({stage.env, cluster.store()});
+  claim.put(meta::layers() / layer.id(), layer);
+  ASSERT_TRUE(world.run(stage.process, claim.commit()));
+  world.run_for(kSweep);
+
+  for (const size_t index : {1, 2}) cluster.start(*cluster.members(sim::Role::kHost)[index]);
+  world.run_for(5s);
+  expect_to_last(1);
+}
+
+TEST_P(StraightWrites, ASnapshotWaitsForAPointerOnItsWayToTheLogs) {
+  begin_stream();
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  const ProbeCount pointer("straight.pointer");
+  const Client::Ticket write = client->send_write(0, 1, kLarge);
+  ASSERT_TRUE(eventually([&] { return pointer() == 1; }));
+  snapshot("d@meanwhile");
+  ASSERT_TRUE(client->succeeds(write));
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 200us);
+  expect_to_last(1);
+}
+
+TEST_P(StraightWrites, OneThatASnapshotOvertakesGoesThroughTheLog) {
+  begin_stream();
+  delay_destage(8ms);
+  const ProbeCount overtaken("straight.overtaken_by_cut");
+  const Client::Ticket write = client->send_write(0, 1, kLarge);
+  world.run_for(2ms);
+  snapshot("d@meanwhile");
+  ASSERT_TRUE(client->succeeds(write));
+  delay_destage(200us);
+  expect_to_last(1);
+  EXPECT_EQ(overtaken(), 1);
+}
+
+TEST_P(StraightWrites, AFrozenNodeCostsAStreamLittle) {
+  begin_stream();
+  first->process.pause();
+  const ProbeCount late("straight.late");
+  // Few enough for these small logs to hold.
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kLarge), 100ms));
+  }
+  EXPECT_EQ(late(), 1);
+  first->process.resume();
+  world.run(stage.process, sim::await_health(stage));
+  expect_to_last(1);
+}
+
+TEST_P(StraightWrites, NoneIsMadeWhileAnOlderProgramCouldMeetIt) {
+  pb::Host old;
+  old.set_name("old");
+  meta::Transaction join({stage.env, cluster.store()});
+  join.put(meta::hosts() / old.name(), old);
+  ASSERT_TRUE(world.run(stage.process, join.commit()));
+  world.run_for(3s);
+  const ProbeCount pointer("straight.pointer");
+  begin_stream();
+  EXPECT_EQ(pointer(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
