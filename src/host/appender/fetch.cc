@@ -33,6 +33,7 @@ struct Search {
 
 Task<> take_from(Search& search, Batch& batch, Source source) {
   pb::FetchRequest request;
+  request.set_node(source.node);
   request.set_disk(search.disk.id());
   for (const Seq seq : batch.missing) {
     if (!counts(*source.epoch, seq)) break;

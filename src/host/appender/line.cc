@@ -38,8 +38,10 @@ Task<> Line::keep_connected() {
 }
 
 Task<> Line::watch_connection() {
-  set_connection(co_await network_.connect(events_.address(), &router_));
-  while (connected() && !is_silent(env().now(), kAppendTimeout)) {
+  const std::string address = events_.address();
+  set_connection(co_await network_.connect(address, &router_));
+  // If the log has moved, what answers here may be another drive of its machine.
+  while (connected() && !is_silent(env().now(), kAppendTimeout) && address == events_.address()) {
     if (unanswered_ > 0) {
       pb::StillHere here;
       here.set_session(session_);

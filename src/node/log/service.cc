@@ -94,7 +94,12 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
-  router_.on(log::kFetch, std::bind_front(&Fetcher::fetch, &fetcher_));
+  router_.on(log::kFetch, [this](pb::FetchRequest request) {
+    if (request.node() != 0 && request.node() != options_.node) {
+      throw Error(Code::kUnavailable, "node {:x} is no longer at this address", request.node());
+    }
+    return fetcher_.fetch(std::move(request));
+  });
   cluster::answer_echoes(router_);
   router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;

@@ -53,9 +53,7 @@ pid_t start(const Command& command, int out, int err, bool detached) {
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   constexpr int kFlags = POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF;
-  // Not a session: Linux shares cores out by session, so a program's threads would together count
-  // for no more than another's one.
-  posix_spawnattr_setflags(&attributes, detached ? kFlags | POSIX_SPAWN_SETPGROUP : kFlags);
+  posix_spawnattr_setflags(&attributes, detached ? kFlags | POSIX_SPAWN_SETSID : kFlags);
 
   pid_t pid = 0;
   const int failure = posix_spawnp(&pid, command.front().c_str(), &actions, &attributes,

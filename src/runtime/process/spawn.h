@@ -18,7 +18,7 @@ using Command = std::vector<std::string>;
 // Undoes what a parent may have left to this process, and it cannot work with. Call it first.
 void reset_inheritance();
 
-// Starts `command` in a process group of its own, with its output appended to `log`.
+// Starts `command` in a session of its own, with its output appended to `log`.
 pid_t start_detached(const Command& command, const std::filesystem::path& log);
 
 // Runs `command` to its end, passing on its standard output as it comes. `on_output` is also called

@@ -108,6 +108,9 @@ void launch(const config::Config& config, Process& process) {
   process.pid = process::start_detached({fs::read_symlink("/proc/self/exe"), process.role, "--name",
                                          process.name, "--config", config.file},
                                         process.log);
+  // Linux may share cores out by session, and a node's threads would then together count for no
+  // more than a host's one. This gives it nine times the weight, if we are allowed to.
+  if (process.role == "node") std::ofstream(fmt::format("/proc/{}/autogroup", *process.pid)) << -10;
   // It is a child that has not been reaped, so it exists.
   Identity::of(*process.pid)->save(process.pid_file);
 }
