@@ -23,7 +23,7 @@ must. **On this disk a storm that lasts can have about 1,150 desktops**, whateve
 
 | Change | Found by | Gain, by itself |
 |---|---|---|
-| A dev cluster's processes share a session (aeba6c6) | Linux shares cores out by session, so all of a node's threads counted as one host | Not measured apart. It replaced a special priority for the nodes' sessions |
+| A dev cluster's processes share a session (aeba6c6) | Linux shares cores out by session, so all of a node's threads counted as one host | Not measured apart. It replaced a special priority for the nodes' sessions. Undone, since [the kernel then woke frozen processes](bugs/a-frozen-node-was-woken-by-its-starters-exit.md) |
 | Two buffers of 8 MiB in huge pages for each log (37464b1) | When batches piled up they fell back to small pages, which slowed the disk just when it was behind | It removed that feedback. The disk's two speeds are above |
 | Shards fill idle memory with what is stored (b35f9cf) | 12,000 reads a second shared the logs' queue | Hardly any reads, and the first second's write p99 went from 77 ms to 14. At 1,500 in a quiet minute it made no clear difference |
 

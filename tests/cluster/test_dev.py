@@ -119,7 +119,20 @@ def test_processes_are_detached_and_inherit_nothing(cluster: Cluster) -> None:
     os.set_blocking(ours, False)
     assert os.read(ours, 1) == b""
     os.close(ours)
-    assert all(pid and os.getpgid(pid) == pid for pid in pids(cluster).values())
+    assert all(pid and os.getsid(pid) == pid for pid in pids(cluster).values())
+
+
+def test_a_frozen_process_stays_frozen_when_its_starter_ends(cluster: Cluster) -> None:
+    # With the manager frozen, the starter waits for the node to be listed.
+    cluster.kill("node2")
+    cluster.freeze("manager0")
+    with subprocess.Popen([MILLPOND, "dev", "start", cluster.dir, "node2"]) as starter:
+        stat = Path(f"/proc/{wait_until(lambda: pids(cluster)['node2'], 'the node')}/stat")
+        cluster.freeze("node2")
+        wait_until(lambda: ") T " in stat.read_text(), "the node being frozen")
+        assert starter.poll() is None
+        starter.kill()
+    assert ") T " in stat.read_text()
 
 
 def test_processes_outlast_their_terminal(cluster: Cluster) -> None:
