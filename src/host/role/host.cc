@@ -45,7 +45,7 @@ class Host {
  private:
   Task<> start(Promise<> stop) {
     try {
-      co_await listen_and_register();
+      co_await listen_and_register(stop);
     } catch (const Error& error) {
       stop.fail(error);
       co_return;
@@ -54,7 +54,7 @@ class Host {
   }
 
   // The addresses are taken first, so that a second copy of a running host changes nothing.
-  Task<> listen_and_register() {
+  Task<> listen_and_register(Promise<> stop) {
     Env& env = network_.env();
     std::unique_ptr<Listener> control = env.listen(options_.address);
     std::unique_ptr<Listener> clients = env.listen(options_.socket, options_.socket_group);
@@ -68,7 +68,7 @@ class Host {
     record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
     co_await uplink_.register_host(record);
-    tasks_.spawn(uplink_.stay_registered(std::move(record)));
+    tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     if (options_.commit_memory) context_.pool.cache().commit_memory();
     context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});
     control_.emplace(network_, std::move(control), orders_.router());

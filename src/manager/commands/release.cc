@@ -70,7 +70,8 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
   }
   const pb::Host* owner = context.roster.host(disk.owner());
   const bool restarted = owner != nullptr && owner->session() != disk.owner_session() &&
-                         context.liveness.host_up(owner->session());
+                         context.liveness.host_up(owner->session()) &&
+                         !context.hosts.is_silent(owner->session());
   if (!restarted && !context.hosts.is_silent(disk.owner_session())) co_return false;
   const std::string host = restarted ? disk.owner() : context.hosts.place({&disk, 1}).front();
   co_await give_order(context, host, control::kAttach, takeover_of(disk), Effect::kPreparatory);

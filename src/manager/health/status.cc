@@ -306,7 +306,12 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
       add(status, Problem::WARNING, fmt::format("host {} cannot use its cache file", name), failure,
           "mend that, or its boots are read from the nodes after each restart");
     }
-    if (context_.hosts.is_silent(record.session())) {
+    if (const auto failure = context_.hosts.failure_of(record)) {
+      add(status, Problem::WARNING,
+          fmt::format("host {} does not take the disks that it is given", name), *failure,
+          "check that managers can reach its port, and read its log");
+    }
+    if (Liveness::cannot_serve(context_.hosts.voice_of(record.session()))) {
       add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),
           "too few nodes hear from it", "check the network between it and the nodes");
     }

@@ -114,7 +114,8 @@ Task<bool> Failover::evacuate(std::string host) {
   meta::Reader reader(meta_, meta::Urgency::kUrgent);
   const auto owned = co_await reader.list(meta::owned_by(host));
   if (owned.empty()) co_return true;
-  const bool standing_in = meta_.env.now() - losses_.at(host).noticed >= kStandInDelay;
+  const bool standing_in =
+      meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& [ref, revision] : owned) {
     if (peers_.is_mine(ref.disk()) || (standing_in && !peers_.hold_back(ref.disk()))) {

@@ -16,6 +16,7 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kNudgeTimeout = 1s;
 // By when a disk that was placed shows in its host's heartbeats.
 constexpr Duration kLoadLag = 2s;
+constexpr Duration kFailureCounts = 1min;
 constexpr size_t kRememberedImages = 64;
 
 // Candidates by their load when last looked at. That may have risen since, but not fallen.
@@ -58,7 +59,33 @@ Liveness::Voice Hosts::voice_of(SessionId session) const {
 bool Hosts::is_silent(SessionId session) const {
   const Liveness::Voice voice = voice_of(session);
   if (voice == Liveness::Voice::kUnheard) return liveness_.settled() && !liveness_.host_up(session);
-  return voice != Liveness::Voice::kHeard;
+  if (voice == Liveness::Voice::kHeard) return false;
+  // If it runs, and the nodes hear no other host either, the fault is not its own.
+  const Roster::Records& records = roster_.records();
+  return !liveness_.host_up(session) || std::ranges::any_of(records.hosts, [&](const auto& each) {
+    return liveness_.is_loud(each.second.session(), records.cluster.copies());
+  });
+}
+
+std::optional<std::string> Hosts::failure_of(const pb::Host& host) const {
+  const auto found = loads_.find(host.name());
+  if (found == loads_.end()) return std::nullopt;
+  const Load& load = found->second;
+  const bool counts = load.session == host.session() && load.failures != 0 &&
+                      network_.env().now() < load.failed + kFailureCounts;
+  return counts ? std::optional(load.failure) : std::nullopt;
+}
+
+void Hosts::note_outcome(const pb::Host& host, const Result<Bytes>& answer) {
+  if (liveness_.host(host.session()) == nullptr) return;
+  Load& load = load_of(host);
+  if (answer || answer.error().code() != Code::kUnavailable) {
+    load.failures = 0;
+    return;
+  }
+  ++load.failures;
+  load.failure = answer.error().what();
+  load.failed = network_.env().now();
 }
 
 std::vector<const pb::Host*> Hosts::serving() const {
@@ -78,6 +105,7 @@ std::vector<const pb::Host*> Hosts::serving() const {
 Hosts::Load& Hosts::load_of(const pb::Host& host) {
   Load& load = loads_[host.name()];
   if (load.session != host.session()) load = {.session = host.session()};
+  if (!failure_of(host)) load.failures = 0;
   const uint32_t reported = liveness_.host(host.session())->report.disks();
   const bool lagging = network_.env().now() < load.expected_until;
   load.expected = lagging ? std::max(load.expected, reported) : reported;
@@ -115,7 +143,7 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
     };
     const auto objection = [&](size_t candidate) {
       const pb::Host& host = *hosts[candidate];
-      return (host.session() == disk.owner_session() ? 2 : 0) +
+      return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0) +
              (meta::is_barred(disk, host.name()) ? 1 : 0);
     };
     if (!sharers.contains(image)) sharers[image] = rank(shares);
@@ -148,6 +176,11 @@ void Hosts::check_can_serve(const pb::Host& host) const {
   if (const auto outage = store_.outage()) {
     throw Error(Code::kUnavailable, "the metadata store is unavailable ({})", *outage);
   }
+  if (Liveness::cannot_serve(voice_of(host.session()))) {
+    throw Error(Code::kUnavailable,
+                "host {} cannot serve: too few nodes hear from it; check the network between them",
+                host.name());
+  }
   const Roster::Records& records = roster_.records();
   uint32_t up = 0;
   for (const pb::Node& node : records.nodes) {
@@ -171,6 +204,7 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
     if (answer) break;
     check_can_serve(host);
   }
+  if (method == control::kAttach.id) note_outcome(host, *answer);
   co_return unwrap(std::move(*answer));
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -27,13 +28,16 @@ class Hosts {
   Liveness::Voice voice_of(SessionId session) const;
   // Whether its disks may be taken from it without asking.
   bool is_silent(SessionId session) const;
+  // Why it has lately failed to take a disk, if it has.
+  std::optional<std::string> failure_of(const pb::Host& host) const;
   // Those that report here, and that the nodes have not lost. They last until the caller next
   // suspends.
   std::vector<const pb::Host*> serving() const;
 
   // The name of a host for each disk, other than its owner. Hosts fill up to an even level, and
   // below it clones of one image go together, since they share a cache. A host that the disk has
-  // barred is the last resort. Throws kUnavailable if there is none.
+  // barred comes later, and one that has just failed to take a disk is the last resort. Throws
+  // kUnavailable if there is none.
   std::vector<std::string> place(std::span<const pb::Disk> disks);
 
   // Throws kUnavailable, with the reason, if an order to that host could not succeed.
@@ -57,10 +61,14 @@ class Hosts {
     uint32_t expected = 0;
     Time expected_until;
     std::set<LayerId> images;
+    uint32_t failures = 0;  // in a row, to take a disk
+    std::string failure;
+    Time failed = Time::min();
   };
 
   Task<Bytes> send(std::string name, uint16_t method, Rope order);
   void check_can_serve(const pb::Host& host) const;
+  void note_outcome(const pb::Host& host, const Result<Bytes>& answer);
   Load& load_of(const pb::Host& host);
 
   rpc::Network& network_;

@@ -52,6 +52,7 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
       (place == known.last.end() ? known.last.emplace_back() : *place) = {key, renewed};
       known.latest = std::max(known.latest, renewed);
     }
+    if (const auto node = nodes_.find(log.node()); node != nodes_.end()) node->second.log = key;
     log.mutable_renewals()->DeleteSubrange(0, log.renewals_size());
     note(logs_, key, std::move(log), now);
   }
@@ -67,6 +68,16 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
     const SessionId session = heartbeat.host().session();
     note(hosts_, session, std::move(*heartbeat.mutable_host()), now, kGap + rest_);
   }
+}
+
+void Liveness::set_nodes(std::span<const pb::Node> nodes) {
+  std::map<std::string_view, size_t> domains;
+  nodes_.clear();
+  for (const pb::Node& node : nodes) {
+    nodes_[node.id()] = {.domain = domains.try_emplace(node.domain(), domains.size()).first->second,
+                         .log = absl::HashOf(node.boot())};
+  }
+  domains_ = domains.size();
 }
 
 void Liveness::forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions) {
@@ -136,18 +147,48 @@ bool Liveness::is_restarting(const pb::Host& host) const {
   });
 }
 
-bool Liveness::is_witness(const Heard<pb::LogReport>& log) const {
-  return clock_.now() - log.last <= kGap;
+const Heard<pb::LogReport>* Liveness::witness(LogKey log) const {
+  const Heard<pb::LogReport>* heard = find_in(logs_, log);
+  const bool reports = heard != nullptr && clock_.now() - heard->last <= kGap;
+  return reports && nodes_.contains(heard->report.node()) ? heard : nullptr;
 }
 
 Duration Liveness::witnessed_for(size_t count) const {
-  std::vector<Duration> runs;
-  for (const auto& [key, log] : logs_) {
-    if (is_witness(log)) runs.push_back(log.last - log.since);
+  if (count == 0 || domains_ < count) return 0s;
+  std::vector<Duration> runs(domains_);
+  for (const auto& [id, node] : nodes_) {
+    const Heard<pb::LogReport>* log = witness(node.log);
+    if (log != nullptr) runs[node.domain] = std::max(runs[node.domain], log->last - log->since);
   }
-  if (count == 0 || runs.size() < count) return 0s;
   std::ranges::nth_element(runs, runs.begin() + static_cast<ptrdiff_t>(count - 1), std::greater());
   return runs[count - 1];
+}
+
+Liveness::Domains Liveness::unheard_domains() const {
+  Domains domains;
+  for (const auto& [id, node] : nodes_) {
+    if (witness(node.log) == nullptr) domains.insert(node.domain);
+  }
+  return domains;
+}
+
+Liveness::Testimony Liveness::testimony_on(const Renewals& renewals) const {
+  Testimony testimony;
+  Time attested = Time::min();  // the latest report of a steady node that has known the host
+  bool reports_due = false;     // from a node that may have heard it since
+  for (const auto& [key, renewed] : renewals.last) {
+    const Heard<pb::LogReport>* heard = find_in(logs_, key);
+    const Witness* node = heard == nullptr ? nullptr : find_in(nodes_, heard->report.node());
+    if (node != nullptr && clock_.now() - renewed < kFaintness) {
+      testimony.hearers.insert(node->domain);
+    }
+    if (witness(key) == nullptr) continue;
+    if (heard->last - heard->since >= kSilence) attested = std::max(attested, heard->last);
+    reports_due = reports_due || heard->last - renewed < kGap;
+  }
+  testimony.known = attested != Time::min();
+  testimony.silent = testimony.known && attested - renewals.latest >= kSilence && !reports_due;
+  return testimony;
 }
 
 bool Liveness::is_loud(SessionId session, size_t copies, Duration ahead) const {
@@ -161,28 +202,28 @@ bool Liveness::is_loud(SessionId session, size_t copies, Duration ahead) const {
 
 Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration witnessed) const {
   if (witnessed < kSilence || is_loud(session, copies)) return Voice::kHeard;
-  const auto* renewals = find_in(renewals_, session);
-  if (renewals == nullptr) return Voice::kUnheard;
+  const Renewals* renewals = find_in(renewals_, session);
+  const Testimony testimony = renewals == nullptr ? Testimony() : testimony_on(*renewals);
+  // The host's own word counts where nodes that we do not hear could be serving it.
+  const Heard<pb::HostReport>* own = host(session);
+  const bool speaks = own != nullptr && clock_.now() - own->last < kSilence + rest_;
+  const bool lacks_logs = speaks && own->report.logs() < copies;
+  Domains possible = unheard_domains();
+  if (testimony.silent) {
+    return speaks && !lacks_logs && possible.size() >= copies ? Voice::kHeard : Voice::kSilent;
+  }
 
-  const Time last_renewal = renewals->latest;
-  Time attested = Time::min();  // the latest report of a steady node that has known the host
-  size_t hearers = 0;
-  bool reports_due = false;  // from a node that may have heard it since
-  for (const auto& [key, renewed] : renewals->last) {
-    if (clock_.now() - renewed < kFaintness) ++hearers;
-    const Heard<pb::LogReport>* node = find_in(logs_, key);
-    if (node == nullptr || !is_witness(*node)) continue;
-    if (node->last - node->since >= kSilence) attested = std::max(attested, node->last);
-    reports_due = reports_due || node->last - renewed < kGap;
+  possible.insert(testimony.hearers.begin(), testimony.hearers.end());
+  const bool too_few = (lacks_logs && testimony.hearers.size() < copies) ||
+                       (testimony.known && possible.size() < copies);
+  if (too_few) {
+    const Time met = renewals == nullptr ? own->since : renewals->first;
+    if (std::min(witnessed, clock_.now() - met) >= kFaintness) return Voice::kFaint;
   }
-  if (attested == Time::min()) {
-    // None of its own log nodes reaches us, which is no fault of the host's.
-    return clock_.now() - last_renewal < kFaintness || host_up(session) ? Voice::kHeard
-                                                                        : Voice::kUnheard;
-  }
-  if (attested - last_renewal >= kSilence && !reports_due) return Voice::kSilent;
-  const Duration watched = std::min(witnessed, clock_.now() - renewals->first);
-  return hearers < copies && watched >= kFaintness ? Voice::kFaint : Voice::kHeard;
+  if (renewals == nullptr) return Voice::kUnheard;
+  // That none of its own log nodes reaches us is no fault of the host's.
+  const bool lately = clock_.now() - renewals->latest < kFaintness;
+  return testimony.known || lately || host_up(session) ? Voice::kHeard : Voice::kUnheard;
 }
 
 }  // namespace millpond::manager

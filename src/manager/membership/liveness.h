@@ -2,15 +2,18 @@
 //
 // Silence alone proves nothing: this manager may have just started, been paused or been cut off.
 // Every verdict therefore rests on nodes that have been reporting here, without a gap, for the
-// whole time in question. All verdicts are hints: a wrong one costs time, never data.
+// whole time in question, and they count by failure domain. A node that does not report may hear
+// anyone. All verdicts are hints: a wrong one costs time or a hold, never data.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "protocol/cluster/cluster.pb.h"
 #include "runtime/base/ids.h"
@@ -41,6 +44,8 @@ class Liveness {
   void hear(pb::Heartbeat heartbeat);
   // The longest that hosts are told to leave between heartbeats, beyond the usual.
   void allow_rest(Duration rest) { rest_ = rest; }
+  // Only these can be witnesses.
+  void set_nodes(std::span<const pb::Node> nodes);
   // Drops what is old, unless it is about one of these.
   void forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions);
 
@@ -63,8 +68,9 @@ class Liveness {
   // Whether this manager has run long enough, with no pause, to have heard everyone that it can.
   bool settled() const { return !was_paused() && clock_.now() - started_ >= kReconnection; }
 
-  // How long at least `count` nodes have been reporting without a gap.
+  // How long nodes in at least `count` failure domains have been reporting without a gap.
   Duration witnessed_for(size_t count) const;
+  size_t domains() const { return domains_; }
 
   enum class Voice : uint8_t {
     kHeard,    // by enough log nodes, or else nothing can be concluded
@@ -72,6 +78,9 @@ class Liveness {
     kFaint,    // for several seconds, by too few nodes to hold a lease
     kUnheard,  // by no node since that node started, as when the whole cluster restarts
   };
+  static bool cannot_serve(Voice voice) {
+    return voice == Voice::kSilent || voice == Voice::kFaint;
+  }
   // Whether so many logs have heard it so lately that its voice is kHeard whoever witnesses, and
   // will be for `ahead` more.
   bool is_loud(SessionId session, size_t copies, Duration ahead = 0s) const;
@@ -87,17 +96,35 @@ class Liveness {
     absl::InlinedVector<std::pair<LogKey, Time>, 4> last;
   };
 
+  using Domains = absl::flat_hash_set<size_t>;
+  struct Witness {
+    size_t domain = 0;
+    LogKey log = 0;  // of the boot that reported last
+  };
+  // What the witnesses say of one host.
+  struct Testimony {
+    Domains hearers;      // that have heard it in the last few seconds
+    bool known = false;   // to one that has been reporting steadily
+    bool silent = false;  // to all, for kSilence by that one's clock
+  };
+
   template <class Report>
   bool fresh(const Heard<Report>* heard) const {
     return heard != nullptr && clock_.now() - heard->last < kSilence;
   }
   bool was_paused() const;
-  bool is_witness(const Heard<pb::LogReport>& log) const;
+  // Null unless it is reporting.
+  const Heard<pb::LogReport>* witness(LogKey log) const;
+  Testimony testimony_on(const Renewals& renewals) const;
+  // Those with a node that is no witness.
+  Domains unheard_domains() const;
 
   const Scheduler& clock_;
   Time started_;  // or went on after a pause
   Time ticked_;
   Duration rest_{};
+  size_t domains_ = 0;
+  absl::flat_hash_map<NodeId, Witness> nodes_;
   absl::node_hash_map<LogKey, Heard<pb::LogReport>> logs_;
   absl::node_hash_map<BootId, Heard<pb::PoolReport>> pools_;
   absl::node_hash_map<SessionId, Heard<pb::HostReport>> hosts_;

@@ -93,13 +93,14 @@ uint32_t Overview::gaps() const {
   return gaps;
 }
 
-pb::PulseReply Overview::answer(const pb::Pulse& pulse) {
+pb::PulseReply Overview::answer(const pb::Pulse& pulse, SessionId session) {
   pb::PulseReply reply;
   reply.set_reaches_store(!store_.outage());
   reply.set_informed(informed_);
   reply.set_nodes_heard(nodes_heard_);
+  const pb::Host* listed = roster_.host(pulse.host());
   reply.set_unlisted(!pulse.host().empty() && pulse.revision() <= revision_ &&
-                     roster_.host(pulse.host()) == nullptr);
+                     (listed == nullptr || listed->session() != session));
   if (pulse.may_rest()) {
     reply.set_rest_ms(rest_among(std::ssize(roster_.records().hosts), pulse.want_view()) / 1ms);
   }
@@ -183,6 +184,7 @@ void Overview::update() {
   const bool news = records.revision != revision_;
   if (!news && env_.now() < updated_ + kUpdatePerNode * std::ssize(records.nodes)) return;
   updated_ = env_.now();
+  if (records.edition != records_edition_) liveness_.set_nodes(records.nodes);
   if (env_.now() >= diagnosed_ + kDiagnosisPerHost * std::ssize(records.hosts)) {
     diagnoses_ = diagnose_now();
     hosts_up_ = count_hosts_up();
@@ -191,10 +193,10 @@ void Overview::update() {
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(least_level());
-  const size_t registered = next.nodes().size();
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
-  const bool informed = nodes_heard_ == registered || liveness_.witnessed_for(std::min<size_t>(
-                                                          next.copies(), registered)) >= kSilence;
+  const bool informed =
+      std::cmp_equal(nodes_heard_, next.nodes().size()) ||
+      liveness_.witnessed_for(std::min<size_t>(next.copies(), liveness_.domains())) >= kSilence;
   // A process that has no view yet would take a first one at its word.
   if (revision_ == 0 && !informed && !liveness_.settled()) return;
 

@@ -29,6 +29,7 @@ class Overview {
   cluster::Directory& directory() { return directory_; }
   // Whether it hears enough nodes to be believed about those that it does not hear.
   bool informed() const { return informed_; }
+  uint32_t nodes_heard() const { return nodes_heard_; }
   // See pb::HelloReply.
   uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
@@ -41,8 +42,9 @@ class Overview {
   // Views show so much more of each pool as used: the room that a rebuild is going to take.
   void promise(std::map<NodeId, uint64_t> bytes) { promised_ = std::move(bytes); }
 
-  // The long lists in it are encoded already, so it is only fit to be sent.
-  pb::PulseReply answer(const pb::Pulse& pulse);
+  // The long lists in it are encoded already, so it is only fit to be sent. `session` is that of
+  // the host that asks.
+  pb::PulseReply answer(const pb::Pulse& pulse, SessionId session);
 
  private:
   // A list of groups that was given out. Groups are never removed, and new ones come last.

@@ -10,6 +10,8 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kTimeout = 500ms;
+// Managers do not notice a node's death or return at quite the same moment.
+constexpr Duration kOutheardAfter = 1s;
 
 // The same in every process, which absl::Hash is not.
 uint64_t weight(uint64_t seed, uint64_t key) {
@@ -20,8 +22,9 @@ uint64_t weight(uint64_t seed, uint64_t key) {
 
 }  // namespace
 
-Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all)
-    : network_(network), self_(self), tasks_(network.env()) {
+Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all,
+             std::function<uint32_t()> nodes_heard)
+    : network_(network), self_(self), nodes_heard_(std::move(nodes_heard)), tasks_(network.env()) {
   if (std::ranges::count(all, self) == 0) all.push_back(self);
   for (std::string& address : all) {
     const uint64_t seed = checksum(bytes_in(address));
@@ -36,7 +39,14 @@ Peers::Peers(rpc::Network& network, const std::string& self, std::vector<std::st
   }
 }
 
+bool Peers::outheard() const {
+  const Time horizon = network_.env().now() - kOutheardAfter;
+  return std::ranges::any_of(peers_,
+                             [&](const Peer& peer) { return peer.hears_more_since <= horizon; });
+}
+
 bool Peers::is_mine(uint64_t key) const {
+  if (outheard()) return false;
   const auto claim = [&](const Peer& peer) { return std::pair(peer.fit, weight(peer.seed, key)); };
   return std::ranges::max_element(peers_, {}, claim)->address == self_;
 }
@@ -76,6 +86,9 @@ Task<> Peers::watch(Peer& peer) {
         co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
     peer.up = reply.has_value();
     peer.fit = reply && reply->reaches_store() && reply->informed();
+    const bool hears_more = peer.fit && reply->nodes_heard() > nodes_heard_();
+    peer.hears_more_since =
+        hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;
     peer.held_back.clear();
     if (reply) {
       peer.answered = network_.env().now();

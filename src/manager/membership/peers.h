@@ -1,6 +1,7 @@
 // The other managers, and the split of background work among those that are fit for it.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,11 +26,16 @@ class Peers {
     uint32_t level = 0;  // when it last answered
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
+    Time hears_more_since = kNever;  // nodes than this manager does
   };
 
-  Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all);
+  Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all,
+        std::function<uint32_t()> nodes_heard);
 
   const std::vector<Peer>& all() const { return peers_; }
+  // Whether another has been hearing more nodes. This one's silences are then its own trouble, and
+  // it has no share of the work.
+  bool outheard() const;
   // Rendezvous hashing: when a manager comes or goes, only its own share moves.
   bool is_mine(uint64_t key) const;
   // Whether another manager is putting off the takeover of this disk.
@@ -44,6 +50,7 @@ class Peers {
 
   rpc::Network& network_;
   std::string self_;
+  std::function<uint32_t()> nodes_heard_;
   std::vector<Peer> peers_;
   Revision announced_ = 0;
   Condition news_;

@@ -119,7 +119,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
-      peers_(network, options.address, options.managers),
+      peers_(network, options.address, options.managers,
+             [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
@@ -204,11 +205,13 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   const bool from_peer = !pulse.has_heartbeat();
+  const SessionId session = pulse.heartbeat().host().session();
   liveness_.hear(std::move(*pulse.mutable_heartbeat()));
   store_.hear_of(pulse.revision());
   if (pulse.changed() != 0) roster_.want(pulse.changed());
-  pb::PulseReply reply = overview_.answer(pulse);
+  pb::PulseReply reply = overview_.answer(pulse, session);
   if (from_peer) {
+    reply.set_informed(reply.informed() && !peers_.outheard());
     reply.set_level(cluster::kOwnLevel);
     reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
     for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);

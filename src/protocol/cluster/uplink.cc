@@ -111,9 +111,11 @@ Task<> Uplink::register_host(pb::Host host) {
 Task<> Uplink::stay_registered(pb::Host host) {
   for (;;) {
     co_await managers_->unlisted().wait();
-    spdlog::warn("host {} was removed while it ran, and registers again", host.name());
+    spdlog::warn("host {} was removed or replaced while it ran, and registers again", host.name());
     const Result<> registered = co_await attempt(register_host(host));
-    if (!registered) spdlog::warn("{}", registered.error().what());
+    if (registered) continue;
+    if (registered.error().code() == Code::kExists) throw Error(registered.error());
+    spdlog::warn("{}", registered.error().what());
   }
 }
 

@@ -33,7 +33,8 @@ class Uplink {
   Task<> register_node(pb::Node node);
   Task<> register_host(pb::Host host);
   // Registers again whenever the record is gone: a host can be removed while it is only cut off,
-  // and nobody would then watch over its disks.
+  // and nobody would then watch over its disks. Throws kExists if another has taken its name
+  // meanwhile, and is up.
   Task<> stay_registered(pb::Host host);
 
   // Asks a manager whether the log nodes have stopped hearing from this run of a host.

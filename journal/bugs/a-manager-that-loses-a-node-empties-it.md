@@ -1,0 +1,16 @@
+# A manager that is cut from a sound node moves all its copies away
+
+**Found by** a model's reading of the code, as a lead. A staged test then showed it.
+
+**How it showed.** With two managers, the one that leads repair lost one node. After the repair delay, all twelve of that node's groups were
+being rebuilt elsewhere, though every other process reached it.
+
+**Cause.** A manager was fit for background work if it heard any two nodes.
+
+**Fix.** Managers already tell each other how many nodes they hear. One that has heard fewer than a peer for a second has no share of
+failover, repair or cleaning, and tells its peers so. The second keeps the work from changing hands at each node's death, which managers
+notice at slightly different moments.
+
+**What remains.** A lone manager has nobody to compare with. It rebuilds the node's copies, which costs work and no data.
+
+**Test.** `Outheard.ManagerDoesNotEmptyANodeThatOnlyItHasLost`.

@@ -1,0 +1,21 @@
+# A manager that is cut from two nodes takes disks from running VMs
+
+**Found by** an independent test of cuts between two parts only, by a model.
+
+**How it showed.** One manager lost two of a host's three log nodes. After 5 s it moved that host's disks, and again each time that the
+guests took them back. With one manager, a second client was let in.
+
+**Cause.** A log counted as hearing a host only if its report had reached this manager. So a node that the manager did not hear counted as
+a node that did not hear the host. A log that the host had left minutes before could also attest its silence alone.
+
+**Fix.** A node that does not report may hear anyone. A host is faint only if the nodes that hear it and those that we do not hear together
+span too few failure domains, or if the host itself reports too few logs. If unheard nodes could be serving it, and its heartbeat says
+that they do, it is not silent.
+
+**Not chosen.** Counting only the unheard nodes that had once known the host. That needs a memory which a new manager lacks, and which
+lapses after ten minutes. Believing the host's heartbeat always would delay the failover of a crowded host, which keeps a silent log for 10 s.
+
+**Cost.** A host that reaches one node and no manager, while a node of another domain is down, keeps its disks until one of those changes,
+or `--force`. That cannot be told from a manager's own bad link.
+
+**Tests.** `Witnesses.ThatTheManagerHasLostDoNotCountAgainstAHost` and `Witnesses.ThatAHostHasLeftDoNotSpeakForThoseThatTheManagerHasLost`.

@@ -1,0 +1,16 @@
+# One host whose port is closed stops the failover of others' disks
+
+**Found by** an independent test of cuts between two parts only, by a model.
+
+**How it showed.** A firewall dropped connections to an idle host. It was listed as up, stayed the least loaded, and so was chosen for a dead
+host's disks again and again.
+
+**Cause.** A failed order was only logged.
+
+**Fix.** A manager counts each host's failures in a row to take a disk, and chooses among those with the fewest. A success or a quiet
+minute clears the count, and `status` warns meanwhile. A mere flag would not do: after an outage has failed every host once, all would be
+equal, and the closed one would be first again.
+
+**What remains.** The first attempt still waits 2 s for the connection, so this failover takes about 4 s.
+
+**Test.** `Witnesses.DisksGoRoundAHostWhosePortIsClosed`.
