@@ -2,6 +2,7 @@
 
 import bz2
 import contextlib
+import ctypes
 import gzip
 import io
 import itertools
@@ -144,14 +145,15 @@ def descriptor(*extents: str) -> bytes:
 )
 def test_a_download_that_was_cut_short(bench: Bench, name: str, options: str) -> None:
     image = bench.image(name, *options.replace("FOLDER", str(bench.folder)).split())
-    bench.gives(image)
+    consent = ["--with", str(bench.folder / "data.raw")] if "data_file" in options else []
+    bench.gives(image, *consent)
     part = max(bench.folder.iterdir(), key=lambda path: path.stat().st_size)
     whole = part.read_bytes()
     # A file may end in padding, a copy of its header or a table that no reader needs.
     needed = len(whole.rstrip(b"\0")) if b"end." * 9 not in whole else whole.rindex(b"end.") + 4
     for size in (needed - 2, needed - 512, needed - 70_000, needed // 2, 4096, 80):
         os.truncate(part, size)
-        bench.refuses(image, "cut short")
+        bench.refuses(image, "cut short", *consent)
 
 
 @pytest.mark.parametrize("compression", ["zlib", "zstd"])
@@ -178,10 +180,11 @@ def test_a_vmdk_stream_with_its_tables_named_at_the_end(bench: Bench) -> None:
     [
         {446: struct.pack("<4xB3xII", 0x83, 2048, 6144), 510: b"\x55\xaa"},
         {512: b"EFI PART", 544: struct.pack("<Q", 8191)},
+        {4096: b"EFI PART", 4128: struct.pack("<Q", 1023)},
         {1028: struct.pack("<I", 4096), 1080: b"\x53\xef"},
         {0: b"XFSB" + struct.pack(">IQ", 4096, 1024)},
     ],
-    ids=["mbr", "gpt", "ext4", "xfs"],
+    ids=["mbr", "gpt", "gpt-of-4k-sectors", "ext4", "xfs"],
 )
 def test_a_raw_image_that_was_cut_short(bench: Bench, marks: dict[int, bytes]) -> None:
     image = bench.file("a.img", bytes(2048) + DISK[2048:])
@@ -229,6 +232,47 @@ def test_a_file_of_several_streams(bench: Bench, ending: str) -> None:
     first, second = PACKERS[ending](DISK[:MIB]), PACKERS[ending](DISK[MIB:])
     bench.gives(bench.file(f"a.{ending}", first + second))
     bench.refuses(bench.file(f"a.{ending}", first + second[:3]), "cut short")
+
+
+def test_lz4_blocks_that_reach_back_past_the_last(bench: Bench) -> None:
+    lz4, size = ctypes.CDLL("liblz4.so.1"), ctypes.c_size_t
+    stream, room = ctypes.c_void_p(), ctypes.create_string_buffer(MIB)
+    assert lz4.LZ4F_createCompressionContext(ctypes.byref(stream), 100) == 0
+
+    def step(name: str, *words: object) -> bytes:
+        length = getattr(lz4, name)(stream, room, size(MIB), *words, None)
+        return room.raw[:length]
+
+    disk, packed = NOISE[: 12 * KIB] * 8, step("LZ4F_compressBegin")
+    for at in range(0, len(disk), 4 * KIB):
+        packed += step("LZ4F_compressUpdate", disk[at:], size(4 * KIB)) + step("LZ4F_flush")
+    packed += step("LZ4F_compressEnd")
+    bench.gives(bench.file("a.raw.lz4", packed), disk=disk)
+
+
+@pytest.mark.parametrize("ending", ["tgz", "txz", "tzst", "tbz2", "raw.tgz"])
+def test_an_ending_that_says_both_tar_and_compressed(bench: Bench, ending: str) -> None:
+    pack = PACKERS[ending.removeprefix("raw.").removeprefix("t")]
+    archive = bench.file(f"a.{ending}", pack(tar_of({"disk.raw": DISK})))
+    bench.gives(archive)
+    bench.gives(archive, "--format", "raw")
+
+
+def test_no_disk_in_an_archive_is_passed_over(bench: Bench) -> None:
+    xfs = (b"XFSB" + struct.pack(">IQ", 4096, 16)).ljust(64 * KIB)
+    for members in ({"system.img": DISK, "data": xfs}, {"seed.img": NOISE, "vm-100-disk-0": DISK}):
+        bench.refuses(bench.file("vm.tar", tar_of(members)), "holds 2 disks")
+    bench.gives(bench.file("vm.tar", tar_of({"README": b"hello", "root": xfs})), disk=xfs)
+    with_cds = {"system.img": NOISE, "seed.iso": xfs, "setup.iso": DISK}
+    bench.gives(bench.file("vm.tar", tar_of(with_cds)), disk=NOISE)
+
+
+@pytest.mark.parametrize("ending", ["gz", "zip"])
+def test_what_was_unpacked_and_did_not_reach_its_drive(bench: Bench, ending: str) -> None:
+    packed = bench.file(f"a.img.{ending}", PACKERS[ending](DISK))
+    failing = ["strace", "-o", "/dev/null", "-e", "inject=fdatasync:error=EIO", MILLPOND]
+    said = run(*failing, "disk", "import", "a", packed, env=bench.cluster.env, status=1).stderr
+    assert "cannot unpack" in said
 
 
 def test_archives(bench: Bench) -> None:
@@ -325,30 +369,35 @@ def test_a_chain(bench: Bench, format: str) -> None:
         run("qemu-img", "create", *words, cwd=bench.folder)
     top = bench.folder / f"top.{format}"
     run("qemu-io", "-c", "write -P 7 0 512", top)
-    assert str(base) in bench.gives(top, disk=b"\7" * 512 + DISK[512:])
+    parents = ["--with", str(base), "--with", str(bench.folder / f"middle.{format}")]
+    assert str(base) in bench.gives(top, *parents, disk=b"\7" * 512 + DISK[512:])
     if format == "vmdk":
         run("qemu-io", "-c", "write 0 512", base)
-        bench.refuses(top, "has changed since")
+        bench.refuses(top, "has changed since", *parents)
     os.truncate(base, base.stat().st_size // 2)
-    bench.refuses(top, "has changed since" if format == "vmdk" else f"{base} is cut short")
+    cause = "has changed since" if format == "vmdk" else f"{base} is cut short"
+    bench.refuses(top, cause, *parents)
     base.unlink()
-    bench.refuses(top, "missing")
+    bench.refuses(top, "missing", *parents[2:])
 
 
 def test_a_circle_of_backing_files(bench: Bench) -> None:
     bench.overlay("b.qcow2", "a.qcow2", "qcow2")
-    bench.refuses(bench.overlay("a.qcow2", "b.qcow2", "qcow2"), "circle")
+    bench.refuses(bench.overlay("a.qcow2", "b.qcow2", "qcow2"), "circle", "--trust")
 
 
 def test_no_extent_is_skipped(bench: Bench) -> None:
-    bench.file("part one.img", bytes(512) + NOISE)
+    part = ["--with", str(bench.file("part one.img", bytes(512) + NOISE))]
     extents = ['RDONLY 512 FLAT "part one.img" 1', "RW 8 ZERO", ' RW\t1 VMFS "part one.img"']
     text = descriptor(*extents)
     for saved in (text, b"\xef\xbb\xbf" + text.replace(b"\n", b"\r\n")):
-        bench.gives(bench.file("a.vmdk", saved), disk=NOISE + bytes(9 * 512))
-    bench.refuses(bench.file("a.vmdk", descriptor(*extents, "NOACCESS 8 ZERO")), "NOACCESS")
-    bench.refuses(bench.file("a.vmdk", descriptor(*extents, 'RW 8 VMFSRDM "x"')), "VMFSRDM")
-    bench.refuses(bench.file("a.vmdk", descriptor(*extents, 'RW 8 FLAT "par')), "cannot be read")
+        bench.gives(bench.file("a.vmdk", saved), *part, disk=NOISE + bytes(9 * 512))
+    for last, cause in (
+        ("NOACCESS 8 ZERO", "NOACCESS"),
+        ('RW 8 VMFSRDM "x"', "VMFSRDM"),
+        ('RW 8 FLAT "par', "cannot be read"),
+    ):
+        bench.refuses(bench.file("a.vmdk", descriptor(*extents, last)), cause, *part)
 
 
 def test_a_data_file_is_beside_its_image(bench: Bench, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -358,7 +407,7 @@ def test_a_data_file_is_beside_its_image(bench: Bench, monkeypatch: pytest.Monke
     for name in ("a.qcow2", "data.raw"):
         shutil.move(name, "vm")
     bench.file("data.raw", b"?" * len(DISK))
-    bench.gives(Path("vm/a.qcow2"))
+    bench.gives(Path("vm/a.qcow2"), "--with", "vm/data.raw")
     bench.gives(Path("vm/a.qcow2"), "--trust")
 
 
@@ -385,7 +434,25 @@ def test_an_image_reads_nothing_that_is_not_its_own(bench: Bench) -> None:
     extent = patch(bench.image("in/b.vmdk"), 12, bytes(8))
     patch(extent, 512, descriptor('RW 8 FLAT "../k.img" 0') + bytes(1024))
     bench.refuses(extent, "no capacity")
-    bench.refuses(bench.file("in/a.vmdk", descriptor('RW 8 SPARSE "b.vmdk"')), "no capacity")
+    vmdk = bench.file("in/a.vmdk", descriptor('RW 8 SPARSE "b.vmdk"'))
+    bench.refuses(vmdk, "no capacity", "--with", str(extent))
+
+
+def test_an_image_does_not_read_its_neighbours(bench: Bench) -> None:
+    neighbour = bench.image("alice.qcow2")
+    bench.refuses(bench.overlay("gift.qcow2", "alice.qcow2", "qcow2"), f"--with {neighbour}")
+    text = bench.image("alice.vmdk", "-o", "subformat=monolithicFlat").read_bytes()
+    for name in ("gift.vmdk", "alice.img", "alice.VMDK"):
+        bench.refuses(bench.file(name, text), "--with", "--format", "vmdk")
+    bench.refuses(bench.file("alice.vmdk.gz", gzip.compress(text)), "--with")
+    bench.gives(bench.folder / "alice.vmdk")
+
+
+def test_an_image_does_not_write_to_the_terminal(bench: Bench) -> None:
+    image = bench.image("a.qcow2")
+    at = image.read_bytes().index(b"dirty bit")
+    patch(patch(image, at - 1, b"\x08\x1b[2J\x07"), 78, b"\1")
+    bench.refuses(image, "?[2J?")
 
 
 @pytest.mark.parametrize("format", ["qcow2", "vmdk", "vhdx", "vhd", "vdi"])
@@ -402,6 +469,36 @@ def test_an_export_is_what_its_name_says(bench: Bench) -> None:
     for file in ("a.img.xz", "a.ova", "a.qed"):
         assert "cannot be a ." in bench.cluster.refused("disk", "export", name, bench.folder / file)
     assert list(bench.folder.iterdir()) == []
+
+
+def test_an_export_whose_last_tables_cannot_be_written(
+    bench: Bench, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    name, out = bench.new_disk(), bench.file("a.qcow2", b"yesterday's")
+    bench.cluster.cli("disk", "import", name, bench.file("a.raw", DISK))
+    # The real qemu-img, on a file that takes no table once it has taken data.
+    rules = '[set-state]\nevent = "write_aio"\nnew_state = "2"\n'
+    rules += '[inject-error]\nevent = "l2_update"\nstate = "2"\nerrno = "28"\n'
+    script = f"""#!/bin/bash
+        PATH=${{PATH#*:}}
+        qemu-img create -q -f qcow2 "${{!#}}" {len(DISK)}
+        exec qemu-img "${{@:1:$#-1}}" -n --target-is-zero \\
+            "blkdebug:{bench.file("rules", rules.encode())}:${{!#}}"
+    """
+    bench.file("bin/qemu-img", script.encode()).chmod(0o755)
+    monkeypatch.setitem(bench.cluster.env, "PATH", f"{bench.folder}/bin:{os.environ['PATH']}")
+    assert "No space left" in bench.cluster.refused("disk", "export", name, out, "--force")
+    assert out.read_bytes() == b"yesterday's"
+
+
+def test_an_export_to_a_device_that_is_not_there(bench: Bench) -> None:
+    if run("unshare", "-Urm", "true", status=None).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    name = bench.new_disk()
+    bench.cluster.create(name, "1M")
+    private = ["unshare", "-Urm", "sh", "-c", 'mount -t tmpfs own /dev/pts && exec "$0" "$@"']
+    words = [MILLPOND, "disk", "export", name, "/dev/pts/sbd", "--force"]
+    assert "no device" in run(*private, *words, env=bench.cluster.env, status=1).stderr
 
 
 @contextlib.contextmanager

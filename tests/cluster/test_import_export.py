@@ -91,7 +91,8 @@ def test_other_files_are_followed_only_when_asked(shared_cluster: Cluster, tmp_p
     cluster.cli("disk", "import", "as-raw", guests_own, "--format", "raw")
     assert cluster.read("as-raw", 0, 512).startswith(b"QFI")
 
-    cluster.cli("disk", "import", "beside", overlay(tmp_path / "beside.qcow2"))
+    beside = overlay(tmp_path / "beside.qcow2")
+    cluster.cli("disk", "import", "beside", beside, "--with", tmp_path / "base.img")
     assert_same(cluster.read("beside"), data)
     apart = overlay(tmp_path / "images" / "apart.qcow2")
     assert "--trust" in cluster.refused("disk", "import", "apart", apart)

@@ -2,10 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import signal
+import socket
+import struct
 import subprocess
 from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
 
 from cluster import MIB, MILLPOND, PATIENCE, Cluster, assert_same, wait_until
 
@@ -14,11 +20,14 @@ def names(cluster: Cluster, *listing: str) -> list[str]:
     return [each["name"] for each in cluster.json(*(listing or ("disk", "ls")))]
 
 
-def begin(cluster: Cluster, *words: object, **env: str) -> subprocess.Popen[bytes]:
+def begin(
+    cluster: Cluster, *words: object, stdout: Any = None, **env: str
+) -> subprocess.Popen[bytes]:
     return subprocess.Popen(
         [MILLPOND, "disk", *map(str, words)],
         env=dict(cluster.env, **env),
         stdin=subprocess.PIPE,
+        stdout=stdout,
         stderr=subprocess.PIPE,
     )
 
@@ -58,9 +67,11 @@ def test_only_what_dead_commands_made_is_removed(cluster: Cluster, tmp_path: Pat
 
     slow = stalled(cluster, tmp_path / "slow", "import", "slow", image)
     slow_export = stalled(cluster, tmp_path / "slow-export", "export", own, out / "slow")
+    holding = stalled(cluster, tmp_path / "holding", "import", "holding", image)
     disks, snapshots = names(cluster), names(cluster, "snapshot", "ls", own)
-    paused = stalled(cluster, tmp_path / "paused", "import", "paused", image)
-    paused.send_signal(signal.SIGSTOP)
+    paused = stalled(cluster, tmp_path / "paused", "export", own, out / "paused")
+    for work in (holding, paused):
+        work.send_signal(signal.SIGSTOP)
     killed = stalled(cluster, tmp_path / "killed", "import", "killed", image)
     killed_export = stalled(cluster, tmp_path / "killed-export", "export", own, out / "killed")
     failed = begin(cluster, "import-diff", "failed", "-")
@@ -83,14 +94,15 @@ def test_only_what_dead_commands_made_is_removed(cluster: Cluster, tmp_path: Pat
     wait_until(lambda: names(cluster, "snapshot", "ls", own) == snapshots, "the snapshot")
 
     cluster.cli("disk", "export", own, out / "next")
-    paused.send_signal(signal.SIGCONT)
-    for folder in ("paused", "slow", "slow-export"):
+    for work in (holding, paused):
+        work.send_signal(signal.SIGCONT)
+    for folder in ("holding", "paused", "slow", "slow-export"):
         (tmp_path / folder / "go").touch()
     assert b"paused" in paused.communicate(timeout=PATIENCE)[1] and paused.returncode == 1
-    for work in (slow, slow_export):
+    for work in (holding, slow, slow_export):
         errors = work.communicate(timeout=PATIENCE)[1]
         assert work.returncode == 0, errors
-    assert names(cluster) == [own, "slow"]
+    assert names(cluster) == ["holding", own, "slow"]
     assert_same(cluster.read("slow"), data)
     assert {path.name: path.read_bytes() for path in out.iterdir()} == {"slow": data, "next": data}
 
@@ -112,3 +124,104 @@ def test_a_copier_that_is_killed_or_missing_is_named(cluster: Cluster, tmp_path:
     assert b"qemu-img was ended by SIGKILL" in export.communicate(timeout=PATIENCE)[1]
     export = begin(cluster, "export", "d", tmp_path / "d.raw", PATH=str(tmp_path))
     assert b"qemu-img is not installed" in export.communicate(timeout=PATIENCE)[1]
+
+
+@contextlib.contextmanager
+def late_to_open(
+    cluster: Cluster, *words: object, stdout: Any = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    """The command's first NBD connection reaches the only host as the block ends."""
+    path = cluster.socket()
+    os.rename(path, path + "x")
+    with socket.socket(socket.AF_UNIX) as door:
+        door.bind(path)
+        door.listen()
+        door.settimeout(PATIENCE)
+        work = begin(cluster, *words, stdout=stdout)
+        door.accept()[0].close()  # it only looks for a socket that is open to it
+        connection = door.accept()[0]
+    os.rename(path + "x", path)
+    with connection:
+        yield work
+        relay = ["socat", "STDIO", f"UNIX-CONNECT:{path}"]
+        subprocess.run(relay, stdin=connection, stdout=connection, timeout=PATIENCE)
+
+
+@pytest.mark.parametrize("command", ["import", "import-diff"])
+def test_a_late_import_spares_a_disk_of_its_temporarys_name(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, command: str
+) -> None:
+    cluster, source = make_cluster(hosts=1), tmp_path / "source"
+    cluster.create("d", "1M")
+    cluster.write("d", 0, b"imported" * 512)
+    cluster.cli("snapshot", "create", "d@s")
+    cluster.cli("disk", command.replace("import", "export"), "d@s", source)
+    with late_to_open(cluster, command, "new", source) as late:
+        name = names(cluster)[1]
+        cluster.cli("disk", "rm", name)
+        cluster.create(name, "1M")
+    assert b"is gone" in late.communicate(timeout=PATIENCE)[1] and late.returncode == 1
+    assert_same(cluster.read(name), bytes(MIB))
+
+
+def test_an_import_holds_its_temporary_until_it_has_written(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    (tmp_path / "image").write_bytes(b"imported" * 512)
+    work = stalled(cluster, tmp_path / "bin", "import", "new", tmp_path / "image")
+    try:
+        assert "in use" in cluster.refused("disk", "rm", *names(cluster))
+    finally:
+        (tmp_path / "bin" / "go").touch()
+        work.communicate(timeout=PATIENCE)
+    assert_same(cluster.read("new"), b"imported" * 512)
+
+
+@pytest.mark.parametrize("replaced", ["d@base", "d@s"])
+def test_a_piped_backup_has_no_end_if_a_snapshot_is_replaced(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, replaced: str
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("d", "1M")
+    cluster.cli("snapshot", "create", "d@base")
+    cluster.cli("clone", "d@base", "standby")
+    cluster.write("d", 0, b"new!" * 1024)
+    cluster.cli("snapshot", "create", "d@s")
+    with (tmp_path / "piped").open("wb") as piped:
+        words = ["export-diff", "d@s", "-", "--from", "base"]
+        with late_to_open(cluster, *words, stdout=piped) as export:
+            cluster.cli("snapshot", "rm", replaced)
+            cluster.cli("snapshot", "create", replaced)
+    assert b"was replaced" in export.communicate(timeout=PATIENCE)[1]
+    with (tmp_path / "piped").open("rb") as piped:
+        assert piped.read()[-8:-4] != struct.pack("<I", 3), "it has its end record"
+
+
+def test_an_export_is_not_published_if_its_snapshot_is_replaced(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.create("d", "1M")
+    cluster.cli("snapshot", "create", "d@s")
+    export = stalled(cluster, tmp_path / "bin", "export", "d@s", tmp_path / "d.raw")
+    cluster.cli("snapshot", "rm", "d@s")
+    cluster.cli("snapshot", "create", "d@s")
+    (tmp_path / "bin" / "go").touch()
+    assert b"was replaced" in export.communicate(timeout=PATIENCE)[1]
+    assert not (tmp_path / "d.raw").exists()
+
+
+def test_an_export_is_no_more_readable_than_its_file(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create("d", "1M")
+    file = tmp_path / "d.raw"
+    export = stalled(cluster, tmp_path / "bin", "export", "d", file)
+    modes = [folder.stat().st_mode & 0o777 for folder in tmp_path.glob(".millpond-export*")]
+    (tmp_path / "bin" / "go").touch()
+    export.communicate(timeout=PATIENCE)
+    assert modes == [0o700] and file.stat().st_mode & 0o777 == 0o600
+    file.chmod(0o640)
+    if os.geteuid() == 0:
+        os.chown(file, 1, 2)
+    before = file.stat()
+    cluster.cli("disk", "export", "d", file, "--force")
+    for field in ("st_mode", "st_uid", "st_gid"):
+        assert getattr(file.stat(), field) == getattr(before, field)

@@ -93,7 +93,7 @@ pid_t start_detached(const Command& command, const std::filesystem::path& log) {
   return start(command, file.get(), file.get(), true);
 }
 
-void run(const Command& command, const std::function<void(std::string_view)>& on_output) {
+std::string run(const Command& command, const std::function<void(std::string_view)>& on_output) {
   std::array<int, 2> ends{};
   const os::Descriptor errors(memfd_create("stderr", MFD_CLOEXEC));
   if (!errors || pipe2(ends.data(), O_CLOEXEC) != 0) throw cannot_run(command, errno);
@@ -117,16 +117,16 @@ void run(const Command& command, const std::function<void(std::string_view)>& on
   }
   std::move(abandon).Cancel();
 
-  if (const int status = reap(pid); status != 0) {
-    const ssize_t size = pread(errors.get(), buffer.data(), buffer.size(), 0);
-    std::string message(buffer.data(), std::max<ssize_t>(size, 0));
-    absl::StripAsciiWhitespace(&message);
-    if (WEXITSTATUS(status) == kNoSuchProgram && message.starts_with("setpriv")) {
-      throw cannot_run(command, ENOENT);
-    }
-    if (message.empty()) message = fmt::format("{} {}", command.front(), describe_end(status));
-    throw Error(Code::kIo, "{}", message);
+  const int status = reap(pid);
+  const ssize_t size = pread(errors.get(), buffer.data(), buffer.size(), 0);
+  std::string message(buffer.data(), std::max<ssize_t>(size, 0));
+  absl::StripAsciiWhitespace(&message);
+  if (status == 0) return message;
+  if (WEXITSTATUS(status) == kNoSuchProgram && message.starts_with("setpriv")) {
+    throw cannot_run(command, ENOENT);
   }
+  if (message.empty()) message = fmt::format("{} {}", command.front(), describe_end(status));
+  throw Error(Code::kIo, "{}", message);
 }
 
 std::string output_of(const Command& command) {

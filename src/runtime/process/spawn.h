@@ -23,8 +23,9 @@ pid_t start_detached(const Command& command, const std::filesystem::path& log);
 
 // Runs `command` to its end, passing on its standard output as it comes. `on_output` is also called
 // with nothing a few times a second; if it throws, or this process dies, the program is killed.
-// Throws kIo, with what the program wrote to standard error, unless it exits with zero.
-void run(const Command& command, const std::function<void(std::string_view)>& on_output);
+// Throws kIo, with what the program wrote to standard error, unless it exits with zero. If it
+// does, that is returned.
+std::string run(const Command& command, const std::function<void(std::string_view)>& on_output);
 std::string output_of(const Command& command);
 
 // Turns this process into `command`.

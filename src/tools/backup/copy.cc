@@ -40,8 +40,9 @@ class Saver {
     });
   }
 
-  uint64_t finish() {
+  uint64_t finish(const std::function<void()>& check) {
     flush();
+    check();
     writer_.finish();
     return data_bytes_;
   }
@@ -80,7 +81,7 @@ class Saver {
 }  // namespace
 
 uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
-              const OnProgress& on_progress) {
+              const OnProgress& on_progress, const std::function<void()>& check) {
   Saver saver(uri, label, out, on_progress);
   if (label.base_identity == 0) {
     saver.save(0, label.size);
@@ -91,7 +92,7 @@ uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
       if (dirty) saver.save(offset, length);
     });
   }
-  return saver.finish();
+  return saver.finish(check);
 }
 
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress) {

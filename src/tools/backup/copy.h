@@ -11,9 +11,9 @@ namespace millpond::backup {
 using OnProgress = std::function<void(double)>;
 
 // Both return how many bytes of data the backup holds. `uri` is the snapshot that `label`
-// describes.
+// describes. The backup gets its end, and so can be imported, only once `check` has returned.
 uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
-              const OnProgress& on_progress);
+              const OnProgress& on_progress, const std::function<void()>& check);
 // `uri` is a copy of the base, or zeros. A failure leaves it partly changed.
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress);
 

@@ -48,15 +48,14 @@ backup::Label label_of(Context& context, const BackupArguments& arguments) {
 void export_diff(Context& context, const BackupArguments& arguments) {
   const backup::Label label = label_of(context, arguments);
   const std::string uri = nbd_uri({.name = arguments.name, .socket = local_socket(context)});
+  const auto check = [&] {
+    require_same_snapshot(context, meta::parse_path(arguments.name), label.identity);
+    if (label.base.empty()) return;
+    require_same_snapshot(context, meta::parse_path(label.base), label.base_identity);
+  };
   const auto save = [&](std::ostream& out) {
     Progress progress;
-    const uint64_t bytes =
-        backup::save(uri, label, out, shown_on(progress, "Exporting " + arguments.name));
-    // NBD knows snapshots only by name.
-    if (label_of(context, arguments) != label) {
-      throw Error(Code::kStale, "a snapshot was replaced during the export; run it again");
-    }
-    return bytes;
+    return backup::save(uri, label, out, shown_on(progress, "Exporting " + arguments.name), check);
   };
   const Progress whole;
   uint64_t bytes = 0;
@@ -131,10 +130,6 @@ void create_staged(Context& context, const Temporary& staged, const pb::AdoptReq
   clone.set_snapshot(plan.base());
   clone.set_name(staged.name);
   context.call(admin::kClone, staged.creating(clone));
-  pb::ResizeRequest resize;
-  resize.set_name(staged.name);
-  resize.set_size(size);
-  context.call(admin::kResize, resize);
 }
 
 void import_diff(Context& context, const BackupArguments& arguments) {
@@ -165,12 +160,16 @@ void import_diff(Context& context, const BackupArguments& arguments) {
 
   uint64_t bytes = 0;
   const auto fill = [&] {
+    pb::ResizeRequest resize;
+    resize.set_name(staged.name);
+    resize.set_size(label.size);
+    context.call(admin::kResize, resize);
     Progress progress;
     bytes = backup::apply(reader, uri, shown_on(progress, "Importing " + plan.snapshot()));
   };
   const auto create = [&] { create_staged(context, staged, plan, label.size); };
   with_temporary(context, staged, create, [&] {
-    fill();
+    while_holding(context, staged, uri, fill);
     context.call(admin::kAdopt, plan, "Destaging");
   });
   fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(), human_size(bytes),

@@ -49,7 +49,10 @@ void add_transfers(CLI::App& family, Context& context) {
   add_operand(in, "NAME", transfer.name, "The new disk");
   add_operand(in, "FILE", transfer.file, "The image");
   add_format(in, "By default the one that FILE's ending names, or else its contents");
-  in.add_flag("--trust", transfer.trust,
+  in.add_option("--with", transfer.consent.files, "A backing file or other part of the image")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  in.add_flag("--trust", transfer.consent.any_file,
               "Follow the image to the files that it refers to, wherever they are");
   in.callback([&] { import_disk(context, transfer); });
 

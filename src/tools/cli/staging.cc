@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -63,6 +64,15 @@ os::Descriptor claim_export_folder(const fs::path& folder) {
       os::must(open(lock.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "write", lock.native()));
   if (flock(fd.get(), LOCK_EX) == 0) os::must(ftruncate(fd.get(), 1), "write", lock.native());
   return fd;
+}
+
+// A mode means something else under another group, so then only the owner's part is kept.
+void copy_access(const fs::path& from, const fs::path& to) {
+  struct stat old{};
+  if (stat(from.c_str(), &old) != 0) return;
+  const bool same_group = chown(to.c_str(), old.st_uid, old.st_gid) == 0 ||
+                          chown(to.c_str(), static_cast<uid_t>(-1), old.st_gid) == 0;
+  fs::permissions(to, static_cast<fs::perms>(old.st_mode & (same_group ? 0777 : 0700)));
 }
 
 }  // namespace
@@ -133,7 +143,11 @@ void require_writable(const fs::path& file, bool overwrite) {
   if (!fs::is_directory(file.parent_path())) {
     throw Error(Code::kNotFound, "there is no directory {}", file.parent_path().string());
   }
-  if (!fs::exists(file)) return;
+  if (!fs::exists(file)) {
+    // A new file there would be in memory.
+    if (!file.native().starts_with("/dev/") || file.native().starts_with("/dev/shm/")) return;
+    throw Error(Code::kNotFound, "there is no device {}", file.string());
+  }
   if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
     throw Error(Code::kInvalid, "{} is neither a file nor a block device", file.string());
   }
@@ -162,11 +176,17 @@ pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
   return *found;
 }
 
+void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity) {
+  if (snapshot_info(context, path).identity() == identity) return;
+  throw Error(Code::kStale, "the snapshot {}@{} was replaced during the export; run it again",
+              path.disk, path.snapshot);
+}
+
 // A failed write-back is reported once to each descriptor that was open at the time. qemu-img syncs
 // as it ends and ignores the result, so a descriptor opened after that would hear nothing.
 void write_durably(const fs::path& file, const std::function<void()>& write) {
   const os::Descriptor fd(
-      os::must(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), "write", file.native()));
+      os::must(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), "write", file.native()));
   write();
   os::must(fsync(fd.get()), "sync", file.native());
 }
@@ -176,7 +196,7 @@ void write_whole(const fs::path& file, bool overwrite,
   // A VMDK records its own name, so the unfinished file has the final one, in another folder.
   const fs::path folder = file.parent_path() / temporary_name(kExportFolder);
   sweep_export_folders(file.parent_path());
-  fs::create_directory(folder);
+  os::must(mkdir(folder.c_str(), 0700), "write in", file.parent_path().native());
   const absl::Cleanup tidy = [&] {
     std::error_code ignored;
     fs::remove_all(folder, ignored);
@@ -185,7 +205,7 @@ void write_whole(const fs::path& file, bool overwrite,
   const fs::path unfinished = folder / file.filename();
   write_durably(unfinished, [&] {
     write(unfinished);
-    if (fs::exists(file)) fs::permissions(unfinished, fs::status(file).permissions());
+    copy_access(file, unfinished);
   });
   if (renameat2(AT_FDCWD, unfinished.c_str(), AT_FDCWD, file.c_str(), RENAME_NOREPLACE) != 0) {
     // A file may have appeared meanwhile.

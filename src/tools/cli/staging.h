@@ -25,13 +25,16 @@ void call_once_idle(const std::function<pb::Outcomes()>& call);
 pb::DiskInfo disk_info(Context& context, const std::string& name);
 pb::SnapshotList snapshots_of(Context& context, const std::string& disk);
 pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
+// NBD knows snapshots only by name, so whoever has read one asks this afterwards.
+void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity);
 
 void require_free_name(Context& context, const std::string& name);
 void require_writable(const std::filesystem::path& file, bool overwrite);
 // Makes durable what `write` puts in `file`, which it must not replace.
 void write_durably(const std::filesystem::path& file, const std::function<void()>& write);
 // Replaces `file`, durably, with what `write` puts at the path that it is given, if
-// require_writable still allows it by then.
+// require_writable still allows it by then. Only its owner may read it, unless it replaces one
+// that others could.
 void write_whole(const std::filesystem::path& file, bool overwrite,
                  const std::function<void(const std::filesystem::path&)>& write);
 

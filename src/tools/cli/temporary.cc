@@ -11,6 +11,7 @@
 #include "runtime/io/task_group.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/os.h"
+#include "tools/backup/client.h"
 #include "tools/cli/output.h"
 #include "tools/cli/staging.h"
 
@@ -80,6 +81,24 @@ void with_temporary(Context& context, const Temporary& temporary,
                 error.what(), temporary.name, admin::kTemporaryLife / 1s);
   }
   if (!temporary.name.contains('@')) std::move(undo).Cancel();
+}
+
+void while_holding(Context& context, const Temporary& disk, const std::string& uri,
+                   const std::function<void()>& write) {
+  const auto open = [&] { return backup::Client(uri, "base:allocation"); };
+  const backup::Client holder = open();
+  // A hold outlasts a restart of the host, and only a connection can give it up.
+  const absl::Cleanup let_go = [&] {
+    try {
+      if (holder.is_cut_off()) open();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then ends with this process
+    }
+  };
+  // This fails once the temporary has given up its name.
+  pb::RenewalRequest renewal;
+  renewal.set_made_by(disk.intent);
+  context.call(admin::kRenew, renewal);
+  write();
 }
 
 }  // namespace millpond::cli

@@ -7,7 +7,6 @@
 #include "tools/cli/staging.h"
 #include "tools/cli/temporary.h"
 #include "tools/cli/vm_arguments.h"
-#include "tools/image/source.h"
 
 namespace millpond::cli {
 namespace {
@@ -17,22 +16,18 @@ namespace fs = std::filesystem;
 using image::Image;
 using image::Target;
 
-void copy(const std::string& activity, const Image& from, const Image& to, Target target) {
-  Progress progress;
-  image::convert(from, to, target, shown_on(progress, activity));
-}
-
 void write_image(const std::string& activity, const Image& from, const fs::path& file,
-                 const std::string& format, bool overwrite) {
+                 const std::string& format, bool overwrite, const std::function<void()>& check) {
+  const auto write = [&](const fs::path& to, Target target) {
+    Progress progress;
+    image::convert(from, {.location = to, .format = format}, target, shown_on(progress, activity));
+    check();
+  };
   if (fs::is_block_file(file)) {
-    return write_durably(file, [&] {
-      copy(activity, from, {.location = file, .format = format},
-           format == "raw" ? Target::kUsedDevice : Target::kNewFile);
-    });
+    const Target target = format == "raw" ? Target::kUsedDevice : Target::kNewFile;
+    return write_durably(file, [&] { write(file, target); });
   }
-  write_whole(file, overwrite, [&](const fs::path& unfinished) {
-    copy(activity, from, {.location = unfinished, .format = format}, Target::kNewFile);
-  });
+  write_whole(file, overwrite, [&](const fs::path& to) { write(to, Target::kNewFile); });
 }
 
 }  // namespace
@@ -44,7 +39,7 @@ void import_disk(Context& context, const Transfer& transfer) {
   const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
   const image::Source source = [&] {
     Progress progress;
-    return image::Source(transfer.file, transfer.format, transfer.trust,
+    return image::Source(transfer.file, transfer.format, transfer.consent,
                          shown_on(progress, "Unpacking " + transfer.file));
   }();
   const auto create = [&] {
@@ -54,10 +49,10 @@ void import_disk(Context& context, const Transfer& transfer) {
     context.call(admin::kCreateDisk, staged.creating(request));
   };
   with_temporary(context, staged, create, [&] {
-    {
+    while_holding(context, staged, uri, [&] {
       Progress progress;
       source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
-    }
+    });
     pb::DetachRequest detach;
     detach.add_names(staged.name);
     call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
@@ -79,11 +74,14 @@ void export_disk(Context& context, const Transfer& transfer) {
   require_writable(file, transfer.overwrite);
   const std::string socket = local_socket(context);
   const auto write_from = [&](const std::string& snapshot) {
+    const meta::Path read = meta::parse_path(snapshot);
+    const pb::SnapshotInfo info = snapshot_info(context, read);
     const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
                       .format = "raw",
-                      .size = snapshot_info(context, meta::parse_path(snapshot)).size()};
+                      .size = info.size()};
     try {
-      write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite);
+      write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite,
+                  [&] { require_same_snapshot(context, read, info.identity()); });
     } catch (const Error& error) {
       // qemu-img drops the reason that the host gives with an error.
       if (!std::string_view(error.what()).contains("error while reading")) throw;

@@ -6,6 +6,7 @@
 
 #include "tools/cli/context.h"
 #include "tools/image/convert.h"
+#include "tools/image/source.h"
 
 namespace millpond::cli {
 
@@ -13,7 +14,7 @@ struct Transfer {
   std::string name;
   std::string file;
   std::string format;
-  bool trust = false;
+  image::Consent consent;
   bool overwrite = false;
 };
 

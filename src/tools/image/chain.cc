@@ -1,6 +1,7 @@
 #include "tools/image/chain.h"
 
 #include <algorithm>
+#include <regex>
 
 namespace millpond::image {
 namespace {
@@ -8,10 +9,17 @@ namespace {
 // The graph of a longer one would not fit in an argument of qemu-img.
 constexpr size_t kLongestChain = 500;
 
-bool looks_like_a_disk(const File& file) {
-  const Kind kind = kind_of(file);
-  return (kind != kRaw && kind.family == Kind::Family::kImage) ||
-         length_claimed_by_contents(file) != 0;
+std::filesystem::path place_of(const File& file) {
+  return std::filesystem::read_symlink(file.handle());
+}
+
+// "vm-flat.vmdk" or "vm-s001.vmdk" beside "vm.vmdk". Another VM's would have that VM's descriptor
+// in this one's place.
+bool is_extent_of(const std::filesystem::path& extent, const std::filesystem::path& descriptor) {
+  const std::string stem = std::filesystem::path(descriptor).replace_extension();
+  return descriptor.extension() == ".vmdk" && extent.native().starts_with(stem) &&
+         std::regex_match(extent.native().substr(stem.size()),
+                          std::regex(R"(-(flat|delta|[sf]\d{3,4})\.vmdk)"));
 }
 
 }  // namespace
@@ -77,28 +85,28 @@ FilePtr Chain::open(const File& referrer, const std::string& name) {
     if (member != members_.end()) return keep(*member);
     throw Error(Code::kNotFound, "{}, which is not in the archive", reference);
   }
-  if (reach_ == Reach::kFolder) return keep(open_beside(path, reference));
+  if (reach_ == Reach::kOwn) return keep(open_own(referrer, path, reference));
   if (!exists(path)) throw Error(Code::kNotFound, "{}, which is missing", reference);
   return keep(File::open(path, printable(path.string())));
 }
 
-FilePtr Chain::open_beside(const std::filesystem::path& path, const std::string& reference) const {
-  const auto untrusted = [&](std::string_view why) {
-    return Error(Code::kInvalid, "{}, {}. Give --trust to import that too", reference, why);
-  };
-  const auto folder = canonical(files_.front()->path().parent_path());
+FilePtr Chain::open_own(const File& referrer, const std::filesystem::path& path,
+                        const std::string& reference) const {
   const auto real = weakly_canonical(path);
-  if (real.parent_path() != folder) throw untrusted("which is not in the same folder");
   if (!exists(real)) throw Error(Code::kNotFound, "{}, which is missing", reference);
-  if (real.filename().string().starts_with('.')) throw untrusted("which is hidden");
-  if (!is_regular_file(real)) throw untrusted("which is not a regular file");
-  FilePtr file = File::open(real, printable(real.string()));
-  // Somebody else who can write to the folder might have put a link there meanwhile.
-  if (std::filesystem::read_symlink(file->handle()) != real) throw untrusted("which has moved");
-  if (!is_named_like_an_image(real) && !looks_like_a_disk(*file)) {
-    throw untrusted("which is an image neither by its name nor by its contents");
+  for (const FilePtr& named : members_) {
+    if (place_of(*named) == real) return named;
   }
-  return file;
+  const std::string name = printable(real.string());
+  if (is_extent_of(real, place_of(referrer)) && is_regular_file(real)) {
+    FilePtr file = File::open(real, name);
+    // Somebody else who can write to the folder might have put a link there meanwhile.
+    if (place_of(*file) == real) return file;
+  }
+  throw Error(Code::kInvalid,
+              "{}, which may be somebody else's. If it belongs to this image, give --with {}. "
+              "--trust reads whatever the image names",
+              reference, name);
 }
 
 FilePtr Chain::keep(FilePtr file) { return files_.emplace_back(std::move(file)); }

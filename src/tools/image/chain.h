@@ -2,7 +2,7 @@
 // src/tools/image.
 //
 // A guest chooses the first bytes of a raw image, and a stranger those of a downloaded one. So an
-// image may name only what is plainly another part of itself, unless the operator trusts it.
+// image may name only what is plainly another part of itself, or what the operator has named.
 #pragma once
 
 #include <vector>
@@ -16,7 +16,7 @@ class Chain : Relatives {
  public:
   enum class Reach : uint8_t {
     kNowhere,  // the format was only guessed
-    kFolder,   // images that lie beside it
+    kOwn,      // extents that bear its name, and the `members` that the operator has named
     kAnywhere,
     kArchive,  // the `members` that it came with
   };
@@ -31,7 +31,8 @@ class Chain : Relatives {
  private:
   FilePtr open(const File& referrer, const std::string& name) override;
   FilePtr keep(FilePtr file) override;
-  FilePtr open_beside(const std::filesystem::path& path, const std::string& reference) const;
+  FilePtr open_own(const File& referrer, const std::filesystem::path& path,
+                   const std::string& reference) const;
   Layer examine_layer(const File& file, const Kind& kind);
   Kind kind_of_parent(const File& parent, const std::string& recorded) const;
 

@@ -68,13 +68,17 @@ void convert(const Image& from, const Image& to, Target target, const OnProgress
   command.insert(command.end(), {from.location, to.location});
 
   double done = 0;
-  process::run(command, [&](std::string_view output) {
+  const std::string said = process::run(command, [&](std::string_view output) {
     // Each report reads "    (12.34/100%)\r", and is written whole.
     if (const size_t open = output.rfind('('); open != std::string_view::npos) {
       done = std::strtod(std::string(output.substr(open + 1)).c_str(), nullptr) / 100;
     }
     on_progress(done);
   });
+  // It writes an image's last tables as it closes the file. If that fails it says so, and exits 0.
+  if (target == Target::kNewFile && said.contains("qemu-img: ")) {
+    throw Error(Code::kIo, "the image could not be finished: {}", said);
+  }
 }
 
 }  // namespace millpond::image

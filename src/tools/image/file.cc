@@ -133,6 +133,8 @@ void File::extend_to(uint64_t size) {
   size_ = size;
 }
 
+void File::sync() const { os::must(fdatasync(fd()), "unpack", name_); }
+
 Error File::damaged(std::string_view what) const {
   return {Code::kInvalid, "{} is damaged: {}", name_, what};
 }

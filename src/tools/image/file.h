@@ -42,6 +42,8 @@ class File {
   // To a scratch file. Zeros become holes. Throws kNoSpace before the file system is full.
   void append(std::string_view data);
   void extend_to(uint64_t size);
+  // Only this reports a failed write-back, after which the file may read as zeros.
+  void sync() const;
 
   Error damaged(std::string_view what) const;
 

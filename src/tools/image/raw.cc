@@ -21,8 +21,12 @@ uint64_t length_by_mbr(std::string_view start) {
 }
 
 uint64_t length_by_gpt(std::string_view start) {
-  if (start.size() < kSectorBytes || !start.substr(kSectorBytes).starts_with("EFI PART")) return 0;
-  return (little<uint64_t>(start, kSectorBytes + 32) + 1) * kSectorBytes;  // its second header
+  // The header is in the second sector, of either size, and says which one holds its twin.
+  for (const uint64_t sector : {kSectorBytes, kBlockBytes}) {
+    if (start.size() < sector || !start.substr(sector).starts_with("EFI PART")) continue;
+    return (little<uint64_t>(start, sector + 32) + 1) * sector;
+  }
+  return 0;
 }
 
 uint64_t length_by_ext4(std::string_view start) {
@@ -52,7 +56,7 @@ Layer examine_raw(const File& file) {
 }
 
 uint64_t length_claimed_by_contents(const File& file) {
-  const std::string start = file.peek(0, 2 * kKiB);
+  const std::string start = file.peek(0, 2 * kBlockBytes);
   for (const auto length_by : {length_by_gpt, length_by_mbr, length_by_ext4, length_by_xfs}) {
     if (const uint64_t length = length_by(start); length != 0) return length;
   }

@@ -1,9 +1,11 @@
 #include "tools/image/source.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "runtime/base/units.h"
@@ -24,19 +26,32 @@ struct Found {
   std::vector<FilePtr> members;
 };
 
-bool may_be_a_disk(const File& member) {
+// What comes with a VM and may look like a disk: a CD, its firmware, its memory.
+bool is_accessory(const File& member) {
+  constexpr std::array kEndings{"iso", "fd", "nvram", "vmem", "vmss", "vmsn"};
+  return std::ranges::count(kEndings, ending_of(member.path())) != 0;
+}
+
+bool looks_like_a_disk(const File& member) {
   const Kind kind = kind_of(member);
   if (kind.is_wrapper()) {
     return is_named_like_an_image(member.path().stem()) || ending_of(member.path()) == "ova";
   }
-  return is_named_like_an_image(member.path()) ||
-         (kind != kRaw && kind.family == Kind::Family::kImage);
+  if (is_named_like_an_image(member.path())) return true;
+  if (kind != kRaw) return kind.family == Kind::Family::kImage;
+  return !is_accessory(member) && length_claimed_by_contents(member) != 0;
+}
+
+// A raw disk need have no mark and no ending, so one that outweighs `disk` is not passed over.
+bool may_be_a_larger_disk(const File& member, const File& disk) {
+  return member.size() > disk.size() && !is_accessory(member) &&
+         (member.size() % kSectorBytes == 0 || kind_of(member).is_wrapper());
 }
 
 // The one that looks like a disk, and is not a part of another.
 FilePtr disk_among(const std::vector<FilePtr>& members, const File& archive) {
   std::vector<FilePtr> disks = members;
-  std::erase_if(disks, [](const FilePtr& member) { return !may_be_a_disk(*member); });
+  std::erase_if(disks, [](const FilePtr& member) { return !looks_like_a_disk(*member); });
   if (disks.empty() && members.size() == 1 && members.front()->size() % kSectorBytes == 0) {
     return members.front();
   }
@@ -52,6 +67,13 @@ FilePtr disk_among(const std::vector<FilePtr>& members, const File& archive) {
     parts.insert(chain.files().begin() + 1, chain.files().end());
   }
   std::erase_if(disks, [&](const FilePtr& disk) { return parts.contains(disk); });
+  if (disks.size() == 1) {
+    for (const FilePtr& member : members) {
+      if (!parts.contains(member) && may_be_a_larger_disk(*member, *disks.front())) {
+        disks.push_back(member);
+      }
+    }
+  }
   if (disks.size() == 1) return disks.front();
   if (fault) throw Error(*fault);
   if (disks.empty()) throw Error(Code::kInvalid, "{} holds no image of a disk", archive.name());
@@ -128,16 +150,19 @@ uint64_t size_of(nlohmann::json graph) {
 
 }  // namespace
 
-Source::Source(const std::filesystem::path& path, const std::string& format, bool trust,
+Source::Source(const std::filesystem::path& path, const std::string& format, const Consent& consent,
                const OnProgress& on_unpacking)
     : given_name_(path.string()) {
   auto [file, members] =
       unwrap({.file = File::open(absolute(path), given_name_)}, format, on_unpacking);
   if (file->size() == 0) throw Error(Code::kInvalid, "{} is empty", file->name());
   const Kind kind = settle_kind(*file, format);
-  Chain::Reach reach = trust ? Chain::Reach::kAnywhere : Chain::Reach::kFolder;
+  Chain::Reach reach = consent.any_file ? Chain::Reach::kAnywhere : Chain::Reach::kOwn;
   if (format.empty() && kind_named_by(file->path()) != kind) reach = Chain::Reach::kNowhere;
   if (!members.empty()) reach = Chain::Reach::kArchive;
+  if (reach == Chain::Reach::kOwn) {
+    for (const std::string& other : consent.files) members.push_back(File::open(other, other));
+  }
 
   Chain chain(file, kind, reach, std::move(members));
   nlohmann::json graph = chain.examine();
@@ -184,6 +209,9 @@ Error Source::explained(const Error& error) const {
   std::vector<std::pair<std::string, std::string>> names;
   names.reserve(files_.size());
   for (const FilePtr& file : files_) names.emplace_back(file->handle(), file->name());
+  // It may quote the image.
+  const auto is_control = [](unsigned char c) { return c != '\n' && absl::ascii_iscntrl(c); };
+  std::ranges::replace_if(said, is_control, '?');
   return {error.code(), "{}", absl::StrReplaceAll(said, names)};
 }
 

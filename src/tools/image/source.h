@@ -13,11 +13,17 @@ namespace millpond::image {
 
 class File;
 
+// The other files that the operator lets an image name.
+struct Consent {
+  std::vector<std::string> files;
+  bool any_file = false;
+};
+
 class Source {
  public:
-  // An empty `format` is taken from the file's ending and contents. With `trust`, the image may
-  // name any other file. Throws kInvalid or kNotFound unless the image can be read whole.
-  Source(const std::filesystem::path& path, const std::string& format, bool trust,
+  // An empty `format` is taken from the file's ending and contents. Throws kInvalid or kNotFound
+  // unless the image can be read whole.
+  Source(const std::filesystem::path& path, const std::string& format, const Consent& consent,
          const OnProgress& on_unpacking);
 
   // Of the disk, in whole sectors.

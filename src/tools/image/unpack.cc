@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <archive.h>
 #include <archive_entry.h>
+#include <lz4frame.h>
 #include <unistd.h>
 #include <zlib.h>
 #include <zstd.h>
@@ -82,6 +83,32 @@ void unzstd(const File& file, const Kind& kind, File& out, const OnProgress& on_
   if (awaited != 0) throw unreadable(file, kind, "it ends too soon");
 }
 
+// libarchive gives zeros for what a block takes from any but the one before it.
+void unlz4(const File& file, const Kind& kind, File& out, const OnProgress& on_progress) {
+  LZ4F_dctx* stream = nullptr;
+  CHECK(LZ4F_createDecompressionContext(&stream, LZ4F_VERSION) == 0);
+  const absl::Cleanup end = [&] { LZ4F_freeDecompressionContext(stream); };
+  std::string packed;
+  std::string_view unread;
+  std::string plain(kMiB, '\0');
+  for (uint64_t used = 0; used < file.size();) {
+    if (unread.empty()) unread = packed = file.peek(used, kMiB);
+    size_t taken = unread.size();
+    size_t given = plain.size();
+    const size_t awaited =
+        LZ4F_decompress(stream, plain.data(), &given, unread.data(), &taken, nullptr);
+    if (LZ4F_isError(awaited) != 0) throw unreadable(file, kind, LZ4F_getErrorName(awaited));
+    out.append({plain.data(), given});
+    unread.remove_prefix(taken);
+    used += taken;
+    on_progress(static_cast<double>(used) / static_cast<double>(file.size()));
+    if (awaited == 0 && little<uint8_t>(file.peek(used, 1), 0) == 0) {
+      return require_only_zeros_from(file, kind, used);
+    }
+  }
+  throw unreadable(file, kind, "it ends too soon");
+}
+
 class Unpacker {
  public:
   Unpacker(const File& file, const Kind& kind, const OnProgress& on_progress)
@@ -89,7 +116,6 @@ class Unpacker {
     archive* reader = reader_.get();
     if (kind.name == "xz") archive_read_support_filter_xz(reader);
     if (kind.name == "bzip2") archive_read_support_filter_bzip2(reader);
-    if (kind.name == "lz4") archive_read_support_filter_lz4(reader);
     if (kind.name == "tar") archive_read_support_format_tar(reader);
     if (kind.name == "zip") archive_read_support_format_zip_seekable(reader);
     if (kind.name == "7z") archive_read_support_format_7zip(reader);
@@ -137,10 +163,11 @@ class Unpacker {
   std::unique_ptr<archive, int (*)(archive*)> reader_{archive_read_new(), archive_read_free};
 };
 
-// "disk.img" for "disk.img.xz".
+// "disk.img" for "disk.img.xz", and "vm.tar" for "vm.tgz".
 std::filesystem::path unpacked_path(std::filesystem::path path) {
   const std::optional<Kind> named = kind_named_by(path);
-  return named && named->family == Kind::Family::kCompressed ? path.replace_extension() : path;
+  if (!named || named->family != Kind::Family::kCompressed) return path;
+  return path.replace_extension(ending_of(path).starts_with('t') ? "tar" : "");
 }
 
 }  // namespace
@@ -151,11 +178,14 @@ FilePtr decompress(const File& file, const Kind& kind, const OnProgress& on_prog
     gunzip(file, kind, *out, on_progress);
   } else if (kind.name == "zstd") {
     unzstd(file, kind, *out, on_progress);
+  } else if (kind.name == "lz4") {
+    unlz4(file, kind, *out, on_progress);
   } else {
     Unpacker unpacker(file, kind, on_progress);
     if (unpacker.next() != nullptr) unpacker.copy_to(*out);
     require_only_zeros_from(file, kind, unpacker.used());
   }
+  out->sync();
   return out;
 }
 
@@ -185,6 +215,7 @@ std::vector<FilePtr> extract(const File& file, const Kind& kind, const OnProgres
         File::scratch(path, fmt::format("{} in {}", printable(path.string()), file.name())));
     unpacker.copy_to(*members.back());
     members.back()->extend_to(archive_entry_size(entry));
+    members.back()->sync();
   }
   return members;
 }
