@@ -5,6 +5,16 @@
 namespace millpond::manager {
 namespace {
 
+// Whether nothing was written between `base` and `top`. Each snapshot since has added a layer.
+Task<bool> adds_nothing_to(meta::Reader& reader, pb::Layer top, LayerId base) {
+  while (top.map().empty() && top.parent() != 0) {
+    if (top.parent() == base) co_return true;
+    top = (co_await read_layer(reader, top.parent())).record;
+    if (top.disk() != 0) break;  // its last writes are still in a log
+  }
+  co_return false;
+}
+
 // Gives the base's layer, having made sure that giving `disk` new contents discards nothing.
 Task<LayerId> require_at_base(meta::Reader& reader, const pb::AdoptRequest& request, pb::Disk disk,
                               pb::Layer top) {
@@ -15,11 +25,11 @@ Task<LayerId> require_at_base(meta::Reader& reader, const pb::AdoptRequest& requ
     throw Error(Code::kInvalid, "{} is not the snapshot that the backup is based on",
                 request.base());
   }
-  if (top.parent() != base.layer() || !top.map().empty() || disk.size() != base.size()) {
+  if (disk.size() != base.size() || !co_await adds_nothing_to(reader, top, base.layer())) {
     throw Error(Code::kBusy,
                 "disk {0} has changed since {1}, and the backup would replace that. To let it, run "
-                "`millpond disk reset {0} --to {1}` first",
-                disk.name(), request.base());
+                "`millpond disk reset {0} --to {1}{2}` first",
+                disk.name(), request.base(), disk.size() > base.size() ? " --force" : "");
   }
   co_return base.layer();
 }

@@ -1,114 +1,148 @@
 // New disks, empty or cloned.
-#include <algorithm>
-
+#include "manager/commands/casting.h"
 #include "manager/commands/commands.h"
-#include "runtime/base/pieces.h"
+#include "protocol/meta/receipts.h"
+#include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::manager {
 namespace {
 
 constexpr uint32_t kMaxClones = 100'000;
-// A disk is three puts, and an erase if its name has former clients. The commit's ticket takes one.
-constexpr size_t kDisksPerCommit = (meta::kMaxOperations - 1) / 4;
-constexpr size_t kParallelCommits = 16;
 
-// What the new disks have in common.
-struct Mould {
-  pb::Disk disk;
-  std::optional<pb::Layer> parent;
-  meta::Versioned<pb::Snapshot> snapshot;  // that names `parent`
-};
-
-// Those of `names` that this command has not made yet. Throws kExists if another has one.
-Task<std::vector<std::string>> still_missing(meta::Reader& reader, uint64_t intent,
-                                             std::vector<std::string> names) {
-  std::vector<meta::Key<pb::DiskRef>> keys;
-  keys.reserve(names.size());
-  for (const std::string& name : names) keys.push_back(meta::disk_names() / name);
-  const auto refs = co_await reader.get_all(std::move(keys));
-  std::vector<std::string> missing;
-  std::vector<meta::Key<pb::Disk>> taken;
-  for (size_t i = 0; i < names.size(); ++i) {
-    if (refs[i]) {
-      taken.push_back(meta::disks() / refs[i]->record.disk());
-    } else {
-      missing.push_back(std::move(names[i]));
-    }
-  }
-  for (const auto& disk : co_await reader.get_all(std::move(taken))) {
-    if (disk && (intent == 0 || disk->record.intent() != intent)) {
-      throw meta::disk_exists(disk->record.name());
-    }
-  }
-  co_return missing;
-}
-
-Task<bool> commit_disks(meta::Client client, const Mould& mould,
-                        std::span<const std::string> names) {
-  std::vector<meta::Key<pb::FormerClients>> keys;
-  for (const std::string& name : names) keys.push_back(meta::former_clients() / name);
-  meta::Reader reader(client);
-  const auto formers = co_await reader.get_all(std::move(keys));
-  meta::Transaction transaction(client);
-  if (mould.parent) {
-    const pb::Snapshot& snapshot = mould.snapshot.record;
-    transaction.expect(meta::snapshots(snapshot.disk()) / snapshot.name(), mould.snapshot.revision);
-  }
-  for (auto former = formers.begin(); const std::string& name : names) {
-    pb::Disk disk = mould.disk;
-    disk.set_id(meta::new_id(client.env));
-    disk.set_name(name);
-    disk.set_created(client.env.unix_seconds());
-    const pb::Layer layer =
-        meta::new_layer(client.env, disk.id(), mould.parent ? &*mould.parent : nullptr);
-    disk.set_layer(layer.id());
-    meta::take_name(transaction, disk, *former++);
-    transaction.put(meta::disks() / disk.id(), disk);
-    transaction.put(meta::layers() / layer.id(), layer);
-    if (disk.made_temporary()) meta::mark_temporary(transaction, disk.intent(), disk);
-  }
-  co_return (co_await transaction.commit()).has_value();
-}
-
-Task<bool> make_disks(Context& context, Mould mould, std::optional<meta::Path> origin,
-                      const std::vector<std::string>& names, bool& begun) {
+Task<bool> try_in_one_commit(Context& context, const Casting& casting, bool& begun) {
   meta::Reader reader(context.meta);
-  const auto missing = co_await still_missing(reader, mould.disk.intent(), names);
-  if (missing.empty()) co_return true;
-  if (origin) {
-    const auto source = co_await meta::find_disk(reader, origin->disk);
-    mould.snapshot = co_await meta::find_snapshot(reader, source.record, origin->snapshot);
-    mould.parent = (co_await read_layer(reader, mould.snapshot.record.layer())).record;
-    mould.disk.set_size(mould.snapshot.record.size());
-    mould.disk.set_origin_layer(mould.parent->id());
-    mould.disk.set_origin_disk(source.record.id());
-  }
-  std::vector<Task<bool>> commits;
-  for (const auto names : in_pieces(missing, kDisksPerCommit)) {
-    commits.push_back(commit_disks(context.meta, mould, names));
-  }
-  const auto applied = co_await gather(context.env(), std::move(commits), kParallelCommits);
-  if (std::ranges::count(applied, true) != 0) begun = true;
-  co_return std::ranges::count(applied, false) == 0;
+  std::vector<Piece> pieces = co_await unmade_pieces(reader, casting);
+  const meta::Transaction unguarded(context.meta);
+  co_return co_await cast(context, reader, casting, std::move(pieces), unguarded, begun);
 }
+
+Task<> make_in_one_commit(Context& context, Casting casting) {
+  const uint64_t intent = casting.mould.intent();
+  casting.id = intent != 0 ? intent : meta::new_id(context.env());
+  co_await converge(context,
+                    [&](bool& begun) { return try_in_one_commit(context, casting, begun); });
+}
+
+// Makes all of many clones or none: a refusal on the way removes those that have been made. If the
+// command is cut short in either, the same command takes over where it stopped.
+class Batch {
+ public:
+  Batch(Context& context, Casting casting)
+      : context_(context),
+        casting_(std::move(casting)),
+        intent_(casting_.mould.intent()),
+        key_(meta::clone_batch(casting_.mould.origin_layer(), casting_.names.back())) {}
+
+  Task<> run() {
+    co_await converge(context_, [this](bool& begun) { return step(begun); });
+    if (!batch_.refusal().empty()) {
+      throw Error(static_cast<Code>(batch_.code()), "{}", batch_.refusal());
+    }
+  }
+
+ private:
+  Task<bool> step(bool& begun) {
+    meta::Reader reader = meta::Reader::certain(context_.meta);
+    const auto present = co_await reader.get(key_);
+    revision_ = present ? present->revision : 0;
+    const bool mine = present && present->record.runner() == intent_;
+    if (!mine && joined_) {
+      throw left_open(Error(Code::kBusy, "another command is making the same clones"));
+    }
+    joined_ = mine;
+    if (mine || (present && !present->record.ended())) {
+      batch_ = present->record;
+    } else {
+      batch_.Clear();
+      batch_.set_id(meta::new_id(context_.env()));
+      batch_.set_intent(intent_);
+    }
+    casting_.id = batch_.id();
+    casting_.mould.set_intent(batch_.intent());
+    if (batch_.ended()) co_return true;
+    if (!mine) co_return co_await join(reader);
+    co_return batch_.refusal().empty() ? co_await make(reader, begun) : co_await undo(begun);
+  }
+
+  Task<bool> join(meta::Reader& reader) {
+    refused_before_ = !batch_.refusal().empty();
+    if (!refused_before_) co_await unmade_pieces(reader, casting_);
+    batch_.set_runner(intent_);
+    co_await save();
+    co_return false;
+  }
+
+  Task<bool> make(meta::Reader& reader, bool& begun) {
+    const Result<bool> made = co_await attempt(make_the_rest(reader, begun));
+    if (made) {
+      batch_.set_ended(true);
+      co_return *made&& co_await save();
+    }
+    const Code code = made.error().code();
+    if (code != Code::kExists && code != Code::kNotFound) throw Error(made.error());
+    batch_.set_code(static_cast<uint32_t>(code));
+    batch_.set_refusal(made.error().what());
+    co_await save();
+    co_return false;
+  }
+
+  Task<bool> make_the_rest(meta::Reader& reader, bool& begun) {
+    std::vector<Piece> pieces = co_await unmade_pieces(reader, casting_);
+    meta::Transaction guard(context_.meta);
+    guard.expect(key_, revision_);
+    co_return co_await cast(context_, reader, casting_, std::move(pieces), guard, begun);
+  }
+
+  Task<bool> undo(bool& begun) {
+    probe("manager.clones_undone");
+    begun = true;
+    if (const size_t kept = co_await melt_down(context_, casting_); kept != 0) {
+      const Error partial(Code::kBusy, "{}; {} had been used by then, and stayed", batch_.refusal(),
+                          count_text(kept, "clone"));
+      batch_.set_refusal(left_open(partial).what());
+    }
+    batch_.set_ended(true);
+    if (!refused_before_) co_return co_await save();
+    // That refusal was an earlier command's, so this one begins afresh.
+    batch_.clear_runner();
+    joined_ = false;
+    co_await save();
+    co_return false;
+  }
+
+  Task<bool> save() {
+    meta::Transaction transaction(context_.meta);
+    transaction.expect(key_, revision_);
+    transaction.put(key_, batch_);
+    co_return (co_await transaction.commit()).has_value();
+  }
+
+  Context& context_;
+  Casting casting_;
+  const uint64_t intent_;
+  const meta::Key<pb::CloneBatch> key_;
+  pb::CloneBatch batch_;
+  Revision revision_ = 0;
+  bool joined_ = false;
+  bool refused_before_ = false;
+};
 
 }  // namespace
 
 Task<pb::AdminDone> create_disk(Context& context, pb::CreateDiskRequest request) {
   meta::check_name(request.name());
   meta::check_size(request.size());
-  Mould mould;
-  mould.disk.set_made_temporary(request.temporary());
-  mould.disk.set_size(request.size());
-  mould.disk.set_intent(request.intent().id());
-  const std::vector names{request.name()};
-  co_await converge(
-      context, [&](bool& begun) { return make_disks(context, mould, std::nullopt, names, begun); });
+  Casting casting{.names = {request.name()}};
+  casting.mould.set_made_temporary(request.temporary());
+  casting.mould.set_size(request.size());
+  casting.mould.set_intent(request.intent().id());
+  co_await make_in_one_commit(context, std::move(casting));
   co_return {};
 }
 
 Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
-  const meta::Path origin = parse_snapshot_path(request.snapshot());
   if (request.count() > kMaxClones) {
     throw Error(Code::kInvalid, "one command makes at most {} clones", kMaxClones);
   }
@@ -123,14 +157,24 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   meta::check_name(request.name());
   meta::check_name(names.back());
 
-  Mould mould;
-  mould.disk.set_made_temporary(request.temporary());
-  mould.disk.set_origin(request.snapshot());
-  mould.disk.set_intent(request.intent().id());
-  co_await converge(context,
-                    [&](bool& begun) { return make_disks(context, mould, origin, names, begun); });
   pb::CloneReply reply;
   reply.mutable_names()->Assign(names.begin(), names.end());
+
+  Casting casting{.names = std::move(names)};
+  casting.origin = co_await resolve_snapshot(context, request.intent(), request.snapshot());
+  const pb::Snapshot& snapshot = casting.origin->snapshot;
+  casting.mould.set_made_temporary(request.temporary());
+  casting.mould.set_size(snapshot.size());
+  casting.mould.set_origin(request.snapshot());
+  casting.mould.set_origin_layer(snapshot.layer());
+  casting.mould.set_origin_disk(snapshot.disk());
+  casting.mould.set_intent(request.intent().id());
+  if (casting.pieces() == 1) {
+    co_await make_in_one_commit(context, std::move(casting));
+  } else {
+    Batch batch(context, std::move(casting));
+    co_await batch.run();
+  }
   co_return reply;
 }
 

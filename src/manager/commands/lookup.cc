@@ -1,5 +1,7 @@
 #include "manager/commands/lookup.h"
 
+#include "protocol/meta/receipts.h"
+
 namespace millpond::manager {
 
 Task<std::vector<Result<pb::Disk>>> resolve_all(Context& context, pb::Intent intent,
@@ -40,6 +42,30 @@ Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
   auto present = co_await reader.get(meta::disks() / disk.id());
   if (!present || present->record.removed()) throw meta::no_such_disk(disk.name());
   co_return std::move(*present);
+}
+
+Task<SeenSnapshot> resolve_snapshot(Context& context, pb::Intent intent, std::string text) {
+  const meta::Path path = parse_snapshot_path(text);
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
+  const auto disk = co_await meta::find_disk(reader, path.disk);
+  const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
+  co_return SeenSnapshot{std::move(text), snapshot.record};
+}
+
+meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot) {
+  return meta::snapshots(snapshot.disk()) / snapshot.name();
+}
+
+Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot snapshot) {
+  const auto present = co_await reader.get(key_of(snapshot));
+  if (!present || present->record.layer() != snapshot.layer()) co_return std::nullopt;
+  co_return present->revision;
+}
+
+Task<> expect_snapshot(meta::Reader& reader, meta::Transaction& transaction, SeenSnapshot seen) {
+  const std::optional<Revision> revision = co_await revision_of(reader, seen.snapshot);
+  if (!revision) throw Error(Code::kNotFound, "the snapshot {} has been removed", seen.path);
+  transaction.expect(key_of(seen.snapshot), *revision);
 }
 
 bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent) {
@@ -121,9 +147,14 @@ meta::Path parse_snapshot_path(std::string_view text) {
 }
 
 Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot) {
-  const auto existing = co_await reader.get(meta::snapshots(disk.id()) / snapshot);
-  if (!existing) co_return false;
-  if (intent != 0 && existing->record.intent() == intent) co_return true;
+  const auto entries = co_await reader.get_entries(
+      {meta::receipt(intent).text, (meta::snapshots(disk.id()) / snapshot).text});
+  if (entries[0]) co_return true;
+  if (!entries[1]) co_return false;
+  // A host of an earlier release leaves no receipt.
+  pb::Snapshot existing;
+  meta::decode_value(*entries[1], existing);
+  if (intent != 0 && existing.intent() == intent) co_return true;
   throw Error(Code::kExists, "the snapshot {}@{} exists; remove it, or choose another name",
               disk.name(), snapshot);
 }

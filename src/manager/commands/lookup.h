@@ -20,6 +20,19 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name);
 // The present record of a resolved disk. Throws kNotFound if it has been removed.
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
 
+// A snapshot as a command saw it when it began.
+struct SeenSnapshot {
+  std::string path;
+  pb::Snapshot snapshot;
+};
+
+Task<SeenSnapshot> resolve_snapshot(Context& context, pb::Intent intent, std::string text);
+meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot);
+// The revision of its record, or nothing if it is gone, even if its name is in use again.
+Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot snapshot);
+// Has `transaction` expect it to stay. Throws kNotFound if it is gone.
+Task<> expect_snapshot(meta::Reader& reader, meta::Transaction& transaction, SeenSnapshot seen);
+
 // Whether `disk` is still the one that the command `intent` made under `name`.
 bool is_made_by(const pb::Disk& disk, std::string_view name, uint64_t intent);
 // Unless `intent` is zero, throws kNotFound if `disk` is not the one that it made under `name`.
@@ -42,7 +55,8 @@ Error no_such_member(std::string_view role, std::string_view name);
 // Throws kInvalid unless `text` is DISK@SNAPSHOT.
 meta::Path parse_snapshot_path(std::string_view text);
 
-// Whether the command has taken that snapshot already. Throws kExists if another has.
+// Whether the command has taken that snapshot already, be it removed since. Throws kExists if
+// another has.
 Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::string snapshot);
 
 }  // namespace millpond::manager

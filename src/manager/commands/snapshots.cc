@@ -8,19 +8,7 @@ namespace {
 
 constexpr size_t kParallelCalls = 256;
 
-// A snapshot as a command saw it when it began.
-struct Target {
-  std::string path;
-  pb::Snapshot snapshot;
-};
-
-Task<Target> resolve_snapshot(Context& context, pb::Intent intent, std::string text) {
-  const meta::Path path = parse_snapshot_path(text);
-  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
-  const auto disk = co_await meta::find_disk(reader, path.disk);
-  const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
-  co_return Target{std::move(text), snapshot.record};
-}
+using Target = SeenSnapshot;
 
 Task<Result<Target>> look_for_snapshot(Context& context, pb::Intent intent, std::string path) {
   Result<Target> target =
@@ -43,17 +31,6 @@ Task<Targets> resolve_snapshots(Context& context, pb::Intent intent, std::set<st
     targets.emplace(*path++, std::move(target));
   }
   co_return targets;
-}
-
-meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot) {
-  return meta::snapshots(snapshot.disk()) / snapshot.name();
-}
-
-// The revision of its record, or nothing if it is gone, even if its name is in use again.
-Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot snapshot) {
-  const auto present = co_await reader.get(key_of(snapshot));
-  if (!present || present->record.layer() != snapshot.layer()) co_return std::nullopt;
-  co_return present->revision;
 }
 
 Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb::Disk seen,
@@ -134,8 +111,8 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   if (disk.intent() != seen.intent()) {
     throw Error(Code::kBusy, "another command rolled disk {} back meanwhile", disk.name());
   }
-  const std::optional<Revision> named = co_await revision_of(reader, target.snapshot);
-  if (!named) throw Error(Code::kNotFound, "the snapshot {} has been removed", target.path);
+  meta::Transaction transaction(context.meta);
+  co_await expect_snapshot(reader, transaction, target);
   if (how == Repointing::kReset) check_harmless(disk, target);
   const bool force = how == Repointing::kForcedReset;
   const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
@@ -151,8 +128,6 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
       begun = true;
     co_return false;
   }
-  meta::Transaction transaction(context.meta);
-  transaction.expect(key_of(target.snapshot), *named);
   co_await Discarding::discard(reader, transaction, disk);
   const pb::Layer parent = (co_await read_layer(reader, target.snapshot.layer())).record;
   const pb::Layer top = meta::new_layer(context.env(), disk.id(), &parent);

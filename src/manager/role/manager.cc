@@ -16,11 +16,16 @@
 #include "protocol/admin/methods.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/meta/receipts.h"
+#include "runtime/base/pieces.h"
 
 namespace millpond::manager {
 namespace {
 
+// A ticket outlives its commit only if the sender died. Erasing one early just fails that commit.
 constexpr Duration kTicketLife = 1min;
+// Far longer than a command is sent again for, and long enough for an operator to run it again.
+constexpr Duration kReceiptLife = 1h;
 constexpr Duration kListenInterval = 50ms;
 // After an outage every client may keep asking where its disk is. Heartbeats and registrations,
 // which would end the outage, must not queue behind that.
@@ -33,7 +38,7 @@ constexpr Duration kLedgerGraceForEachHost = 500us;
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
 constexpr uint64_t kFormerClientsWork = 20;
-constexpr uint64_t kTicketWork = 2;
+constexpr uint64_t kSweepWork = 2;
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   Attempt attempt{.era = intent.era()};
@@ -87,8 +92,8 @@ class Manager {
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
-  Task<> sweep_tickets();
-  Task<> erase_tickets(Revision through);
+  Task<> sweep(std::string prefix, Duration life);
+  Task<> erase_old(std::string prefix, Revision through);
 
   Env& env_;
   WatchedStore store_;
@@ -145,7 +150,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   add_routes();
-  tasks_.spawn(sweep_tickets());
+  tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
+  tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
   tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
@@ -279,23 +285,25 @@ Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   co_return reply;
 }
 
-// A ticket outlives its commit only if the sender died. Erasing one early just fails that commit.
-Task<> Manager::sweep_tickets() {
+Task<> Manager::sweep(std::string prefix, Duration life) {
   for (;;) {
     const Revision old = roster_.records().revision;
-    co_await env_.sleep(kTicketLife);
-    if (leads(kTicketWork)) co_await attempt(erase_tickets(old));
+    co_await env_.sleep(life);
+    if (leads(kSweepWork)) co_await attempt(erase_old(prefix, old));
   }
 }
 
-Task<> Manager::erase_tickets(Revision through) {
+Task<> Manager::erase_old(std::string prefix, Revision through) {
   meta::Reader reader(meta_);
-  for (const pb::Entry& entry : co_await reader.list_entries(meta::tickets().text)) {
-    if (entry.revision() > through) continue;
-    const meta::Key<pb::Ticket> key{entry.key()};
+  std::vector<pb::Entry> old = co_await reader.list_entries(std::move(prefix));
+  std::erase_if(old, [&](const pb::Entry& entry) { return entry.revision() > through; });
+  for (const auto some : in_pieces(old, meta::kMaxOperations)) {
     meta::Transaction transaction(meta_);
-    transaction.expect(key, entry.revision());
-    transaction.erase(key);
+    for (const pb::Entry& entry : some) {
+      const meta::Key<pb::Ticket> key{entry.key()};
+      transaction.expect(key, entry.revision());
+      transaction.erase(key);
+    }
     co_await transaction.commit();
   }
 }

@@ -3,6 +3,7 @@
 
 #include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/receipts.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -137,29 +138,16 @@ TEST_P(Refusals, OfARepeatedCommandAreLeftOpen) {
   request.set_size(kMiB);
   const auto created = begin(admin::kCreateDisk, request);
   ASSERT_TRUE(eventually([&] { return !record("e").name().empty(); }));
+  const uint64_t intent = record("e").intent();
   restart(*cluster.members(sim::Role::kManager)[0], [&] {
     rename_at_once(record("e"), "f");
     rename_at_once(record("other"), "e");
+    // A manager of an earlier release leaves no receipt.
+    pb::CommitRequest commit;
+    commit.add_erases(meta::receipt(intent).text);
+    cluster.store().commit_now(commit);
   });
   EXPECT_THAT(refusal_of(created), is_open_refusal("exists"));
-}
-
-TEST_P(Refusals, OfClonesThatArePartlyMadeAreLeftOpen) {
-  snapshot("d@s");
-  create("other");
-  bool taken = false;
-  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
-    const bool made_first = !record("c-0001").name().empty();
-    const bool made_last = !record("c-0060").name().empty();
-    if (made_first == made_last || std::exchange(taken, true)) return;
-    rename_at_once(record("other"), made_first ? "c-0060" : "c-0001");
-  };
-  pb::CloneRequest request;
-  request.set_snapshot("d@s");
-  request.set_name("c");
-  request.set_count(60);
-  EXPECT_THAT(refusal_of(begin(admin::kClone, request)), is_open_refusal("exists"));
-  cluster.store().on_commit = nullptr;
 }
 
 }  // namespace
