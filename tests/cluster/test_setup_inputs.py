@@ -1,9 +1,10 @@
 """Places where data would not last, and configurations that no person wrote."""
 
 import os
+import ssl
 import tempfile
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 import pytest
 
@@ -111,3 +112,75 @@ def test_other_absurd_text_is_refused() -> None:
     assert "not an invitation" in refusal("join", input="[" * 1_000_000)
     with open("/dev/zero") as endless:
         assert "too long" in refusal("join", stdin=endless)
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_init_hands_over_no_folder_that_was_not_named(tmp_path: Path, exists: bool) -> None:
+    site, shared = Site(tmp_path), tmp_path / "shared"
+    shared.mkdir()
+    places = [shared / "mill-log", shared / "mill-pool"]
+    for place in places if exists else []:
+        place.touch()
+    words = ["init", "a=127.0.0.1", *site.options("a"), "--log", places[0], "--pool", places[1]]
+    steps = [line.split() for line in site.machines["a"].cli(*words).stdout.splitlines()]
+    given = {Path(step[-1]) for step in steps if step[1:2] in (["install"], ["chown"])}
+    assert given == {*places, tmp_path / "a" / "data"}
+
+
+@pytest.mark.parametrize(
+    "key, command",
+    [
+        ("cluster.key", "invite b"),
+        ("certs/member-b.key", "invite b"),
+        ("certs/client.key", "metadata backup FOLDER/backup"),
+    ],
+)
+def test_a_key_that_others_can_read_is_refused(tmp_path: Path, key: str, command: str) -> None:
+    site = Site(tmp_path)
+    site.init()
+    (tmp_path / "a" / key).chmod(0o644)
+    words = command.replace("FOLDER", str(tmp_path)).split()
+    assert f"{key} is open to other users" in site.machines["a"].refused(*words)
+
+
+def test_a_backup_of_the_metadata_spares_a_file_of_its_unfinished_name(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    site.init()
+    (tmp_path / "b.part").write_text("precious")
+    assert "b.part exists" in site.machines["a"].refused("metadata", "backup", tmp_path / "b")
+
+
+@pytest.mark.parametrize("again", ["init", "invite"])
+def test_a_corrected_address_gets_its_certificate(tmp_path: Path, again: str) -> None:
+    site = Site(tmp_path)
+    right, a = site.addresses["b"], site.machines["a"]
+    site.addresses["b"] = right.replace("127.0.0.1", "127.0.0.9")
+    site.init()
+    site.addresses["b"] = right
+    if again == "init":
+        a.config.unlink()
+        site.init()
+    else:
+        a.config.write_text(a.config.read_text().replace("127.0.0.9", "127.0.0.1"))
+        a.cli("invite", "b")
+    certificate = ssl.PEM_cert_to_DER_cert((tmp_path / "a/certs/member-b.crt").read_text())
+    assert b"\x87\4\x7f\0\0\1" in certificate, "it does not list 127.0.0.1"
+
+
+def test_a_name_that_means_loopback_here_is_refused(tmp_path: Path) -> None:
+    if run("unshare", "-Urm", "true", status=None).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    site, hosts = Site(tmp_path), tmp_path / "hosts"
+    founders = [f"{name}={name}.example" for name in "abc"]
+
+    def on(name: str, *words: object, **options: Any) -> Any:
+        others = [f"192.0.2.{ord(other)} {other}.example\n" for other in "abc" if other != name]
+        hosts.write_text("".join([f"127.0.1.1 {name}.example\n", *others]))
+        private = ["unshare", "-Urm", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"']
+        return run(*private, hosts, MILLPOND, *words, env=site.machines[name].env, **options)
+
+    assert "means 127.0.1.1" in on("a", "init", *founders, *site.options("a"), status=1).stderr
+    on("a", "init", "a=127.0.0.1", *founders[1:], *site.options("a"))
+    invitation = site.machines["a"].cli("invite", "b").stdout
+    said = on("b", "join", *site.options("b"), input=invitation, status=1).stderr
+    assert "means 127.0.1.1" in said

@@ -221,12 +221,14 @@ Task<> Library::want_whole(Image& image) {
   const map::Chain chain = co_await chain_of(image);
   const uint64_t end = ceil_div(image.record.size(), kBlockBytes);
   for (uint64_t block = 0; block < end && image.wanted().blocks() * kBlockBytes <= room;) {
-    const map::Chain::Difference written = co_await chain.compare({}, {block, end - block});
-    for (const map::Extent& extent : written.blocks) {
+    // The comparison bounds the range. What it lists includes zeros and trims, which take no room.
+    const uint64_t until = (co_await chain.compare({}, {block, end - block})).end;
+    for (const map::Extent& extent : co_await chain.lookup({block, until - block})) {
       if (image.wanted().blocks() * kBlockBytes > room) break;
+      if (!extent.address) continue;
       image.boot_set.add({extent.blocks.first, std::min(extent.blocks.count, room / kBlockBytes)});
     }
-    block = written.end;
+    block = until;
     co_await env.sleep(0ns);
   }
   image.whole = true;

@@ -34,8 +34,11 @@ Task<> Warmer::run() {
   for (;;) {
     take_stock();
     const bool file_works = library_.file && !file_failures_.is_avoided(env_.now());
-    if (file_works && library_.file->has_condemned() && (!busy_ || !library_.file->has_room())) {
+    if (file_works && library_.file->has_condemned()) {
+      const Time start = env_.now();
       co_await tend_file(library_.file->erase_condemned());
+      // Busy guests keep half of the file's time.
+      if (busy_) co_await env_.sleep(std::min<Duration>(env_.now() - start, kSampleTime));
     } else if (std::optional<Job> job = choose()) {
       co_await do_job(std::move(*job));
     } else if (file_works && !busy_ && library_.file->is_unsynced()) {

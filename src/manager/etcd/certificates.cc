@@ -127,6 +127,15 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
   return files;
 }
 
+bool is_valid_for(const std::filesystem::path& certificate, const std::string& host) {
+  const std::string text = os::read_file(certificate);
+  const Bio memory(BIO_new_mem_buf(text.c_str(), -1));
+  const Certificate parsed(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
+  if (!parsed) throw Error(Code::kInvalid, "{} is not a certificate", certificate.string());
+  return X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(parsed.get(), host.c_str(), host.size(), 0, nullptr) == 1;
+}
+
 Credentials credentials_in(const std::filesystem::path& directory, const std::string& name) {
   return {.authority = directory / fmt::format("{}.crt", kAuthority),
           .certificate = directory / (name + ".crt"),

@@ -18,6 +18,9 @@ void create_authority(const std::filesystem::path& directory);
 Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
                               const std::vector<std::string>& hosts = {});
 
+// Whether whoever dials `host` would accept that certificate's names. Throws if it is unreadable.
+bool is_valid_for(const std::filesystem::path& certificate, const std::string& host);
+
 // The files that issue_certificate writes.
 Credentials credentials_in(const std::filesystem::path& directory, const std::string& name);
 

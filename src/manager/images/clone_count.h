@@ -24,6 +24,9 @@ class CloneCount {
 
   // Does nothing if the last count began at `time` or later.
   Task<> count_unless_since(Time time);
+  int clones_of(LayerId layer) const {
+    return families_.contains(layer) ? families_.at(layer).clones : 0;
+  }
   // Null unless the snapshot of that layer has enough clones to be an image.
   const Family* many_of(LayerId layer) const;
   // Whether its snapshot's disk is still there, and is no clone.

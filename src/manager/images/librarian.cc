@@ -11,6 +11,8 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kUpkeepInterval = 3s;
+// Counting clones reads every disk that has changed, so it is done less often.
+constexpr Duration kRetirementInterval = 15s;
 
 using Lineage = std::vector<meta::Versioned<pb::Layer>>;
 
@@ -166,17 +168,46 @@ Task<> Librarian::look_after_all() {
     return !images_.contains(each.first) || std::ranges::any_of(each.second, has_changed);
   });
   looked_at_ = co_await reader.bookmark();
+  const std::set<LayerId> retired = co_await find_retired(reader);
   for (const auto& image : all) {
     const LayerId layer = image.record.layer();
-    if (is_mine_(layer) && !current_.contains(layer)) co_await look_after(reader, image);
+    if (retired.contains(layer) || (is_mine_(layer) && !current_.contains(layer))) {
+      co_await look_after(reader, image, retired.contains(layer));
+    }
   }
 }
 
+// A layer outlasts its image while both its disk and a last clone lie on it.
+Task<std::set<LayerId>> Librarian::find_retired(meta::Reader& reader) {
+  const Time now = meta_.env.now();
+  if (now < next_retirement_) co_return {};
+  next_retirement_ = now + kRetirementInterval;
+  std::set<LayerId> retired;
+  for (const auto& [layer, image] : images_) {
+    if (is_mine_(layer)) retired.insert(layer);
+  }
+  if (retired.empty()) co_return {};
+  const auto take = [this](const pb::Entry& entry) {
+    named_.erase(entry.key());
+    if (entry.revision() == 0) return;
+    pb::Snapshot snapshot;
+    meta::decode_value(entry, snapshot);
+    named_[entry.key()] = snapshot.layer();
+  };
+  co_await reader.follow(meta::all_snapshots().text, named_at_, [this] { named_.clear(); }, take);
+  for (const auto& [key, layer] : named_) retired.erase(layer);
+  if (retired.empty()) co_return {};
+  const Semaphore::Permit turn = co_await counting_.acquire();
+  co_await clones_.count_unless_since(now);
+  std::erase_if(retired, [this](LayerId layer) { return clones_.clones_of(layer) > 1; });
+  co_return retired;
+}
+
 // A commit that fails is made again in the next round.
-Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> image) {
+Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> image, bool retired) {
   auto& [record, revision] = image;
   const meta::Key<pb::Image> key = images::records() / record.layer();
-  const Lineage lineage = co_await read_lineage(reader, record.layer());
+  const Lineage lineage = retired ? Lineage() : co_await read_lineage(reader, record.layer());
   if (!lineage.empty() && last_change(lineage) == record.moved()) {
     for (const auto& layer : lineage) current_[record.layer()].push_back(layer.record.id());
     co_return;

@@ -1,9 +1,10 @@
 // Keeps the records of images: makes them, notes when the cleaner moves their blocks, and erases
-// them after their layers. For the manager's thread.
+// them once their snapshots and all but one of their clones are gone. For the manager's thread.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "manager/images/clone_count.h"
@@ -29,7 +30,8 @@ class Librarian {
   Task<pb::Image> name(pb::NameImageRequest request);
   Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
   Task<> look_after_all();
-  Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image);
+  Task<std::set<LayerId>> find_retired(meta::Reader& reader);
+  Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image, bool retired);
 
   meta::Client meta_;
   std::function<bool(LayerId)> is_mine_;
@@ -39,6 +41,10 @@ class Librarian {
   // The lineages of the images whose records were up to date then.
   meta::Bookmark looked_at_;
   std::map<LayerId, std::vector<LayerId>> current_;
+  // Every snapshot's layer, by its key, as of then.
+  meta::Bookmark named_at_;
+  absl::flat_hash_map<std::string, LayerId> named_;
+  Time next_retirement_ = Time::min();
 };
 
 }  // namespace millpond::manager

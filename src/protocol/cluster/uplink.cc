@@ -6,6 +6,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/retry.h"
+#include "runtime/base/address.h"
 
 namespace millpond::cluster {
 namespace {
@@ -41,6 +42,15 @@ Task<pb::Heartbeat> at_once(pb::Heartbeat heartbeat) { co_return heartbeat; }
                          const std::string& address) {
   throw Error(Code::kExists, "a {} named {} is running at {}: stop it, or choose another name",
               role, name, address);
+}
+
+// A machine that is only restarting must find its names free.
+[[noreturn]] void refuse_stranger(std::string_view role, const std::string& name,
+                                  const pb::Node& resident) {
+  throw Error(Code::kExists,
+              "the {} {} is that of the machine at {}: choose another name, or, if that machine is "
+              "gone for good, run `millpond node remove {}`",
+              role, name, host_of(resident.log_address()), resident.name());
 }
 
 }  // namespace
@@ -80,6 +90,9 @@ Task<> Uplink::register_node(pb::Node node) {
       if ((co_await insist(*managers_, meta(), kIncumbent, query)).up()) {
         refuse("node", node.name(), old.record.log_address());
       }
+      const bool elsewhere = host_of(old.record.log_address()) != host_of(node.log_address());
+      if (elsewhere && old.record.id() != node.id())
+        refuse_stranger("node", node.name(), old.record);
     }
     node.set_draining(old.record.id() == node.id() && old.record.draining());
     if (co_await claim(*managers_, meta(), meta::nodes() / node.name(), old.revision, node)) break;
@@ -99,6 +112,14 @@ Task<> Uplink::register_host(pb::Host host) {
       query.set_listen(old.record.address() != host.address());
       const pb::IncumbentReply incumbent = co_await insist(*managers_, meta(), kIncumbent, query);
       if (incumbent.up()) refuse("host", host.name(), old.record.address());
+      if (const std::string before = host_of(old.record.address());
+          before != host_of(host.address())) {
+        // A host keeps nothing that tells it from another. Its machine's node does.
+        for (const auto& node : co_await reader.list(meta::nodes())) {
+          if (host_of(node.record.log_address()) == before)
+            refuse_stranger("host", host.name(), node.record);
+        }
+      }
       const pb::HostReport& last = incumbent.last_report();
       totals.set_written_bytes(totals.written_bytes() + last.written_bytes());
       totals.set_destaged_bytes(totals.destaged_bytes() + last.destaged_bytes());

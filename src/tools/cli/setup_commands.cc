@@ -84,7 +84,7 @@ std::set<std::string> groups_needed(const config::Config& config) {
 std::set<std::filesystem::path> folders_needed(const config::Config& config) {
   std::set<std::filesystem::path> folders;
   for (const std::filesystem::path path : drive_paths(config)) {
-    if (!std::filesystem::is_block_file(path)) folders.insert(path.parent_path());
+    if (!std::filesystem::exists(path)) folders.insert(path.parent_path());
   }
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == config.machine)
@@ -110,6 +110,10 @@ void explain_start(const config::Config& config) {
   fmt::print("\nStart this machine:\n");
   for (const std::filesystem::path& folder : folders_needed(config)) {
     fmt::print("  sudo install -d -o millpond {}\n", shell_word(folder));
+  }
+  for (const std::string& path : drive_paths(config)) {
+    if (!std::filesystem::is_regular_file(path)) continue;
+    fmt::print("  sudo chown millpond {}\n", shell_word(path));
   }
   if (const std::set<std::string> groups = groups_needed(config); !groups.empty()) {
     fmt::print("  sudo usermod -aG {} millpond\n", fmt::join(groups, ","));

@@ -15,6 +15,21 @@ void issue(const etcd::Credentials& wanted, const std::vector<std::string>& host
                           fs::path(wanted.certificate).stem(), hosts);
 }
 
+std::vector<std::string> hosts_of(const etcd::MemberOptions& member) {
+  const etcd::MemberAddress& self = member.self();
+  std::vector hosts{host_of(self.client)};
+  if (host_of(self.peer) != hosts.front()) hosts.push_back(host_of(self.peer));
+  return hosts;
+}
+
+// One of the member's addresses that its certificate is not for.
+std::optional<std::string> unlisted_host(const etcd::MemberOptions& member) {
+  for (const std::string& host : hosts_of(member)) {
+    if (!etcd::is_valid_for(member.credentials.certificate, host)) return host;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void create_root_secrets(const Config& config) {
@@ -29,10 +44,28 @@ void create_root_secrets(const Config& config) {
 void issue_missing_certificates(const Config& config) {
   issue(config.etcd.credentials, {});
   for (const etcd::MemberOptions& member : config.etcd_members) {
-    const etcd::MemberAddress& self = member.self();
-    std::vector hosts{host_of(self.client)};
-    if (host_of(self.peer) != hosts.front()) hosts.push_back(host_of(self.peer));
-    issue(member.credentials, hosts);
+    issue(member.credentials, hosts_of(member));
+    renew_certificate(member);
+  }
+}
+
+bool renew_certificate(const etcd::MemberOptions& member) {
+  if (!unlisted_host(member)) return false;
+  const etcd::Credentials& files = member.credentials;
+  if (!fs::exists(fs::path(files.authority).replace_extension(".key"))) require_usable(member);
+  fs::remove(files.certificate);
+  fs::remove(files.key);
+  issue(files, hosts_of(member));
+  return true;
+}
+
+void require_usable(const etcd::MemberOptions& member) {
+  os::read_private_file(member.credentials.key);
+  if (const auto host = unlisted_host(member)) {
+    throw Error(Code::kInvalid,
+                "{0} is not for {1}, the address of {2}. On the machine where `millpond init` ran, "
+                "`millpond invite {2}` issues one that is",
+                member.credentials.certificate, *host, member.name);
   }
 }
 

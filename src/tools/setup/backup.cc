@@ -102,7 +102,13 @@ void check_etcd() {
 }
 
 void back_up(const etcd::Options& etcd, const fs::path& file) {
-  if (fs::exists(file)) throw Error(Code::kExists, "{} exists: choose another name", file.string());
+  // etcdctl writes to the second, whatever is there, and keeps its mode.
+  for (const std::string& name : {file.string(), file.string() + ".part"}) {
+    if (fs::exists(fs::symlink_status(name))) {
+      throw Error(Code::kExists, "{} exists: choose another name", name);
+    }
+  }
+  if (fs::exists(etcd.credentials.key)) os::read_private_file(etcd.credentials.key);
   // A member gives its status and a backup from its own state, however far behind that is. Its
   // health is a linearizable read.
   for (const std::string& endpoint : etcd.endpoints) {

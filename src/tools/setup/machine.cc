@@ -47,10 +47,18 @@ Setting size_setting(std::string key, uint64_t bytes) {
   return {std::move(key), config::exact_size(bytes), "when it is first made"};
 }
 
+// What an operator names, and does not exist yet, is to be a directory. Were it a file, the folder
+// around it would have to be given to the user `millpond`.
+fs::path as_named(const fs::path& path) {
+  return fs::absolute(!fs::exists(path) || fs::is_directory(path) ? path / "" : path);
+}
+
 // A device is used whole.
 void add_log_and_pool(std::vector<Setting>& settings, const Machine& machine) {
-  const fs::path log = fs::absolute(machine.log.empty() ? machine.data / "log" : machine.log);
-  const fs::path pool = fs::absolute(machine.pool.empty() ? machine.data / "pool" : machine.pool);
+  const fs::path log =
+      machine.log.empty() ? fs::absolute(machine.data / "log") : as_named(machine.log);
+  const fs::path pool =
+      machine.pool.empty() ? fs::absolute(machine.data / "pool") : as_named(machine.pool);
   for (const fs::path& path : {log, pool}) config::require_no_missing_device(path);
   const uint64_t pool_bytes =
       fs::is_block_file(pool)
@@ -65,11 +73,10 @@ void add_log_and_pool(std::vector<Setting>& settings, const Machine& machine) {
   if (!fs::is_block_file(pool)) settings.push_back(size_setting("pool_size", pool_bytes));
 }
 
-// What does not exist yet is to be a directory. Those of one file system divide it.
+// The directories of one file system divide it.
 std::vector<Setting> drive_settings(const fs::path& path, const Machine& machine) {
-  const bool is_directory = !fs::exists(path) || fs::is_directory(path);
-  std::vector<Setting> settings{{"path", fs::absolute(is_directory ? path / "" : path).string()}};
-  if (is_directory) {
+  std::vector<Setting> settings{{"path", as_named(path).string()}};
+  if (!as_named(path).has_filename()) {
     const auto sharers = std::ranges::count(machine.drives, file_system_of(path), file_system_of);
     const uint64_t room = room_at(path, 0.8 / static_cast<double>(sharers));
     settings.push_back(size_setting("pool_size", machine.pool_bytes.value_or(room)));
@@ -150,6 +157,20 @@ std::string Place::address(Port port) const {
 bool Place::is_this_machine() const {
   const os::Endpoint endpoint = resolve(host + ":0");
   return bind(datagram_socket(endpoint).get(), endpoint.get(), endpoint.size) == 0;
+}
+
+bool Place::is_loopback() const { return resolve(host + ":0").is_loopback(); }
+
+void require_outward(const Place& own, const std::vector<Place>& managers) {
+  const bool is_literal =
+      own.host.starts_with('[') || own.host.find_first_not_of("0123456789.") == std::string::npos;
+  if (is_literal || own.host == "localhost" || !own.is_loopback()) return;
+  // A trial may have several on one machine.
+  if (managers.size() > 1 && std::ranges::all_of(managers, &Place::is_loopback)) return;
+  throw Error(Code::kInvalid,
+              "on this machine {0} means {1}, where no other machine could reach it. Correct "
+              "/etc/hosts, or give an IP address in place of {0}",
+              own.host, resolve(own.host + ":0").host());
 }
 
 void describe_machine(config::Draft& draft, const std::string& name, const Place& place,

@@ -22,10 +22,14 @@ struct Place {
 
   std::string address(Port port) const;
   bool is_this_machine() const;
+  bool is_loopback() const;
 
   std::string host;
   int first_port = kUsualPort;
 };
+
+// Throws kInvalid if this machine's name resolves to loopback, as Debian's /etc/hosts has it.
+void require_outward(const Place& own, const std::vector<Place>& managers);
 
 // What is empty or not set has a default.
 struct Machine {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/meta/catalog.h"
+#include "runtime/base/address.h"
 #include "runtime/os/files.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/ownership.h"
@@ -99,6 +100,15 @@ Place own_place(const config::Config& shared, const std::string& name, const std
                                           : Place::facing(shared.manager_addresses.front());
 }
 
+std::vector<Place> managers_of(const config::Config& config) {
+  std::vector<Place> places;
+  places.reserve(config.manager_addresses.size());
+  for (const std::string& address : config.manager_addresses) {
+    places.push_back({.host = bracketed(host_of(address))});
+  }
+  return places;
+}
+
 void write_secret(const fs::path& path, const std::string& contents) {
   if (fs::exists(path)) {
     if (os::read_file(path) == contents) return;
@@ -144,6 +154,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
 
   // The file comes last, so that an attempt which fails can be made again.
   config::Config config = draft.parse();
+  require_outward(self->place, managers_of(config));
   os::create_directories(config.file.parent_path());
   config::create_root_secrets(config);
   config::issue_missing_certificates(config);
@@ -158,8 +169,12 @@ std::string invite(const config::Config& config, const std::string& name) {
   shared.remove_all("node");
   shared.remove_all("host");
   Invitation invitation{.name = name, .configuration = shared.text()};
+  for (const etcd::MemberOptions& member : config.etcd_members) {
+    if (member.name == name && config::renew_certificate(member)) give_to_folder_owner(config);
+  }
   for (const auto& [key, path] : secrets_of(config, name)) {
-    invitation.secrets[key] = os::read_file(path);
+    invitation.secrets[key] =
+        key.ends_with("_key") ? os::read_private_file(path) : os::read_file(path);
   }
   return nlohmann::json(invitation).dump(2);
 }
@@ -178,6 +193,7 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
   if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
+  require_outward(place, managers_of(config));
   const std::map<std::string, fs::path> secrets = secrets_of(config, name);
   for (const auto& [key, path] : secrets) {
     if (!invitation.secrets.contains(key)) throw not_an_invitation();

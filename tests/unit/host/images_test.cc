@@ -419,6 +419,55 @@ TEST_F(Images, ADeletedImageLeavesTheFileAndTheMetadata) {
   EXPECT_TRUE(stage.cluster.store().records(images::all_parts()).empty());
 }
 
+TEST_F(Images, ADeletedImageLeavesTheFileOfAHostThatIsNeverQuiet) {
+  learn();
+  warm(0, "golden@v1");
+  ASSERT_GT(blocks_on_disk(0, 1), 0);
+  pb::CreateDiskRequest create;
+  create.set_name("other");
+  create.set_size(kMiB);
+  command(admin::kCreateDisk, create);
+  write(0, "other", 2, 64);
+  snapshot_and_clone("other@v1", "other", 1);
+  sim::NbdClient guest = open(0, "other-0001");
+  const auto read_for = [&](Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; world.run_for(2ms)) {
+      request(guest, nbd::kCmdRead, 0, 1);
+    }
+  };
+  read_for(2s);
+  remove("golden", "v1");
+  read_for(1min);
+  EXPECT_EQ(blocks_on_disk(0, 1), 0);
+}
+
+TEST_F(Images, ARemovedSnapshotIsAnImageUntilOneCloneIsLeft) {
+  learn();
+  warm(0, "golden@v1");
+  pb::RemoveRequest snapshots;
+  snapshots.add_names("golden@v1");
+  admin::require_success(command(admin::kRemoveSnapshots, snapshots));
+  for (int i = 3; i <= 9; ++i) remove(fmt::format("golden-000{}", i));
+  world.run_for(1min);
+  EXPECT_GT(blocks_on_disk(0, 1), 0);
+  remove("golden-0002");
+  world.run_for(1min);
+  EXPECT_EQ(blocks_on_disk(0, 1), 0);
+  EXPECT_TRUE(stage.cluster.store().records(images::records()).empty());
+  boot(0, "golden-0001", boot_reads());
+}
+
+TEST_F(Images, WhatWasTrimmedTakesNoRoomInAWarming) {
+  constexpr uint64_t kTrimmed = kImageBlocks - 256;
+  {
+    sim::NbdClient client = open(2, "golden");
+    request(client, nbd::kCmdTrim, 0, kTrimmed);
+  }
+  snapshot_and_clone("golden@v2", "desk", 1);
+  warm(0, "golden@v2");
+  EXPECT_EQ(blocks_on_disk(0, 1), kImageBlocks - kTrimmed);
+}
+
 TEST_F(Images, HostsFetchAgainWhatTheCleanerMoves) {
   // The older snapshot pins blocks that the image hides. Without it, segments are half garbage.
   {

@@ -25,6 +25,43 @@ TEST_F(Registration, ANameIsRefusedWhileItsHolderIsUpAndFreeOnceItIsNot) {
   EXPECT_EQ(records(meta::hosts()).at(0).address(), "twin:1");
 }
 
+TEST_F(Registration, AMachineThatIsAwayKeepsItsNamesUntilItIsRemoved) {
+  start(1, 4, 0);
+  pb::Host beside;
+  beside.set_name("h");
+  beside.set_session(5);
+  beside.set_address("n0:3");
+  pb::CommitRequest commit;
+  commit.add_puts()->set_key((meta::hosts() / "h").text);
+  commit.mutable_puts(0)->set_value(meta::encode_value(1, beside));
+  store.commit_now(commit);
+  process("n0").kill();
+  world.run_for(10s);
+  const auto start_stranger = [&] {
+    process("stranger").kill();
+    start_node("stranger", "n0", 99);
+    world.run_for(3s);
+    process("twin").kill();
+    start_host("twin", "h");
+    world.run_for(3s);
+  };
+  start_stranger();
+  EXPECT_TRUE(nodes["stranger"].refusal && hosts["twin"].refusal);
+  auto removal = about<pb::MemberRequest>("n0");
+  removal.set_force(true);
+  ask(admin::kRemoveNode, removal);
+  start_stranger();
+  EXPECT_FALSE(nodes["stranger"].refusal || hosts["twin"].refusal);
+}
+
+TEST_F(Registration, ANodeMayMoveWithItsDrives) {
+  start(1, 3, 0);
+  process("n0").kill();
+  start_node("moved", "n0", nodes["n0"].id);
+  world.run_for(3s);
+  EXPECT_EQ(records(meta::nodes()).at(0).log_address(), "moved:1");
+}
+
 TEST_F(Registration, AWipedNodeReplacesItsOldId) {
   start(1, 3, 1);
   const NodeId old = nodes["n1"].id;
