@@ -8,6 +8,13 @@ namespace {
 
 constexpr uint32_t kScanBlocks = 64;
 
+// A reply may wait for its client for ever, and must not keep a longer load alive meanwhile.
+SealedRun detached_part(const SealedRun& run, uint32_t first, uint32_t count) {
+  if (count == run.count()) return run;
+  const SealedRun part = part_of(run, first, count);
+  return {Bytes::copy(part.seals), Bytes::copy(part.data)};
+}
+
 }  // namespace
 
 // Announces blocks that are on their way. If their caller is cancelled, those who wait get none.
@@ -36,8 +43,8 @@ class CachedReader::Load {
   std::optional<Promise<SealedRun>> promise_;
 };
 
-CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader)
-    : cache_(env, capacity_bytes),
+CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader, Check check)
+    : cache_(env, capacity_bytes, check),
       loader_(std::move(loader)),
       remembered_reads_(1 + capacity_bytes / (kScanBlocks * kBlockBytes)) {}
 
@@ -65,7 +72,7 @@ Task<SealedRuns> CachedReader::read_with(
       const uint32_t skip = at.slot - (*next)->first().slot;
       const SealedRun run = co_await (*next)->join();
       if (run.count() <= skip) continue;
-      runs.push_back(part_of(run, skip, std::min(count - done, run.count() - skip)));
+      runs.push_back(detached_part(run, skip, std::min(count - done, run.count() - skip)));
     } else {
       if (next != loads_.end() && (*next)->first() < at + wanted) {
         wanted = (*next)->first().slot - at.slot;
@@ -75,7 +82,7 @@ Task<SealedRuns> CachedReader::read_with(
       try {
         runs.push_back(co_await loader(at, wanted));
       } catch (const Error& error) {
-        if (load.promise()) load.promise()->fail(error);
+        if (load.promise() && error.code() != Code::kDamaged) load.promise()->fail(error);
         throw;
       }
       CHECK(runs.back().count() > 0 && runs.back().count() <= wanted);

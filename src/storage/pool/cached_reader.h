@@ -19,13 +19,14 @@ class CachedReader {
   // passed on, and not cached.
   using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
 
-  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {});
+  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {}, Check check = Check::kNo);
 
   // Throws what the loader throws.
   Task<SealedRuns> read(Address address, uint32_t count, Favour favour = Favour::kNo) {
     return read_with(loader_, address, count, favour);
   }
-  // With a loader of this call's own. It may still join, and fail with, the load of another.
+  // With a loader of this call's own. It may still join the load of another, and fail with it
+  // unless that has met damage, which may lie in other blocks.
   Task<SealedRuns> read_with(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader,
                              Address address, uint32_t count, Favour favour = Favour::kNo);
   // Loads what it can with one call. If that throws, those who have joined it load for themselves.

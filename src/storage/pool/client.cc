@@ -68,7 +68,7 @@ Client::State::State(rpc::Network& network, cluster::Directory& directory, meta:
     : peers(network, directory),
       groups(directory, meta),
       copies(peers, groups),
-      cached(network.env(), cache_bytes, std::bind_front(&State::load, this)),
+      cached(network.env(), cache_bytes, std::bind_front(&State::load, this), Check::kYes),
       tidying(network.env()) {}
 
 Task<SealedRun> Client::State::load(Address address, uint32_t count) {
@@ -197,10 +197,8 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
 }
 
 void Client::remember(Address address, const Block& block) {
-  // Nothing checks the seal of a block that is served from this cache.
-  const Seal seal{.tag_halves = std::bit_cast<decltype(Seal::tag_halves)>(block.tag),
-                  .checksum = 1};
-  cache().insert(address, bytes_of(seal), block.data);
+  cache().insert(address, bytes_of(seal_of(address, block.tag, block.checksum.value())),
+                 block.data);
 }
 
 }  // namespace millpond::pool

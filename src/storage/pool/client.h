@@ -82,7 +82,7 @@ class Client : public BlockSource {
   // large cluster it does nothing, since every host would keep a connection to every pool.
   void connect_ahead();
 
-  // Offers the cache a block that was just written. It keeps a copy.
+  // Offers the cache a block that was just written, and has its checksum. It keeps a copy.
   void remember(Address address, const Block& block);
 
  private:

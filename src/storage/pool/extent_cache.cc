@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/base/probe.h"
+
 namespace millpond::pool {
 
 namespace {
@@ -18,8 +20,9 @@ bool is_blank(const Seal& seal) { return seal.tag() == 0 && seal.checksum == 0; 
 
 }  // namespace
 
-ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes)
+ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes, Check check)
     : arena_(env, capacity_bytes),
+      check_(check),
       ring_slabs_(ceil_div(arena_.most_slabs(), kRingShare)),
       main_slabs_(arena_.most_slabs() - ring_slabs_) {}
 
@@ -46,7 +49,13 @@ uint32_t ExtentCache::find(Address address, uint32_t count, SealedRuns& runs) {
     if (slot == end || entry.slot > slot) break;
     const uint32_t taken = std::min(end, entry.end()) - slot;
     Slab::Extent& extent = entry.extent();
-    runs.push_back(entry.slab->lend(extent.at + slot - entry.slot, taken));
+    SealedRun run = entry.slab->lend(extent.at + slot - entry.slot, taken);
+    if (check_ == Check::kYes && !is_intact(address + (slot - address.slot), run)) {
+      probe("pool.cached_block_spoiled");
+      forget_if([&](const SegmentId& segment) { return segment == address.segment; });
+      break;
+    }
+    runs.push_back(std::move(run));
     extent.used_at = clock_ += taken;
     extent.proven = true;
     slot += taken;

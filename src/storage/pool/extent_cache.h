@@ -24,16 +24,20 @@ inline SealedRun part_of(const SealedRun& run, uint32_t first, uint32_t count) {
 // Favoured blocks displace any others, and only favoured ones displace them.
 enum class Favour : bool { kNo, kYes };
 
+// Whether blocks are checked against their seals each time that they are found.
+enum class Check : bool { kNo, kYes };
+
 class ExtentCache {
  public:
   // `capacity_bytes` includes the cache's own bookkeeping.
-  ExtentCache(Env& env, uint64_t capacity_bytes);
+  ExtentCache(Env& env, uint64_t capacity_bytes, Check check = Check::kNo);
 
   // Takes all its memory now, in the background.
   void commit_memory() { arena_.commit(); }
 
   // Appends the blocks from `address` up to the first that it lacks, and says how many. For as long
-  // as they are held, the slabs that they lie in take no other blocks' place.
+  // as they are held, the slabs that they lie in take no other blocks' place. A block that fails
+  // its check is forgotten, with the rest of its segment.
   uint32_t find(Address address, uint32_t count, SealedRuns& runs);
 
   // The shortest range that holds all that it lacks of these blocks. This is not a use.
@@ -94,6 +98,7 @@ class ExtentCache {
   std::optional<uint64_t> time_away(Address address);
 
   Arena arena_;
+  Check check_;
   absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
   size_t ring_slabs_;  // the arena's last
   size_t main_slabs_;  // its first

@@ -94,7 +94,12 @@ Task<Rope> Client::read_scattered(std::vector<Short> reads) {
   for (size_t i = 0; i < reads.size(); ++i) {
     if (cached[i].empty()) cached[i].push_back(std::move(*next++));
     check_tags(reads[i].address, cached[i], reads[i].tag);
+    Address at = reads[i].address;
     for (const SealedRun& run : cached[i]) {
+      // It may have waited long for the others.
+      if (!is_intact(std::exchange(at, at + run.count()), run)) {
+        throw Error(Code::kDamaged, "a block has changed in this machine's memory");
+      }
       for (uint32_t block = 0; block < run.count(); ++block) {
         blocks.push_back(run.data.slice(block * kBlockBytes, kBlockBytes));
       }
