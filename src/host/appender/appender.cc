@@ -93,14 +93,16 @@ Seq Appender::append(log::Record record) {
   if (pending_.empty()) busy_or_idle_.notify_all();
   record.header.disk = disk_;
   record.header.seq = numbered() + 1;
-  record.header.data_checksum = checksum(record.data);
+  if (record.header.recovery == 0) record.header.data_checksum = checksum(record.data);
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
   pending.packed = log::pack(record.data);
   pending.is_light = links_.window().is_crowded() &&
                      links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
+  pending.is_fresh = record.header.recovery == 0;
   pending.record = std::move(record);
   launch(pending);
+  pending.is_fresh = false;
   return numbered();
 }
 
@@ -161,6 +163,22 @@ void Appender::launch(Pending& pending) {
   if (pending.sent[copies_]) probe("appender.diverted");
 }
 
+// A log closes the link of all this host's disks when a record fails its checksum.
+bool Appender::is_sound(Pending& pending) {
+  if (pending.is_fresh) return true;
+  const auto& [header, data] = pending.record;
+  if (checksum(data) != header.data_checksum) {
+    spoiled_ = true;
+    busy_or_idle_.notify_all();
+    return false;
+  }
+  if (!pending.packed.empty() &&
+      log::unpack_checked(pending.packed, data.size(), header.data_checksum).empty()) {
+    pending.packed = log::pack(data);
+  }
+  return true;
+}
+
 // Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
 void Appender::send_until(Pending& pending, size_t wanted) {
   // A full log still takes the record that follows its own mark.
@@ -172,6 +190,7 @@ void Appender::send_until(Pending& pending, size_t wanted) {
       const Member& member = members_[i];
       if (pending.sent[i] || !member.reachable()) continue;
       if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
+      if (!is_sound(pending)) return;
       pending.passes_queue |= member.link->append(
           preamble(member.boot, header), pending.record.data, pending.packed, pending.is_light);
       pending.sent.set(i);
@@ -267,6 +286,8 @@ void Appender::note_front_refused() {
 void Appender::advance() {
   while (!pending_.empty() && pending_.front().durable.count() >= copies_) {
     Pending& front = pending_.front();
+    // Data is checked whenever it is used, but a pointer is followed once.
+    if (front.record.header.kind == log::Kind::kPointer && !is_sound(front)) return;
     log::Record record = std::move(front.record);
     const MemberSet sent = front.sent;
     front.done.notify_all();
@@ -295,7 +316,7 @@ void Appender::on_reconnect(const NodeLink& link) {
 
 Task<> Appender::keep_hedging() {
   Env& env = links_.env();
-  for (;;) {
+  while (!spoiled_) {
     const Time now = env.now();
     Time next = kNever;
     for (Pending& pending : pending_) {
@@ -319,8 +340,10 @@ Task<> Appender::keep_hedging() {
     }
     // A record that is appended meanwhile is due no sooner than this.
     if (!pending_.empty()) next = std::min(next, now + links_.hedge_delay());
-    co_await busy_or_idle_.wait_until(next);
+    if (!spoiled_) co_await busy_or_idle_.wait_until(next);
   }
+  probe("appender.spoiled");
+  events_.spoiled(Error(Code::kUndecided, "a write has changed in this machine's memory"));
 }
 
 }  // namespace millpond::appender

@@ -18,6 +18,8 @@ class Appender : private Tenant {
     // In order, before any writer hears of it. A late member of `sent` may have yet to store it.
     std::function<void(log::Record, MemberSet sent)> acknowledged;
     std::function<void()> fenced;
+    // A record has changed in memory, and will never be acknowledged. A takeover finds its copies.
+    std::function<void(Error)> spoiled;
     std::function<void()> destage_wanted;
   };
 
@@ -39,7 +41,8 @@ class Appender : private Tenant {
   // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
   // short.
   bool has_room() const;
-  // Takes the kind, the range, `recovery` and the data from `record`, and returns its number.
+  // Takes the kind, the range, `recovery` and the data from `record`, and returns its number. A
+  // record of a recovery also keeps its checksum.
   Seq append(log::Record record);
 
   // Both throw kFenced once stopped.
@@ -67,6 +70,7 @@ class Appender : private Tenant {
     MemberSet sent;  // and not refused
     MemberSet durable;
     MemberSet first_choices;
+    bool is_fresh = false;  // nothing has waited since its checksum was taken
     bool is_light = false;
     bool passes_queue = false;  // so its time says nothing of the queue
     bool was_judged = false;
@@ -87,6 +91,7 @@ class Appender : private Tenant {
   size_t index_of(const NodeLink& link) const;
   void update_lease();
   void launch(Pending& pending);
+  bool is_sound(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
   void note_front_refused();
   void advance();
@@ -109,6 +114,7 @@ class Appender : private Tenant {
   Condition busy_or_idle_;
   Time front_refused_since_ = kNever;
   bool wedged_ = false;
+  bool spoiled_ = false;
 
   Time lease_until_ = Time::min();
   Condition leased_;

@@ -1,6 +1,7 @@
 #include "host/disk/bases.h"
 
 #include <algorithm>
+#include <map>
 
 #include "host/disk/patches.h"
 #include "runtime/base/probe.h"
@@ -14,7 +15,7 @@ constexpr size_t kWindowsAtOnce = 3;
 // A lookup waits only if a page of a map must be read.
 constexpr size_t kLookupsAtOnce = 8;
 constexpr uint64_t kLongestRun = 16;
-// Drives that fail reads for a moment must not cost a block for good.
+// A node of an older version gives a read that has failed as a damaged block.
 constexpr int kSalvageRounds = 6;
 constexpr Duration kSalvagePause = 1s;
 
@@ -77,68 +78,101 @@ Task<> survey_run(const LayerView& view, const map::Chain& image, map::BlockRang
   }
 }
 
-Task<> read_window(Env& env, pool::Client& pool, const LayerView& view, const map::Chain& image,
-                   std::span<const uint64_t> blocks, std::span<Remains> bases) {
-  co_await env.sleep(0ns);
+// Nothing if they are to stay where they are.
+Task<std::optional<Rope>> read_data(const Below& below, const Ground& ground) {
+  Result<Rope> data = co_await attempt(below.pool.read_scattered(ground.reads));
+  if (data || !below.may_patch ||
+      (data.error().code() == Code::kStale && below.missing == Missing::kStale)) {
+    co_return unwrap(std::move(data));
+  }
+  probe("disk.base_left_unread");
+  co_return std::nullopt;
+}
+
+Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::span<Remains> bases) {
+  co_await below.env.sleep(0ns);
   Ground ground;
   std::vector<Task<>> lookups;
   for (const map::BlockRange run : runs_of(blocks)) {
-    lookups.push_back(survey_run(view, image, run, ground));
+    lookups.push_back(survey_run(below.view, below.image, run, ground));
   }
-  co_await run_all(env, std::move(lookups), kLookupsAtOnce);
-  Rope data = co_await pool.read_scattered(ground.reads);
-  const Patches patches = co_await fetch_patches(pool, std::move(ground.patches));
+  co_await run_all(below.env, std::move(lookups), kLookupsAtOnce);
+  // Each takes its checksum at once, since more waits follow.
+  std::map<uint64_t, Remains> patches;
+  for (const Patch& patch : co_await fetch_patches(below.pool, std::move(ground.patches))) {
+    patches[patch.block] = {.data = patch.data,
+                            .is_unread = true,
+                            .patched = static_cast<pool::Sectors>(~patch.lacking)};
+  }
+  std::optional<Rope> data = co_await read_data(below, ground);
 
   const auto base_of = [&](uint64_t block) -> Remains& {
     return bases[std::ranges::lower_bound(blocks, block) - blocks.begin()];
   };
   std::ranges::fill(bases, Remains{Bytes::zeros(kBlockBytes)});
   for (const uint64_t block : ground.unread) base_of(block).is_unread = true;
-  Bytes* next = data.data();
+  size_t next = 0;
   for (const pool::Client::Short& read : ground.reads) {
-    for (Remains& base : std::span(&base_of(read.tag), read.count)) base.data = std::move(*next++);
+    for (Remains& base : std::span(&base_of(read.tag), read.count)) {
+      if (data) base = {std::move((*data)[next++])};
+      base.is_unread = !data;
+    }
   }
-  for (const Patch& patch : patches) {
+  for (auto& [block, patch] : patches) {
+    Remains& base = base_of(block);
+    // The assembler refuses one that has changed.
+    if (base.is_unread || checksum(patch.data) != patch.checksum) {
+      base = std::move(patch);
+      continue;
+    }
     probe("disk.patch_completed");
-    Bytes& base = base_of(patch.block).data;
-    base = with_patches({base}, patch.block * kBlockBytes, {patch});
+    const auto lacking = static_cast<pool::Sectors>(~patch.patched);
+    base = {with_patches({base.data}, block * kBlockBytes, {{block, lacking, patch.data}})};
   }
 }
 
-Task<> salvage_into(pool::Client& pool, const LayerView& view, uint64_t block, Missing missing,
-                    Remains& base) {
-  base = co_await salvage_block(pool, view, block, missing);
+// With patches, a block is lost only with the patch that it has: nothing else says which sectors
+// that replaced.
+Task<> salvage_into(const Below& below, uint64_t block, Remains& base) {
+  if (!below.may_patch) {
+    base = co_await salvage_block(below.pool, below.view, block, below.missing);
+    co_return;
+  }
+  const Result<> read = co_await attempt(read_window(below, {&block, 1}, {&base, 1}));
+  if (read) co_return;
+  if (!means_lost(read.error(), below.missing)) throw Error(read.error());
+  // Throws again if it is a page of the map that cannot be read.
+  Ground ground;
+  co_await survey_run(below.view, below.image, {block, 1}, ground);
+  if (ground.patches.empty()) throw Error(read.error());
 }
 
-Task<> salvage_rest(Env& env, pool::Client& pool, const LayerView& view,
-                    std::span<const uint64_t> blocks, Missing missing, std::span<Remains> bases) {
+Task<> salvage_rest(const Below& below, std::span<const uint64_t> blocks,
+                    std::span<Remains> bases) {
   const auto is_gone = [](const Remains& base) { return base.lost == pool::kAllSectors; };
   for (int round = 0; round < kSalvageRounds && std::ranges::any_of(bases, is_gone); ++round) {
-    if (round > 0) co_await env.sleep(kSalvagePause);
+    if (round > 0) co_await below.env.sleep(kSalvagePause);
     std::vector<Task<>> reads;
     for (size_t i = 0; i < blocks.size(); ++i) {
-      if (is_gone(bases[i]))
-        reads.push_back(salvage_into(pool, view, blocks[i], missing, bases[i]));
+      if (is_gone(bases[i])) reads.push_back(salvage_into(below, blocks[i], bases[i]));
     }
-    co_await run_all(env, std::move(reads), kLookupsAtOnce);
+    co_await run_all(below.env, std::move(reads), kLookupsAtOnce);
   }
 }
 
 }  // namespace
 
-Task<std::vector<Remains>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
-                                      const map::Chain& image, std::span<const uint64_t> blocks,
-                                      Missing missing) {
-  std::vector<Remains> bases(blocks.size(), {.lost = pool::kAllSectors});
+Task<std::vector<Remains>> read_bases(const Below& below, std::span<const uint64_t> blocks) {
+  std::vector<Remains> bases(blocks.size(), {Bytes::zeros(kBlockBytes), pool::kAllSectors});
   std::vector<Task<>> windows;
   for (size_t done = 0; done < blocks.size(); done += kBlocksPerWindow) {
     const size_t count = std::min(kBlocksPerWindow, blocks.size() - done);
-    windows.push_back(read_window(env, pool, view, image, blocks.subspan(done, count),
-                                  std::span(bases).subspan(done, count)));
+    windows.push_back(
+        read_window(below, blocks.subspan(done, count), std::span(bases).subspan(done, count)));
   }
-  const Result<> read = co_await attempt(run_all(env, std::move(windows), kWindowsAtOnce));
-  if (!read && !means_lost(read.error(), missing)) throw Error(read.error());
-  if (!read) co_await salvage_rest(env, pool, view, blocks, missing, bases);
+  const Result<> read = co_await attempt(run_all(below.env, std::move(windows), kWindowsAtOnce));
+  if (!read && !means_lost(read.error(), below.missing)) throw Error(read.error());
+  if (!read) co_await salvage_rest(below, blocks, bases);
   co_return bases;
 }
 

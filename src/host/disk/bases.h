@@ -9,11 +9,19 @@
 
 namespace millpond::disk {
 
+// Where the bases of a batch come from.
+struct Below {
+  Env& env;
+  pool::Client& pool;
+  const LayerView& view;
+  const map::Chain& image;  // blocks that are still as it has them are left unread
+  bool may_patch;           // so is any block that cannot be read, since that may pass
+  Missing missing;
+};
+
 // The contents of `blocks`, which are in order. It works through them a few hundred at a time, and
-// lets the loop turn in between. It gives a block up only after some seconds without a good copy.
-// Blocks that are still as `image` has them are left unread.
-Task<std::vector<Remains>> read_bases(Env& env, pool::Client& pool, const LayerView& view,
-                                      const map::Chain& image, std::span<const uint64_t> blocks,
-                                      Missing missing);
+// lets the loop turn in between. It gives a block up only if it can be neither read nor patched,
+// and has had no good copy for some seconds.
+Task<std::vector<Remains>> read_bases(const Below& below, std::span<const uint64_t> blocks);
 
 }  // namespace millpond::disk

@@ -55,10 +55,13 @@ class Assembler {
       const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
       const Remains* base = has_base ? &bases_[next_base_++] : nullptr;
       open_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
+      if (has_base && checksum(open_.data) != base->checksum) {
+        throw Error(Code::kDamaged, "block {} has changed in this machine's memory", block);
+      }
       lost_ = has_base ? base->lost : 0;
-      is_logged_ = lost_ == 0 && (!has_base || base->data == zero_block_);
+      is_logged_ = lost_ == 0 && (!has_base || (base->patched == 0 && base->data == zero_block_));
       is_patch_ = has_base && base->is_unread;
-      if (is_patch_) lost_ = pool::kAllSectors;
+      if (is_patch_) lost_ = pool::kAllSectors & ~base->patched;
     }
     const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
     std::memcpy(open_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
@@ -97,6 +100,7 @@ class Assembler {
 
   void close_block() {
     if (!is_logged_) open_.source.reset();
+    if (lost_ == 0) is_patch_ = false;
     open_.checksum = checksum(open_.data);
     open_.tag = pool::tag_of(open_.tag + (is_patch_ ? pool::kFirstPatch : 0), lost_);
     add_block(std::exchange(open_, {}), is_patch_ || lost_ == 0);

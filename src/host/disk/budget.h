@@ -24,6 +24,8 @@ struct Budget {
   // What a storm takes of the shares that are not for blocks.
   uint64_t heap() const { return std::min(tails / 2, 256 * kMiB); }
   uint64_t destaging() const { return 2 * batch; }
+  // Records on their way from the logs for guests' reads. It comes out of the slack.
+  uint64_t fetching() const { return cleaning; }
   // The shortest write that may go straight to the pool. The cleaner would merge smaller segments.
   uint64_t least_straight() const { return std::clamp(batch / 8, kBlockBytes, 512 * kKiB); }
 

@@ -49,6 +49,7 @@ struct Context {
         tails{.limit = budget.tails},
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
+        fetching(budget.fetching()),
         slow(network, directory) {}
 
   Env& env;
@@ -66,8 +67,10 @@ struct Context {
   std::set<LayerId> destaged;  // some layers whose whole chains are known to be in the pool
   cache::HostCache cache;
   TailMemory tails;
-  Semaphore destaging;  // both in bytes
+  // All in bytes. No disk may hold any of them across a wait that has no end.
+  Semaphore destaging;
   Semaphore cleaning;
+  Semaphore fetching;
   Totals totals;
   Traffic reads;
   Traffic writes;

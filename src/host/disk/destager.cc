@@ -33,9 +33,16 @@ constexpr uint64_t kMostMigratingBytes = kMiB;
 constexpr size_t kBatchesAtOnce = 32;
 // Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
 constexpr uint64_t kBatchBytesPerRecord = 400;
+// How long a batch may wait for what it reads, or for its commit, and keep the host's memory.
+constexpr Duration kPatience = 5s;
+constexpr uint64_t kProbeBytes = 256 * kKiB;
 constexpr size_t kBlocksBetweenRests = 64;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
+
+Task<> give_back_when_late(Env& env, Semaphore::Permit /*memory*/) {
+  co_await env.sleep(kPatience);
+}
 
 }  // namespace
 
@@ -96,6 +103,7 @@ Task<> Destager::run() {
     const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));
     failure_ = done ? std::nullopt : std::optional(done.error());
     failing_since_ = done ? kNever : std::min(failing_since_, env.now());
+    met_stale_ = !done && (met_stale_ || done.error().code() == Code::kStale);
     if (done) {
       backoff.reset();
       continue;
@@ -153,7 +161,9 @@ Task<> Destager::run_flights(bool overlap) {
 }
 
 void Destager::launch(TaskGroup& tasks) {
-  Flight flight{.after = tail_.destaged(), .floor = stack_.next_segment().counter};
+  Flight flight{.after = tail_.destaged(),
+                .floor = stack_.next_segment().counter,
+                .is_probe = most_share_ == 0};
   if (flights_.empty()) {
     flight.earlier.set();
   } else {
@@ -189,28 +199,38 @@ Task<> Destager::destage(Flight& flight) {
   const Semaphore::Permit writing = co_await writing_.acquire();
   // What arrives during the wait for memory joins the batch only as far as the permit covers it.
   const uint64_t needed = tail_.block_bytes() + tail_.size() * kBatchBytesPerRecord;
-  const uint64_t share =
+  const uint64_t wanted =
       std::clamp(needed + needed / 4, budget.destaging() / kBatchesAtOnce, budget.batch);
-  const Semaphore::Permit memory = co_await context_.destaging.acquire(share);
-  {
-    // A snapshot holds the lock from fixing its cut to committing it.
-    const Tenure::Lock lock = co_await tenure_.lock();
-    tenure_.check();
-    flight.end = batch_end(flight.after, share);
-  }
-  wake_.notify_all();
+  const uint64_t share = std::min(wanted, std::max(most_share_, kProbeBytes));
+  Semaphore::Permit memory;
+  if (!flight.is_probe) memory = co_await context_.destaging.acquire(share);
 
-  Batch batch = co_await build(flight);
+  Batch batch = co_await build_in_time(flight, share);
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   const std::vector<pool::Address> segments = co_await write(batch, writer);
+  co_await remember(batch, segments);
+  map::Extents changes = extents_of(batch, segments);
+  const uint64_t blocks = batch.blocks.size() + map::count_data(flight.pointed);
+  // What is left takes little memory, and may wait long for the map's pages or for the metadata.
+  batch = {};
+  TaskGroup holder(context_.env);
+  holder.spawn(give_back_when_late(context_.env, std::move(memory)));
+  co_await publish(flight, std::move(changes), writer);
+
+  most_share_ = std::min(2 * std::max(most_share_, kProbeBytes / 2), budget.batch);
+  context_.totals.destaged_bytes += blocks * kBlockBytes;
+  oldest_due_ = kNever;
+  if (tail_.size() > 0) on_record();
+  on_progress_();
+}
+
+Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& writer) {
   if (const auto earlier = co_await attempt(flight.earlier.get()); !earlier) {
     probe("disk.earlier_batch_failed");
     writer.discard();
     throw Error(earlier.error());
   }
-  co_await remember(batch, segments);
   const std::shared_ptr<const LayerView> view = stack_.view();
-  map::Extents changes = extents_of(batch, segments);
   if (!flight.pointed.empty()) changes = map::overlay(flight.pointed, changes);
   changes = co_await hide_patches(context_.pages, *view, std::move(changes));
   const map::LayerMap map = co_await view->top->apply(std::move(changes), writer);
@@ -219,12 +239,6 @@ Task<> Destager::destage(Flight& flight) {
     writer.discard();
     throw Error(Code::kBusy, "a placement group changed during the batch");
   }
-
-  context_.totals.destaged_bytes +=
-      (batch.blocks.size() + map::count_data(flight.pointed)) * kBlockBytes;
-  oldest_due_ = kNever;
-  if (tail_.size() > 0) on_record();
-  on_progress_();
 }
 
 // A missing segment has usually been moved by the cleaner. It is lost only if the chain that names
@@ -233,10 +247,13 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   const std::shared_ptr<const LayerView> view = stack_.view();
   const bool may_patch = context_.directory.view().level() >= cluster::kSectorsLevel;
   const map::Chain image = view->below.from(may_patch ? tenure_.record().origin_layer() : 0);
-  const bool again = failure_ && failure_->code() == Code::kStale;
-  std::vector<Remains> bases = co_await read_bases(
-      context_.env, context_.pool, *view, image, blocks, again ? Missing::kLost : Missing::kStale);
-  if (again && std::ranges::any_of(bases, &Remains::lost)) {
+  const bool again = met_stale_;
+  std::vector<Remains> bases =
+      co_await read_bases({context_.env, context_.pool, *view, image, may_patch,
+                           again ? Missing::kLost : Missing::kStale},
+                          blocks);
+  const auto is_missed = [](const Remains& base) { return base.lost != 0 || base.is_unread; };
+  if (again && std::ranges::any_of(bases, is_missed)) {
     co_await stack_.reload(nullptr);
     if (stack_.view()->below != view->below) {
       probe("disk.base_moved_again");
@@ -246,7 +263,29 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   co_return bases;
 }
 
-Task<Batch> Destager::build(Flight& flight) {
+Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
+  if (flight.is_probe) co_return co_await build(flight, share);
+  const bool follows = !flight.earlier.settled();
+  const Time deadline = context_.env.now() + kPatience;
+  Result<Batch> batch =
+      co_await attempt(with_timeout(context_.env, kPatience, build(flight, share)));
+  // One that follows another may only have waited for that.
+  if (!batch && !follows && context_.env.now() >= deadline) {
+    probe("disk.batch_held_up");
+    most_share_ = 0;
+  }
+  co_return unwrap(std::move(batch));
+}
+
+Task<Batch> Destager::build(Flight& flight, uint64_t share) {
+  {
+    // A snapshot holds the lock from fixing its cut to committing it.
+    const Tenure::Lock lock = co_await tenure_.lock();
+    tenure_.check();
+    flight.end = batch_end(flight.after, share);
+  }
+  wake_.notify_all();
+
   std::vector<TailRecord> records;
   records.reserve(*flight.end - flight.after);
   for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) records.push_back(tail_.at(seq));

@@ -3,6 +3,9 @@
 // The order is: every copy durable; commit; switch the view and drop the tail, in one step. The
 // commit releases the log. A disk that is behind writes one batch's segments while the batch before
 // it waits for its syncs and its commit. Batches commit in order, and none after one that failed.
+//
+// A batch that waits for nodes which are away gives the host's memory back, so that other disks go
+// on.
 #pragma once
 
 #include <deque>
@@ -49,7 +52,8 @@ class Destager {
     uint32_t floor = 0;      // none of its segments has a lower counter
     Promise<> earlier;       // the commit of everything through `after`
     Promise<> committed;
-    map::Extents pointed;  // what its pointers add to the map
+    map::Extents pointed;   // what its pointers add to the map
+    bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
 
   bool is_pressing() const;
@@ -61,7 +65,9 @@ class Destager {
   void launch(TaskGroup& tasks);
   Task<> fly(Flight& flight);
   Task<> destage(Flight& flight);
-  Task<Batch> build(Flight& flight);
+  Task<Batch> build_in_time(Flight& flight, uint64_t share);
+  Task<Batch> build(Flight& flight, uint64_t share);
+  Task<> publish(Flight& flight, map::Extents changes, pool::Writer& writer);
   Task<std::vector<Remains>> read_below(std::span<const uint64_t> blocks);
   Task<std::vector<pool::Address>> write(Batch& batch, pool::Writer& writer);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
@@ -77,6 +83,9 @@ class Destager {
   Semaphore writing_{kMostFlights};
   std::deque<Flight> flights_;
   Seq wanted_ = 0;
+  // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.
+  uint64_t most_share_ = context_.budget.batch;
+  bool met_stale_ = false;  // since the last success
   std::optional<Error> failure_;
   Time failing_since_ = kNever;
   Time oldest_due_ = kNever;

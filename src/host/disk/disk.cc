@@ -4,6 +4,7 @@
 
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "storage/cleaner/executor.h"
 #include "storage/cleaner/rewrite.h"
 #include "storage/pool/writer.h"
 
@@ -39,6 +40,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era) {
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
                                  .fenced = [this] { tenure_.end_by_takeover(); },
+                                 .spoiled = std::bind_front(&Tenure::end, &tenure_),
                                  .destage_wanted = [this] { destager_.hurry(); }});
   // Recovered records may have lost a copy along with their host.
   destager_.hurry();
@@ -139,8 +141,16 @@ void Disk::on_end() {
 }
 
 Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
-  const Semaphore::Permit writing = co_await destager_.exclude();
-  const Semaphore::Permit memory = co_await context_.cleaning.acquire(cleaner::memory_for(order));
+  // It holds up other disks' orders, and then this disk's destage, but only while the manager
+  // waits.
+  Env& env = context_.env;
+  const Time deadline = env.now() + cleaner::kWorkTimeout;
+  const auto in_time = [&]<class T>(Task<T> task) {
+    return with_timeout(env, deadline - env.now(), std::move(task));
+  };
+  Semaphore::Permit memory =
+      co_await in_time(context_.cleaning.acquire(cleaner::memory_for(order)));
+  const Semaphore::Permit writing = co_await in_time(destager_.exclude());
   tenure_.check();
   if (order.layer() != stack_.filling().record.id()) {
     throw Error(Code::kStale, "disk {} is filling another layer", record().name());
@@ -148,8 +158,9 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kUpkeep);
   meta::Transaction prepared(context_.meta);
   cleaner::Rewritten next =
-      co_await cleaner::rewrite({context_.pool, context_.pages, context_.meta},
-                                stack_.filling().record, order, writer, prepared);
+      co_await in_time(cleaner::rewrite({context_.pool, context_.pages, context_.meta},
+                                        stack_.filling().record, order, writer, prepared));
+  memory = {};
   writer.prepare_commit(prepared, next.layer);
   stack_.put_filling(prepared, next.layer);
 

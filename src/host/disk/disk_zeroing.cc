@@ -27,7 +27,7 @@ std::array<Piece, 2> ends_of(Piece range) {
 
 Task<bool> is_hole(const Reading& reading, Piece range) {
   const std::vector<nbd::Run> runs = co_await reading.allocation(range.offset, range.length);
-  co_return runs.size() == 1 && runs.front().hole;
+  co_return runs.front().hole&& runs.front().length == range.length;
 }
 
 // Whether the disk has written to any of its blocks since its last snapshot.

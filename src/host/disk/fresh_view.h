@@ -1,35 +1,71 @@
 // Reading through views that cleaning may make stale.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 
 #include "host/disk/layer_view.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::disk {
 
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
 template <class Source, class Use>
 std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& source, Use use) {
-  // An address that is stale this often, in views that are each up to date, names data that is
-  // gone.
+  // A segment that is missed this often, in views that are each up to date, is gone. To miss a new
+  // one each time only shows that the cleaner is at work.
   constexpr int kMostReloads = 10;
-  bool retried = false;
-  for (int reloads = 0;;) {
+  std::map<std::string, int> reloads_for;  // by the error, which names the segment
+  for (bool retried = false;;) {
     const std::shared_ptr<const LayerView> view = source.view();
+    std::string missed;
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
       if (error.code() != Code::kStale) throw;
-      if (reloads == kMostReloads) throw Error(Code::kDamaged, "data is missing: {}", error.what());
+      missed = error.what();
     }
     probe("disk.stale_view");
     // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
     if (source.view() != view && !std::exchange(retried, true)) continue;
+    const int reloads = reloads_for[missed]++;
+    if (reloads == kMostReloads) throw Error(Code::kDamaged, "data is missing: {}", missed);
     if (reloads > 0) co_await env.sleep(reloads * 10ms);
-    ++reloads;
     co_await source.reload(view);
   }
+}
+
+inline constexpr uint64_t kOvertakenPieceBytes = 256 * kKiB;
+
+// The same for `read(view, offset, length)`. A long read that is overtaken goes on in pieces, since
+// as a whole it might be overtaken for as long as the cleaner or destage has work.
+template <class Source, class Read>
+Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint64_t length,
+                                 Read read) {
+  constexpr size_t kPiecesAtOnce = 4;
+  const auto read_piece = [&](uint64_t at, uint64_t bytes) {
+    return with_fresh_view(
+        env, source, [&read, at, bytes](const LayerView& view) { return read(view, at, bytes); });
+  };
+  if (length <= kOvertakenPieceBytes) co_return co_await read_piece(offset, length);
+  try {
+    const std::shared_ptr<const LayerView> view = source.view();
+    co_return co_await read(*view, offset, length);
+  } catch (const Error& error) {
+    if (error.code() != Code::kStale) throw;
+  }
+  probe("disk.long_read_overtaken");
+  std::vector<Task<Rope>> pieces;
+  for (uint64_t done = 0; done < length; done += kOvertakenPieceBytes) {
+    pieces.push_back(read_piece(offset + done, std::min(kOvertakenPieceBytes, length - done)));
+  }
+  Rope whole;
+  for (const Rope& piece : co_await gather(env, std::move(pieces), kPiecesAtOnce)) {
+    whole.insert(whole.end(), piece.begin(), piece.end());
+  }
+  co_return whole;
 }
 
 }  // namespace millpond::disk

@@ -37,6 +37,8 @@ void trim(Rope& rope, uint64_t offset, uint64_t length) {
   const uint64_t excess = round_up(offset + length, kBlockBytes) - (offset + length);
   if (excess > 0) rope.back() = rope.back().slice(0, rope.back().size() - excess);
   if (offset % kBlockBytes > 0) rope.front() = rope.front().slice(offset % kBlockBytes);
+  // A reply that waits for its client is counted by its length.
+  if (length < kBlockBytes) rope = {Bytes::copy(flatten(rope))};
 }
 
 }  // namespace

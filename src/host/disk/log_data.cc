@@ -41,19 +41,30 @@ Task<bool> all_gone(Context& context, const std::set<NodeId>& nodes) {
 }  // namespace
 
 Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
-  std::map<Seq, uint64_t> missing;
+  std::map<Seq, uint64_t> sizes;
   for (const auto& [seq, record] : records) {
-    if (record.only_in_log()) missing.emplace(seq, record.range.length);
+    if (record.only_in_log()) sizes.emplace(seq, record.range.length);
   }
+  return fetch_data(context, tenure, std::move(sizes),
+                    [&records](Seq seq, Bytes data) { records.at(seq).data = std::move(data); });
+}
+
+Task<> fetch_data(Context& context, Tenure& tenure, std::map<Seq, uint64_t> missing,
+                  std::function<void(Seq, Bytes)> take, Semaphore* memory) {
   while (!missing.empty()) {
+    uint64_t bytes = 0;
+    for (const auto& [seq, size] : missing) bytes += size;
+    Semaphore::Permit permit;
+    if (memory != nullptr) permit = co_await memory->acquire(bytes);
     check_in_log(tenure, missing.begin()->first);
     probe("disk.read_from_log");
     const Revision asked_at = tenure.revision();
     appender::Fetched fetched = co_await fetch_while_in_log(context, tenure, missing);
-    for (auto& [seq, data] : fetched.data) {
-      records.at(seq).data = std::move(data);
+    for (auto& [seq, data] : std::exchange(fetched.data, {})) {
+      take(seq, std::move(data));
       missing.erase(seq);
     }
+    permit = {};
     if (fetched.complete) break;
 
     const Seq first = missing.begin()->first;

@@ -1,6 +1,7 @@
 // Getting the data of tail records that are no longer in memory.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "host/disk/tail.h"
@@ -10,8 +11,13 @@ namespace millpond::disk {
 
 using TailRecords = std::map<Seq, TailRecord>;
 
-// Fills in the data of `records` from the log, waiting for nodes that are away. Throws kStale if
-// one has been destaged meanwhile, and declares a loss if no node can ever produce it.
+// Gives `take` the data of each record that `missing` has the size of, from the log, waiting for
+// nodes that are away. Throws kStale if one has been destaged meanwhile, and declares a loss if no
+// node can ever produce it. While it asks, it holds that many bytes of `memory`, if there is any.
+Task<> fetch_data(Context& context, Tenure& tenure, std::map<Seq, uint64_t> missing,
+                  std::function<void(Seq, Bytes)> take, Semaphore* memory = nullptr);
+
+// The same into those of `records` that lack their data.
 Task<> load_data(Context& context, Tenure& tenure, TailRecords& records);
 
 }  // namespace millpond::disk

@@ -1,9 +1,10 @@
 // When a clone writes a part of one of its image's blocks, destage stores that part as a patch, and
-// reads nothing. A read lays the patch over the block.
+// reads nothing. So it does over any block that it fails to read. A read lays the patch over the
+// block.
 //
 // A patch is an entry like any other, under a number of its own, so the cleaner moves, merges and
 // drops it unawares. That is right as long as:
-// - a patch is made only over data that has no patch yet;
+// - a patch is made only over data, and has all that is left of the patch that it replaces;
 // - whatever gives a block a new entry hides its patch in the same change.
 #pragma once
 

@@ -7,60 +7,147 @@
 namespace millpond::disk {
 namespace {
 
-// The smallest part of a range that holds everything which `pieces` leave uncovered.
-Piece uncovered(const Pieces& pieces, uint64_t offset, uint64_t length) {
-  uint64_t from = offset;
-  uint64_t to = offset + length;
-  for (auto at = pieces.begin(); at != pieces.end() && at->offset == from; ++at) from = at->end();
-  for (auto at = pieces.rbegin(); at != pieces.rend() && at->end() == to; ++at) to = at->offset;
-  return {from, from < to ? to - from : 0};
-}
+constexpr uint64_t kFetchedTogether = kMiB;
+constexpr size_t kFetchesAtOnce = 4;
 
-Task<> read_below(const Reading& reading, const LayerView& view, Piece range, uint8_t* to) {
-  for (const Bytes& part :
-       co_await view.read(reading.context.env, reading.context.pool, range.offset, range.length)) {
-    to = std::copy_n(part.data(), part.size(), to);
-  }
-}
+// One try at a read that the tail covers in whole or in part. It keeps no record's buffer, which
+// may be far larger than the read: each piece is copied out as soon as it can be had.
+class MixedRead {
+ public:
+  MixedRead(const Reading& reading, const LayerView& view, Pieces pieces, Piece range)
+      : reading_(reading),
+        view_(view),
+        pieces_(std::move(pieces)),
+        range_(range),
+        result_(Bytes::allocate(range.length)) {}
 
-Task<Rope> read_mixed(const Reading& reading, const LayerView& view, Pieces pieces, uint64_t offset,
-                      uint64_t length) {
-  TailRecords records;
-  for (const Piece& piece : pieces) {
-    const auto [record, is_new] = records.try_emplace(piece.seq, reading.tail.at(piece.seq));
-    if (is_new && record->second.is_spoiled()) record->second.data = {};
-  }
-  co_await load_data(reading.context, reading.tenure, records);
-  if (const TailRecord& only = records.begin()->second;
-      pieces[0].length == length && !only.data.empty()) {
-    co_return Rope{only.data_of(pieces[0])};
+  // False if the tail has moved on, or its memory has, so that it must look again.
+  Task<bool> run() {
+    std::map<Seq, uint64_t> in_log;
+    for (const Piece& piece : pieces_) parts_[piece.seq].pieces.push_back(piece);
+    for (auto& [seq, part] : parts_) {
+      part.record = reading_.tail.at(seq);
+      const Bytes data = std::exchange(part.record.data, {});
+      if (part.record.only_in_log() && !take(seq, data)) in_log[seq] = part.record.range.length;
+    }
+    if (!in_log.empty() && !co_await fetch(in_log)) co_return false;
+    co_await read_gaps();
+    for (auto& [seq, part] : parts_) {
+      if (part.record.zero) {
+        for (const Piece& piece : part.pieces) std::memset(place_of(piece), 0, piece.length);
+      } else if (part.record.pointed) {
+        for (const Piece& piece : part.pieces) {
+          co_await read_pointed(reading_.context.pool, part.record, piece, place_of(piece));
+        }
+      }
+    }
+    co_return std::ranges::all_of(parts_, [this](const auto& entry) {
+      return !entry.second.record.only_in_log() || entry.second.copied == checksum_of(entry.second);
+    });
   }
 
-  Bytes result = Bytes::allocate(length);
-  if (const Piece rest = uncovered(pieces, offset, length); rest.length > 0) {
-    const auto fill = [&](Piece gap) {
-      return read_below(reading, view, gap, result.mutable_data() + (gap.offset - offset));
-    };
-    const Result<> filled = co_await attempt(fill(rest));
+  const Bytes& result() const { return result_; }
+
+ private:
+  struct Part {
+    TailRecord record;  // without its data
+    Pieces pieces;
+    std::optional<uint32_t> copied;  // the checksum of the pieces, when they were
+  };
+
+  uint8_t* place_of(Piece piece) { return result_.mutable_data() + (piece.offset - range_.offset); }
+
+  uint32_t checksum_of(const Part& part) {
+    uint32_t sum = 0;
+    for (const Piece& piece : part.pieces) sum = checksum({place_of(piece), piece.length}, sum);
+    return sum;
+  }
+
+  // False unless `data` is what the guest wrote.
+  bool take(Seq seq, const Bytes& data) {
+    Part& part = parts_.at(seq);
+    if (data.empty() || checksum(data) != part.record.checksum) return false;
+    for (const Piece& piece : part.pieces) {
+      std::copy_n(data.data() + (piece.offset - part.record.range.offset), piece.length,
+                  place_of(piece));
+    }
+    part.copied = checksum_of(part);
+    return true;
+  }
+
+  // The oldest first, since destage is after them. False if it has overtaken one.
+  Task<bool> fetch(const std::map<Seq, uint64_t>& sizes) {
+    std::vector<Task<>> fetches;
+    std::map<Seq, uint64_t> group;
+    uint64_t bytes = 0;
+    for (const auto& [seq, size] : sizes) {
+      group.emplace(seq, size);
+      bytes += size;
+      if (bytes < kFetchedTogether && seq != sizes.rbegin()->first) continue;
+      fetches.push_back(fetch_group(std::exchange(group, {}), std::exchange(bytes, 0)));
+    }
+    const Result<> fetched =
+        co_await attempt(run_all(reading_.context.env, std::move(fetches), kFetchesAtOnce));
+    if (!fetched && fetched.error().code() != Code::kStale) throw Error(fetched.error());
+    co_return fetched.has_value();
+  }
+
+  Task<> fetch_group(std::map<Seq, uint64_t> sizes, uint64_t bytes) {
+    const Semaphore::Permit turn = co_await reading_.fetching.acquire(bytes);
+    co_await fetch_data(
+        reading_.context, reading_.tenure, std::move(sizes),
+        [this](Seq seq, const Bytes& data) { take(seq, data); }, &reading_.context.fetching);
+  }
+
+  Task<> read_gaps() {
+    Pieces gaps;
+    for (size_t i = 0; i <= pieces_.size(); ++i) {
+      const uint64_t from = i == 0 ? range_.offset : pieces_[i - 1].end();
+      const uint64_t to = i == pieces_.size() ? range_.end() : pieces_[i].offset;
+      if (from < to) gaps.push_back({from, to - from});
+    }
+    if (gaps.empty()) co_return;
+    const Result<> filled = co_await attempt(fill(gaps));
     if (!filled && filled.error().code() != Code::kDamaged) throw Error(filled.error());
     // The damage may lie under the pieces only.
-    for (size_t i = 0; !filled && i <= pieces.size(); ++i) {
-      const uint64_t from = i == 0 ? offset : pieces[i - 1].end();
-      const uint64_t to = i == pieces.size() ? offset + length : pieces[i].offset;
-      if (from < to) co_await fill({from, to - from});
+    for (size_t i = 0; !filled && i < gaps.size(); ++i) co_await fill({&gaps[i], 1});
+  }
+
+  // With one read, from the start of the first to the end of the last.
+  Task<> fill(std::span<const Piece> gaps) {
+    Context& context = reading_.context;
+    uint64_t at = gaps.front().offset;
+    auto gap = gaps.begin();
+    for (const Bytes& part :
+         co_await view_.read(context.env, context.pool, at, gaps.back().end() - at)) {
+      const uint64_t end = at + part.size();
+      for (; gap != gaps.end() && gap->offset < end; ++gap) {
+        const uint64_t from = std::max(at, gap->offset);
+        std::copy_n(part.data() + (from - at), std::min(end, gap->end()) - from, place_of({from}));
+        if (gap->end() > end) break;
+      }
+      at = end;
     }
   }
-  for (const Piece& piece : pieces) {
-    uint8_t* at = result.mutable_data() + (piece.offset - offset);
-    if (const TailRecord& record = records.at(piece.seq); record.zero) {
-      std::memset(at, 0, piece.length);
-    } else if (record.pointed) {
-      co_await read_pointed(reading.context.pool, record, piece, at);
-    } else {
-      std::memcpy(at, record.data_of(piece).data(), piece.length);
-    }
+
+  const Reading& reading_;
+  const LayerView& view_;
+  const Pieces pieces_;
+  const Piece range_;
+  std::map<Seq, Part> parts_;
+  Bytes result_;
+};
+
+// To be overtaken by destage is no sign that the chain is stale, and needs no metadata.
+Task<Rope> read_mixed(const Reading& reading, Piece range) {
+  for (;;) {
+    const std::shared_ptr<const LayerView> view = reading.stack.view();
+    MixedRead read(reading, *view, reading.tail.find(range.offset, range.length), range);
+    if (co_await read.run()) co_return Rope{read.result()};
+    reading.tenure.check();
+    if (range.length > kOvertakenPieceBytes) throw Error(Code::kStale, "the tail has moved on");
+    if (reading.stack.view() == view) co_await reading.context.env.sleep(1ms);
   }
-  co_return Rope{std::move(result)};
 }
 
 }  // namespace
@@ -73,22 +160,24 @@ Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
     if (cached) co_return std::move(*cached);
     favour = clone.note_miss(blocks_of(offset, length));
   }
-  co_return co_await with_fresh_view(
-      context.env, stack, [this, offset, length, favour](const LayerView& view) {
-        Pieces pieces = tail.find(offset, length);
-        return pieces.empty() ? view.read(context.env, context.pool, offset, length, favour)
-                              : read_mixed(*this, view, std::move(pieces), offset, length);
+  co_return co_await read_with_fresh_views(
+      context.env, stack, offset, length,
+      [this, favour](const LayerView& view, uint64_t at, uint64_t bytes) {
+        return tail.find(at, bytes).empty()
+                   ? view.read(context.env, context.pool, at, bytes, favour)
+                   : read_mixed(*this, {at, bytes});
       });
 }
 
 Task<std::vector<nbd::Run>> Reading::allocation(uint64_t offset, uint64_t length) const {
-  length = std::min(length, kMostAllocationBytes);
-  return with_fresh_view(context.env, stack, [this, offset, length](const LayerView& view) {
-    std::vector<Logged> logged;
-    for (const Piece& piece : tail.find(offset, length)) {
-      logged.push_back({piece, tail.at(piece.seq).zero});
-    }
-    return allocation_of(view, std::move(logged), offset, length);
+  return allocation_of(context.pages, offset, length, [this](Piece window) {
+    return with_fresh_view(context.env, stack, [this, window](const LayerView& view) {
+      std::vector<Logged> logged;
+      for (const Piece& piece : tail.find(window.offset, window.length)) {
+        logged.push_back({piece, tail.at(piece.seq).zero});
+      }
+      return survey_window(view, std::move(logged), window);
+    });
   });
 }
 

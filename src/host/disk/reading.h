@@ -17,6 +17,8 @@ struct Reading {
   const Tail& tail;
   mutable cache::Clone clone{context.cache.library(), tenure.record().origin_layer()};
   mutable map::Extents scratch{};
+  // So that a disk whose logs are silent leaves most of the host's share to the others.
+  mutable Semaphore fetching{context.budget.fetching() / 4};
 
   Task<Rope> read(uint64_t offset, uint64_t length) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;

@@ -4,13 +4,16 @@
 
 #include "host/disk/layer_view.h"
 #include "protocol/pool/lost_sectors.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::disk {
 
 struct Remains {
   Bytes data;  // a block
   pool::Sectors lost = 0;
-  bool is_unread = false;  // it stays where it is, under a patch
+  bool is_unread = false;     // it stays where it is, under a patch
+  pool::Sectors patched = 0;  // what `data` has of an earlier patch, which that one replaces
+  uint32_t checksum = millpond::checksum(data);
 };
 
 // What to make of a segment that no node has. Only a view that is up to date can say that it is

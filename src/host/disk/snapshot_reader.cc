@@ -22,15 +22,17 @@ Task<> SnapshotReader::reload(std::shared_ptr<const LayerView> stale) {
 }
 
 Task<Rope> SnapshotReader::read(uint64_t offset, uint64_t length) {
-  return with_fresh_view(context_.env, *this, [this, offset, length](const LayerView& view) {
-    return view.read(context_.env, context_.pool, offset, length);
-  });
+  return read_with_fresh_views(context_.env, *this, offset, length,
+                               [this](const LayerView& view, uint64_t at, uint64_t bytes) {
+                                 return view.read(context_.env, context_.pool, at, bytes);
+                               });
 }
 
 Task<std::vector<nbd::Run>> SnapshotReader::allocation(uint64_t offset, uint64_t length) {
-  length = std::min(length, kMostAllocationBytes);
-  return with_fresh_view(context_.env, *this, [offset, length](const LayerView& view) {
-    return allocation_of(view, {}, offset, length);
+  return allocation_of(context_.pages, offset, length, [this](Piece window) {
+    return with_fresh_view(context_.env, *this, [window](const LayerView& view) {
+      return survey_window(view, {}, window);
+    });
   });
 }
 

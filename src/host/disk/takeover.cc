@@ -86,6 +86,7 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
   appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
                               {.acknowledged = [&](const auto&...) { progress.notify_all(); },
                                .fenced = [&] { tenure.end_by_takeover(); },
+                               .spoiled = std::bind_front(&Tenure::end, &tenure),
                                .destage_wanted = [] {}});
   for (log::Record record : recovered.records) {
     if (record.header.seq <= recovered.mark) continue;

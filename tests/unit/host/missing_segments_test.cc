@@ -61,7 +61,7 @@ TEST_P(MissingSegments, ThoseOfDataCostOnlyTheirBlocks) {
   ASSERT_TRUE(client->succeeds(client->send_trim(0, 512)));
   client->write(2, 2);
   snapshot("d@s");
-  const auto exported = open(0, "d@s");
+  const auto exported = open(2, "d@s");
   EXPECT_EQ(exported->read(2), 2);
   EXPECT_FALSE(exported->succeeds(exported->send_read(0)));
   EXPECT_TRUE(exported->is_open());
