@@ -138,10 +138,7 @@ def test_vms_behind_a_proxy_are_told_apart_by_their_tokens(cluster: Cluster, sta
             cluster.cli("disk", "reset", "d", "--force")
             assert not old.does("write -P 2")
             # With no token, the proxy's next process may be the same VM.
-            plain = start(socket=socket)
-            assert plain.does("write -P 3")
-            cluster.cli("disk", "reset", "d", "--force")
-            assert not plain.does("write -P 4")
+            assert "--token" in start(socket=socket).greeting
             assert start(export=with_token(), socket=socket).does("read -P 0")
         finally:
             proxy.kill()

@@ -114,14 +114,13 @@ def test_a_disk_takes_one_remote_connection_at_a_time(port: Port) -> None:
     assert port.open(port.uri("d")).pread(512, 0) == b"a" * 512
 
 
-def test_a_remote_connection_keeps_its_place_under_a_new_name(cluster: Cluster, port: Port) -> None:
+def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> None:
     first = port.open(port.uri("d"))
+    assert "in use on host0" in cluster.refused("disk", "rename", "d", "e")
+    first.pwrite(b"a" * 512, 0)
+    first.shutdown()
     cluster.cli("disk", "rename", "d", "e")
-    with pytest.raises(nbd.Error):
-        port.open(port.uri("e"))
-    cluster.create("d")
-    port.open(port.uri("d")).pwrite(b"a" * 512, 0)
-    assert first.pread(512, 0) == bytes(512)
+    assert port.open(port.uri("e")).pread(512, 0) == b"a" * 512
 
 
 def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(

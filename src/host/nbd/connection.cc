@@ -117,6 +117,7 @@ Task<> Connection::receive() {
       continue;
     }
     if (request.command == kCmdFlush) {
+      export_->flushed();
       stream_->write(success_reply(request));
       continue;
     }

@@ -15,7 +15,8 @@ namespace millpond::nbd {
 struct ExportInfo {
   uint64_t size = 0;
   bool read_only = false;
-  uint64_t id = 0;  // of one that may be written: it stays when the name changes
+  uint64_t id = 0;         // it stays when the name changes
+  bool exclusive = false;  // its client must not have several connections at once
 };
 
 // Where a piece lies in its request, by the bytes of the other pieces.
@@ -63,6 +64,9 @@ class Export {
   // Runs from `offset` on: at least one, and covering at most `length`.
   virtual Task<std::vector<Run>> allocation(uint64_t offset, uint64_t length) = 0;
 
+  // The client has sent a flush, which is answered at once.
+  virtual void flushed() {}
+
   // Returns when the export can serve no more. The server then closes the connection.
   virtual Task<> revoked() = 0;
   // The connection has closed, and no request is running.
@@ -75,6 +79,8 @@ class Bitmap {
   virtual ~Bitmap() = default;
   // As Export::allocation, with a hole for what is unchanged.
   virtual Task<std::vector<Run>> changes(uint64_t offset, uint64_t length) = 0;
+
+  uint64_t export_id = 0;  // of the export that it describes
 };
 
 // An Error's message reaches the client.

@@ -8,9 +8,6 @@
 namespace millpond::nbd {
 namespace {
 
-// A client that has just hung up may not have been noticed yet.
-constexpr Duration kSeatGrace = 2s;
-
 // Ends one option with an error reply. The handshake goes on.
 struct Rejection {
   uint32_t type;
@@ -66,15 +63,12 @@ struct Selection {
 class Handshake {
  public:
   Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
-      : scheduler_(scheduler),
-        stream_(stream),
-        exports_(exports),
-        haggling_(scheduler, stream, patience) {}
+      : stream_(stream), exports_(exports), haggling_(scheduler, stream, patience) {}
 
   Task<Agreement> run(std::optional<Remote> remote) {
     if (remote) {
       client_flags_ = remote->client_flags;
-      seats_ = remote->seats;
+      remote_ = true;
     } else {
       client_flags_ = co_await haggling_.greet();
     }
@@ -121,7 +115,7 @@ class Handshake {
         co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
-        if (seats_ != nullptr) throw Rejection{kRepErrInvalid, "TLS has been started already"};
+        if (remote_) throw Rejection{kRepErrInvalid, "TLS has been started already"};
         throw Rejection{kRepErrPolicy, "this socket does not offer TLS"};
       default:
         throw Rejection{kRepErrUnsup, "the option is not supported"};
@@ -213,18 +207,13 @@ class Handshake {
   }
 
   Task<> open(std::string name) {
-    Seats::Seat seat;
-    ExportInfo seated;
-    if (seats_ != nullptr) seated = co_await or_reject(exports_.describe(name));
-    if (seats_ != nullptr && !seated.read_only) {
-      seat = co_await or_reject(seats_->take(seated.id, name, scheduler_.now() + kSeatGrace));
-    }
     std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name, stream_.peer()));
-    if (seat && opened->info().id != seated.id) {
-      throw Rejection{kRepErrUnknown, "the name has just passed to another disk: try again"};
+    if (selection_.name == name && selection_.bitmap &&
+        selection_.bitmap->export_id != opened->info().id) {
+      throw Rejection{kRepErrUnknown,
+                      "the name has passed to another snapshot since its bitmap was chosen"};
     }
     served_ = std::move(opened);
-    terms_.seat = std::move(seat);
     terms_.info = served_->info();
     if (selection_.name != name) co_return;
     terms_.allocation = selection_.allocation;
@@ -234,17 +223,16 @@ class Handshake {
   ExportReply details(ExportInfo info) const {
     // Every write is durable when answered, so a flush on one connection covers all of them.
     uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendCache;
-    if (seats_ == nullptr || info.read_only) flags |= kCanMultiConn;
+    if (info.read_only || !(remote_ || info.exclusive)) flags |= kCanMultiConn;
     flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
     if (terms_.structured_replies) flags |= kSendDf;
     return {.size = info.size, .flags = flags};
   }
 
-  Scheduler& scheduler_;
   Stream& stream_;
   Exports& exports_;
   Haggling haggling_;
-  Seats* seats_ = nullptr;  // for a remote client
+  bool remote_ = false;
 
   uint32_t client_flags_ = 0;
   Selection selection_;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/nbd/seats.h"
 #include "runtime/io/env.h"
 
 namespace millpond::nbd {
@@ -14,7 +13,6 @@ struct Terms {
   // The contexts of block status.
   bool allocation = false;
   std::shared_ptr<Bitmap> bitmap;
-  Seats::Seat seat;  // of a remote client that may write
 };
 
 struct Agreement {
@@ -25,7 +23,6 @@ struct Agreement {
 // A client on a network, which has been greeted and has started TLS.
 struct Remote {
   uint32_t client_flags = 0;
-  Seats* seats = nullptr;
 };
 
 // Throws if the client gives up, breaks the protocol or is silent for `patience`. A last reply may

@@ -41,7 +41,7 @@ Task<> Server::accept_strangers(std::unique_ptr<Listener> listener) {
 Task<> Server::secure(std::unique_ptr<Stream> stream) {
   const uint32_t flags =
       co_await demand_tls({commons_.scheduler, *stream, commons_.limits.patience});
-  admit(co_await start_tls_(std::move(stream)), Remote{flags, &seats_});
+  admit(co_await start_tls_(std::move(stream)), Remote{flags});
 }
 
 void Server::admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote) {

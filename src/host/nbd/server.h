@@ -34,7 +34,6 @@ class Server {
 
   Commons commons_;
   StartTls start_tls_;
-  Seats seats_;
   std::list<Connection> connections_;
   TaskGroup serving_;
   TaskGroup accepting_;

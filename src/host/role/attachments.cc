@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kReclaimsAtOnce = 64;
 constexpr Duration kReclaimEvery = 30s;
+constexpr Duration kTimeLeavesEvery = 400ms;
 constexpr Duration kCutPatience = 500ms;
 constexpr Duration kAbandonedFor = 5s;
 constexpr Duration kRetryPause = 10ms;
@@ -262,28 +263,39 @@ Task<std::optional<pb::Disk>> Attachments::edit(DiskId disk, Edit change, bool s
 }
 
 Task<> Attachments::keep_reclaiming() {
+  tasks_.spawn(keep_timing_leaves());
   for (;;) {
     co_await reclaim();
-    co_await end_lapsed_migrations();
     co_await context_.env.sleep(kReclaimEvery);
   }
 }
 
-// A pending migration has its disk destaged eagerly. A leave with no time limit is given one.
-Task<> Attachments::end_lapsed_migrations() {
-  const auto lapse = [&env = context_.env](pb::Disk& record) {
-    if (record.migration().to().empty()) return;
-    pb::Migration& leave = *record.mutable_migration();
-    if (leave.lapses() == 0) leave.set_lapses(env.unix_seconds() + meta::kLeaveSeconds);
-    if (!meta::has_leave(record, env.unix_seconds())) leave.clear_to();
-  };
-  std::vector<Task<std::optional<pb::Disk>>> edits;
-  for (const auto& [id, attachment] : held_) {
-    if (attachment->serving() && !attachment->disk->record().migration().to().empty()) {
-      edits.push_back(edit(id, lapse));
+// From when this host first sees each, since clocks need not agree.
+Task<> Attachments::keep_timing_leaves() {
+  std::map<std::pair<DiskId, uint64_t>, Time> lapses;
+  for (;; co_await context_.env.sleep(kTimeLeavesEvery)) {
+    const Time now = context_.env.now();
+    const auto known = std::exchange(lapses, {});
+    std::vector<Task<>> endings;
+    for (const auto& [id, attachment] : held_) {
+      if (!attachment->serving()) continue;
+      const pb::Disk& disk = attachment->disk->record();
+      if (disk.migration().to().empty()) continue;
+      const std::pair leave(id, disk.migration().id());
+      lapses[leave] = known.contains(leave) ? known.at(leave) : now + meta::kLeaveSeconds * 1s;
+      if (now >= lapses[leave]) endings.push_back(end_leave(attachment, leave.second));
     }
+    co_await run_all(context_.env, std::move(endings), kReclaimsAtOnce);
   }
-  co_await attempt(gather(context_.env, std::move(edits), kReclaimsAtOnce));
+}
+
+Task<> Attachments::end_leave(std::shared_ptr<Attachment> attachment, uint64_t migration) {
+  const Edit end = [migration](pb::Disk& record) {
+    if (meta::is_pending(record, migration) && !meta::is_visited(record)) {
+      record.mutable_migration()->clear_to();
+    }
+  };
+  co_await attempt(attachment->disk->update(end));
 }
 
 Task<> Attachments::reclaim() {

@@ -66,7 +66,8 @@ class Attachments {
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,
                                                   const Edit& edit);
-  Task<> end_lapsed_migrations();
+  Task<> keep_timing_leaves();
+  Task<> end_leave(std::shared_ptr<Attachment> attachment, uint64_t migration);
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 

@@ -10,9 +10,10 @@ namespace {
 
 // These may run once for each connection, so that their exit says nothing about the VM behind them.
 // The kernel keeps 15 characters of a program's name.
-constexpr std::array<std::string_view, 12> kProxies{
-    "socat", "ssh",     "sshd",     "sshd-session", "nc",    "nc.openbsd",
-    "ncat",  "stunnel", "stunnel4", "haproxy",      "nginx", "systemd-socket-"};
+constexpr auto kProxies = std::to_array<std::string_view>(
+    {"socat",      "socat1",     "ssh",    "sshd",  "sshd-session", "dropbear",       "dbclient",
+     "nc",         "nc.openbsd", "netcat", "ncat",  "stunnel",      "stunnel4",       "spiped",
+     "ghostunnel", "haproxy",    "nginx",  "envoy", "websocat",     "systemd-socket-"});
 
 }  // namespace
 
@@ -24,12 +25,19 @@ pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token) {
   client.set_host(host);
   if (token != 0) {
     client.set_token(token);
-  } else if (peer.process.pid != 0 && std::ranges::count(kProxies, peer.program) == 0) {
+    if (is_qemu(hold)) *hold.mutable_witness() = meta::to_record(peer.process);
+  } else if (peer.process.pid != 0 && !is_proxy(hold)) {
     *client.mutable_process() = meta::to_record(peer.process);
   } else {
     client.set_address(peer.address);
   }
   return hold;
+}
+
+bool is_proxy(const pb::Hold& who) { return std::ranges::count(kProxies, who.program()) != 0; }
+
+bool is_qemu(const pb::Hold& who) {
+  return who.program().starts_with("qemu-") || who.program() == "kvm";
 }
 
 bool is_gone(const Env& env, const pb::Client& client) {

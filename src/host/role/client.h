@@ -9,6 +9,11 @@ namespace millpond::host {
 // A hold with nothing in it but who `peer` is. `token` is zero for a plain name.
 pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token);
 
+// Its connections can end, or linger and deliver old requests, whatever the VM behind it does.
+bool is_proxy(const pb::Hold& who);
+// It reconnects by itself, and flushes as it closes a drive that it may write.
+bool is_qemu(const pb::Hold& who);
+
 // Only a process on this machine is ever known to be.
 bool is_gone(const Env& env, const pb::Client& client);
 

@@ -22,7 +22,7 @@ class DiskExport : public nbd::Export {
   }
 
   nbd::ExportInfo info() const override {
-    return {.size = size_, .id = attachment_->disk->record().id()};
+    return {.size = size_, .id = disk().record().id(), .exclusive = use_->is_exclusive()};
   }
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return unless_yielded(disk().read(offset, length));
@@ -43,10 +43,9 @@ class DiskExport : public nbd::Export {
     return unless_yielded(disk().allocation(offset, length));
   }
 
-  // The source of a migration flushes once more as it quits, and would wait to reconnect.
-  Task<> revoked() override {
-    while (attachment_->serving() || attachment_->yielded()) co_await attachment_->changed.wait();
-  }
+  void flushed() override { use_->note_flush(); }
+
+  Task<> revoked() override { return use_->until_ousted_or(until_gone()); }
   void disconnected(nbd::Parting parting) override {
     if (writes_) attachment_->orphaned_through = attachment_->disk->numbered();
     use_->note_parting(parting, attachment_->yielded());
@@ -54,6 +53,11 @@ class DiskExport : public nbd::Export {
 
  private:
   disk::Disk& disk() const { return *attachment_->disk; }
+
+  // The source of a migration flushes once more as it quits, and would wait to reconnect.
+  Task<> until_gone() {
+    while (attachment_->serving() || attachment_->yielded()) co_await attachment_->changed.wait();
+  }
 
   // These take a request that has not begun. Only the tasks that they give may throw.
   template <class T>
@@ -65,8 +69,14 @@ class DiskExport : public nbd::Export {
     co_return unwrap(
         Result<T>(std::unexpected(Error(Code::kDenied, "the disk has migrated to another host"))));
   }
+  static Task<> hang_up() {
+    co_return unwrap(
+        Result<>(std::unexpected(Error(Code::kStale, "another connection has taken its place"))));
+  }
   Task<> as_writer(Task<> change) {
     if (attachment_->yielded()) return refuse<void>();
+    if (use_->is_ousted()) return hang_up();
+    use_->note_change();
     writes_ = writes_ || holds_.try_begin_writing(*use_, disk());
     return writes_ ? std::move(change) : once_writer(std::move(change));
   }

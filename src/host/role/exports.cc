@@ -11,7 +11,7 @@
 namespace millpond::host {
 namespace {
 
-// After this, a disk that is attached here is opened from memory.
+// After this, a client that holds a disk which is attached here opens it from memory.
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
 
@@ -45,26 +45,29 @@ Task<std::vector<std::string>> Exports::list() {
 }
 
 Task<nbd::ExportInfo> Exports::describe(std::string name) {
-  const meta::Path path = meta::parse_export_name(name).path;
-  if (path.snapshot.empty()) {
-    const pb::Disk disk = (co_await find_disk(path.disk)).record;
+  const meta::ExportName parsed = meta::parse_export_name(name);
+  if (parsed.path.snapshot.empty()) {
+    const pb::Disk disk = (co_await find_disk(parsed.path.disk)).record;
     co_return {.size = disk.size(), .id = disk.id()};
   }
-  co_return {.size = (co_await find_snapshot(path)).size(), .read_only = true};
+  co_return {.size = (co_await find_snapshot(parsed)).size(), .read_only = true};
 }
 
 Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
-  const auto [path, token] = meta::parse_export_name(name);
-  const pb::Hold who = identify(context_.host, peer, token);
-  while (path.snapshot.empty()) {
-    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(path.disk, who));
+  const meta::ExportName parsed = meta::parse_export_name(name);
+  const Arrival arrival{.who = identify(context_.host, peer, parsed.token),
+                        .is_remote = !peer.address.empty(),
+                        .starts_afresh = peer.starts_afresh};
+  while (parsed.path.snapshot.empty()) {
+    Result<std::unique_ptr<nbd::Export>> opened =
+        co_await attempt(open_disk(parsed.path.disk, arrival));
     const Code code = opened ? Code{} : opened.error().code();
     const bool lost_meanwhile =
         code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
     if (!lost_meanwhile) co_return unwrap(std::move(opened));
   }
-  auto snapshot =
-      std::make_unique<SnapshotExport>(context_, co_await find_snapshot(path), snapshots_changed_);
+  auto snapshot = std::make_unique<SnapshotExport>(context_, co_await find_snapshot(parsed),
+                                                   snapshots_changed_);
   co_await snapshot->open();
   co_return snapshot;
 }
@@ -72,7 +75,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
 Task<std::vector<std::string>> Exports::list_bitmaps(std::string name) {
   std::vector<std::string> bases;
   if (!name.contains('@')) co_return bases;
-  const pb::Snapshot snapshot = co_await find_snapshot(meta::parse_path(name));
+  const pb::Snapshot snapshot = co_await find_snapshot(meta::parse_export_name(name));
   meta::Reader reader(context_.meta);
   for (const auto& other : co_await from_metadata(context_.env, kLongPatience,
                                                   reader.list(meta::snapshots(snapshot.disk())))) {
@@ -83,20 +86,23 @@ Task<std::vector<std::string>> Exports::list_bitmaps(std::string name) {
 
 Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::string base) {
   if (!name.contains('@')) co_return nullptr;
-  const meta::Path path = meta::parse_path(name);
-  pb::Snapshot snapshot = co_await find_snapshot(path);
-  auto diff = std::make_unique<disk::SnapshotDiff>(
-      context_, std::move(snapshot), co_await find_snapshot(meta::parse_sibling(path, base)));
+  const meta::ExportName parsed = meta::parse_export_name(name);
+  const meta::ExportName sibling{.path = meta::parse_sibling(parsed.path, base)};
+  const pb::Snapshot snapshot = co_await find_snapshot(parsed);
+  auto diff =
+      std::make_unique<disk::SnapshotDiff>(context_, snapshot, co_await find_snapshot(sibling));
+  diff->export_id = snapshot.layer();
   co_await diff->open();
   co_return diff;
 }
 
-Task<Exports::Found> Exports::find_disk(std::string name) {
+Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  const Duration patience = attachments_.find(name) ? kShortPatience : kLongPatience;
+  const Duration patience =
+      or_from_memory && attachments_.find(name) ? kShortPatience : kLongPatience;
   auto found =
       co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
-  if (!found && found.error().code() == Code::kUnavailable) {
+  if (!found && found.error().code() == Code::kUnavailable && or_from_memory) {
     // Only the lease shows that nobody has taken the disk, and barred this host, meanwhile.
     const std::shared_ptr<Attachment> here = attachments_.find(name);
     if (here && here->disk->has_lease()) {
@@ -108,50 +114,75 @@ Task<Exports::Found> Exports::find_disk(std::string name) {
   co_return {std::move(record), revision};
 }
 
-Task<pb::Snapshot> Exports::find_snapshot(meta::Path path) {
+Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
+  const auto& [path, layer] = name;
   const Found disk = co_await find_disk(path.disk);
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  co_return (co_await from_metadata(context_.env, kLongPatience,
-                                    meta::find_snapshot(reader, disk.record, path.snapshot)))
-      .record;
+  auto found = co_await from_metadata(context_.env, kLongPatience,
+                                      meta::find_snapshot(reader, disk.record, path.snapshot));
+  if (layer != 0 && layer != found.record.layer()) {
+    throw Error(Code::kDenied,
+                "{0}@{1} is now another snapshot than the one that this client was given. To read "
+                "it, start afresh with what `millpond disk attach {0}@{1}` prints",
+                path.disk, path.snapshot);
+  }
+  co_return std::move(found.record);
 }
 
 // Throws kStale if it is to be tried again.
-Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, pb::Hold who) {
-  const Found seen = co_await find_disk(std::move(name));
+Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, Arrival arrival) {
+  const pb::Client client = arrival.who.client();
+  Found seen = co_await find_disk(name);
+  if (seen.from_memory && !opens_from_memory(seen.record, client)) {
+    probe("host.newcomer_waited_for_metadata");
+    seen = co_await find_disk(name, /*or_from_memory=*/false);
+  }
+  holds_.tidy(seen.record);
   const pb::Disk& disk = seen.record;
-  Arrival arrival = co_await holds_.greet(disk, who, seen.from_memory);
+  arrival = co_await holds_.greet(disk, arrival, seen.from_memory);
   if (seen.from_memory) co_return co_await open_from_memory(disk, std::move(arrival));
-  if (would_visit(disk, who.client(), context_.env.unix_seconds())) {
+  if (would_visit(disk, arrival, context_.env.unix_seconds())) {
     co_return co_await visit(seen, std::move(arrival));
   }
   pb::HoldsOrder order;
   order.set_disk(disk.id());
-  if (who.client().has_process()) *order.add_askers() = who.client().process();
-  for (const std::string& host : hosts_in_the_way(disk, who.client())) {
+  if (client.has_process()) *order.add_askers() = client.process();
+  for (const std::string& host : hosts_in_the_way(disk, client)) {
     if (co_await ask_about_holds(network_, uplink_, disk, host, order) == Handover::kReleased) {
       throw Error(Code::kStale, "the holds on {} have changed", host);
     }
     arrival.silent.insert(host);
   }
-  auto use = std::make_shared<Holds::Use>(holds_, disk, who);
+  std::shared_ptr<Holds::Use> use = co_await begin_use(disk, arrival);
   co_return co_await join(seen, std::move(arrival), std::move(use), {});
 }
 
-// Only if nothing but the client's own hold needs committing.
-Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arrival arrival) {
-  const pb::Client& client = arrival.who.client();
-  const std::shared_ptr<Attachment> attachment = attachments_.find(disk.id());
+Task<std::shared_ptr<Holds::Use>> Exports::begin_use(pb::Disk disk, Arrival arrival) {
+  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  if (arrival.is_remote) co_await use->take_seat(std::move(disk));
+  co_return use;
+}
+
+// Only if its hold is durable, and nothing needs committing. A hold that was only in this host's
+// memory could be lost, and its client let into whatever the disk has become.
+bool Exports::opens_from_memory(const pb::Disk& disk, const pb::Client& client) const {
   const bool unsettled = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
     const bool is_own = meta::is_same(hold.client(), client);
     return hold.state() == pb::Hold::SUSPENDED || (is_own && hold.state() == pb::Hold::VISITING);
   });
   const bool displaces = std::ranges::any_of(
       disk.displaced(), [&](const std::string& host) { return host != client.host(); });
-  if (!attachment || unsettled || displaces || !hosts_in_the_way(disk, client).empty()) {
-    throw no_metadata();
-  }
-  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  pb::Disk tidied = disk;
+  holds_.tidy(tidied);
+  const pb::Hold* own = meta::find_hold(tidied, client);
+  return own != nullptr && meta::is_live(tidied, *own) && !unsettled && !displaces &&
+         hosts_in_the_way(disk, client).empty();
+}
+
+Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arrival arrival) {
+  const std::shared_ptr<Attachment> attachment = attachments_.find(disk.id());
+  if (!attachment) throw no_metadata();
+  std::shared_ptr<Holds::Use> use = co_await begin_use(std::move(disk), std::move(arrival));
   holds_.record_later(*use);
   co_return co_await serve(attachment, std::move(use));
 }
@@ -159,14 +190,15 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arri
 Task<std::unique_ptr<nbd::Export>> Exports::visit(Found seen, Arrival arrival) {
   const pb::Disk& disk = seen.record;
   arrival.migration = disk.migration().id();
-  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  const std::shared_ptr<Holds::Use> use = co_await begin_use(disk, arrival);
   const auto grant = [&env = context_.env, arrival](pb::Disk& record) {
     grant_visit(record, arrival, env.unix_seconds());
   };
   if (!co_await attachments_.edit(disk.id(), holds_.tidying(grant), true)) {
     throw meta::no_such_disk(disk.name());
   }
-  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, disk, use,
+  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, disk,
+                                    arrival.who.client(), use,
                                     std::bind_front(&Exports::join, this, seen, arrival, use));
 }
 
@@ -199,6 +231,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
 
 Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Attachment> attachment,
                                                   std::shared_ptr<Holds::Use> use) {
+  co_await use->outlast_ousted();
   if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
   if (attachment->disk->is_on_detour()) {
     probe("host.waited_for_detour");

@@ -34,9 +34,11 @@ class Exports : public nbd::Exports {
     bool from_memory = false;  // the metadata is out of reach
   };
 
-  Task<Found> find_disk(std::string name);
-  Task<pb::Snapshot> find_snapshot(meta::Path path);
-  Task<std::unique_ptr<nbd::Export>> open_disk(std::string name, pb::Hold who);
+  Task<Found> find_disk(std::string name, bool or_from_memory = true);
+  Task<pb::Snapshot> find_snapshot(meta::ExportName name);
+  bool opens_from_memory(const pb::Disk& disk, const pb::Client& client) const;
+  Task<std::unique_ptr<nbd::Export>> open_disk(std::string name, Arrival arrival);
+  Task<std::shared_ptr<Holds::Use>> begin_use(pb::Disk disk, Arrival arrival);
   Task<std::unique_ptr<nbd::Export>> open_from_memory(pb::Disk disk, Arrival arrival);
   Task<std::unique_ptr<nbd::Export>> visit(Found seen, Arrival arrival);
   Task<std::unique_ptr<nbd::Export>> join(Found seen, Arrival arrival,

@@ -7,6 +7,9 @@
 namespace millpond::host {
 namespace {
 
+// A client that has just hung up may not have been noticed yet.
+constexpr Duration kSeatGrace = 2s;
+
 template <class T>
 const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
   if (!slot) slot = std::make_shared<T>();
@@ -15,14 +18,18 @@ const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
 
 }  // namespace
 
-// A connection that merely ends may be a proxy's doing, and a token is for those behind one.
+// A connection that merely ends may be the doing of a proxy that we do not know.
 bool Holds::Presence::has_let_go() const {
   const bool hung_up = parting == nbd::Parting::kHungUp && who.client().token() == 0;
   return connections == 0 && (parting == nbd::Parting::kGoodbye || hung_up);
 }
 
 Holds::Use::Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who)
-    : holds_(holds), disk_(disk.id()), tenants_(made(holds.disks_[disk.id()])) {
+    : holds_(holds),
+      disk_(disk.id()),
+      tenants_(made(holds.disks_[disk.id()])),
+      is_proxy_(is_proxy(who)),
+      is_qemu_(is_qemu(who)) {
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
       present, [&](const auto& other) { return meta::is_same(other->who.client(), who.client()); });
@@ -35,18 +42,61 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who)
                   .parting = nbd::Parting::kGoodbye,
                   .untouched = true};
   }
+  presence_->away |= presence_->connections == 0 && presence_->stays();
   ++presence_->connections;
+  for (const Use* other : tenants_->uses) {
+    if (other->presence_ == presence_ && (is_proxy_ || other->is_proxy_)) other->ousted_.set();
+  }
+  tenants_->uses.push_back(this);
 }
 
 Holds::Use::~Use() {
+  tenants_->uses.remove(this);
+  tenants_->closed.notify_all();
   if (--presence_->connections > 0) return;
   ++presence_->partings;
   tenants_->parted.notify_all();
   holds_.tasks_.spawn(holds_.commit_parting(disk_, presence_));
 }
 
+Task<> Holds::Use::take_seat(pb::Disk disk) {
+  const pb::Hold* own = meta::find_hold(disk, presence_->who.client());
+  const bool writes = own != nullptr && meta::stands(disk, *own) && own->role() == pb::Hold::WRITER;
+  const Time deadline = holds_.context_.env.now() + kSeatGrace;
+  for (;;) {
+    const auto seated = std::ranges::find_if(tenants_->uses, &Use::seated_);
+    if (seated == tenants_->uses.end()) break;
+    const Use& other = **seated;
+    if (writes && other.presence_ != presence_ && !other.presence_->wrote) other.ousted_.set();
+    if (!co_await tenants_->closed.wait_until(deadline)) {
+      throw Error(Code::kBusy, "{} has a remote client already, and takes one at a time",
+                  disk.name());
+    }
+  }
+  seated_ = true;
+}
+
+Task<> Holds::Use::until_ousted_or(Task<> event) {
+  const Promise<> over;
+  TaskGroup watchers(holds_.context_.env);
+  watchers.spawn(relay(std::move(event), over));
+  watchers.spawn(relay(ousted_.get(), over));
+  co_await over.get();
+}
+
+Task<> Holds::Use::outlast_ousted() {
+  const auto may_write = [](const Use* use) { return use->is_ousted() && use->changes_; };
+  while (!is_ousted() && std::ranges::any_of(tenants_->uses, may_write)) {
+    probe("host.waited_for_old_tunnel");
+    co_await tenants_->closed.wait();
+  }
+}
+
 void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
-  presence_->parting = parting;
+  // A QEMU that closes some other drive on this disk may still come back on the one that we broke.
+  const bool stays = parting == nbd::Parting::kGoodbye ? is_qemu_ && presence_->away : is_proxy_;
+  presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
+  presence_->away |= presence_->parting == nbd::Parting::kCutOff;
   presence_->yielded = yielded;
 }
 
@@ -73,13 +123,18 @@ void Holds::tidy(pb::Disk& disk) const {
     if (client.token() != 0 && !meta::token_fits(disk, client.token())) return true;
     if (client.host() != context_.host) return false;
     const Presence* presence = find(disk.id(), client);
-    const bool let_go = presence != nullptr && presence->has_let_go() &&
-                        (meta::is_live(disk, hold) || (presence->yielded && !client.has_process()));
+    const bool let_go =
+        presence != nullptr && presence->has_let_go() &&
+        (meta::is_live(disk, hold) ||
+         (!client.has_process() && (presence->yielded || hold.state() == pb::Hold::PARDONED)));
     return let_go || whereabouts(disk.id(), client) == pb::Whereabouts::GONE;
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {
     const Presence* presence = find(disk.id(), hold.client());
-    if (presence != nullptr && !presence->stays()) meta::suspend(disk, hold);
+    const bool has_exited = hold.client().host() == context_.host && hold.has_witness() &&
+                            (presence == nullptr || presence->connections == 0) &&
+                            !context_.env.age_of(meta::from_record(hold.witness()));
+    if (has_exited || (presence != nullptr && !presence->stays())) meta::suspend(disk, hold);
   }
 }
 
@@ -90,14 +145,12 @@ Attachments::Edit Holds::tidying(Attachments::Edit edit) {
   };
 }
 
-Task<Arrival> Holds::greet(pb::Disk disk, pb::Hold who, bool without_metadata) {
+Task<Arrival> Holds::greet(pb::Disk disk, Arrival arrival, bool without_metadata) {
   Env& env = context_.env;
-  tidy(disk);
-  Arrival arrival{.who = std::move(who)};
   const pb::Client& client = arrival.who.client();
   if (client.has_process()) {
     const std::optional<Duration> age = env.age_of(meta::from_record(client.process()));
-    arrival.is_young = age && *age < env.now() - last_unrecorded_;
+    arrival.is_young = age && *age < env.now() - started_;
   }
   const pb::Hold* hold = meta::find_hold(disk, client);
   if (hold != nullptr && hold->state() == pb::Hold::RENAMED) {
@@ -116,7 +169,11 @@ Task<Arrival> Holds::greet(pb::Disk disk, pb::Hold who, bool without_metadata) {
 }
 
 Task<> Holds::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) {
-  co_await attempt(attachments_.edit(disk, tidying([](pb::Disk&) {})));
+  const auto promote = [this](pb::Disk& record) {
+    const std::optional<Seq> last = attachments_.last_record(record);
+    if (last && record.owner() == context_.host) promote_lone_reader(record, context_.host, *last);
+  };
+  co_await attempt(attachments_.edit(disk, tidying(promote)));
   if (--presence->partings > 0 || presence->connections > 0) co_return;
   auto& present = disks_.at(disk)->present;
   present.remove(presence);
@@ -124,12 +181,10 @@ Task<> Holds::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) {
 }
 
 void Holds::record_later(const Use& use) {
-  last_unrecorded_ = context_.env.now();
   use.presence_->unrecorded = true;
   tasks_.spawn(commit_presence(use.disk_, use.presence_));
 }
 
-// If the disk has been taken meanwhile, the bar on this host stands in for the hold.
 Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence) {
   const auto record = [this, presence](pb::Disk& record) {
     const pb::Hold* known = meta::find_hold(record, presence->who.client());
@@ -205,8 +260,11 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
     probe("host.second_writer_refused");
     presence->refused = true;
     tasks_.spawn(commit_presence(disk.record().id(), presence));
-    throw Error(Code::kDenied, "disk {} is being written by {}", disk.record().name(),
-                meta::client_text(*rival));
+    throw Error(
+        Code::kDenied,
+        "disk {0} is being written by {1}. If that has closed it or gone, run `millpond disk "
+        "detach {0} --force`, and start this client afresh",
+        disk.record().name(), meta::client_text(*rival));
   }
   if (presence->unrecorded) {
     tasks_.spawn(commit_presence(disk.record().id(), presence));

@@ -26,6 +26,21 @@ class Holds {
     Use(const Use&) = delete;
     ~Use();
 
+    // For a remote client, which may give a connection up while it still seems alive here. Throws
+    // kBusy if the disk has another, unless that one only reads and this is the disk's writer.
+    Task<> take_seat(pb::Disk disk);
+    // A proxy's newest connection ousts the client's others, since a dead tunnel may never close.
+    bool is_exclusive() const { return is_proxy_; }
+    bool is_ousted() const { return ousted_.settled(); }
+    Task<> until_ousted_or(Task<> event);
+    // Returns once no ousted connection can add a record to the disk.
+    Task<> outlast_ousted();
+
+    void note_change() {
+      changes_ = true;
+      note_flush();
+    }
+    void note_flush() { presence_->away = false; }
     // `yielded`: the disk had migrated, and the connection had been left open.
     void note_parting(nbd::Parting parting, bool yielded);
 
@@ -35,19 +50,27 @@ class Holds {
     const DiskId disk_;
     const std::shared_ptr<Tenants> tenants_;
     std::shared_ptr<Presence> presence_;
+    const bool is_proxy_;
+    const bool is_qemu_;
+    bool seated_ = false;
+    bool changes_ = false;
+    Promise<> ousted_;
   };
 
   Holds(disk::Context& context, Attachments& attachments)
       : context_(context),
         attachments_(attachments),
-        last_unrecorded_(context.env.now()),
+        started_(context.env.now()),
         tasks_(context.env) {}
 
-  // Throws kDenied if `disk`, as it was read, keeps the client out.
-  Task<Arrival> greet(pb::Disk disk, pb::Hold who, bool without_metadata);
-  // `edit`, after dropping the holds of this host's clients that have let go or exited.
+  // Drops the holds of this host's clients that have let go or exited.
+  void tidy(pb::Disk& disk) const;
+  // Completes `arrival`. Throws kDenied if `disk`, which is tidy, keeps the client out.
+  Task<Arrival> greet(pb::Disk disk, Arrival arrival, bool without_metadata);
+  // `edit`, after tidying.
   Attachments::Edit tidying(Attachments::Edit edit);
-  // For a client that is served while the metadata is out of reach. Its hold follows when it can.
+  // For a holder that is served while the metadata is out of reach: a commit that suspends its hold
+  // may be on its way.
   void record_later(const Use& use);
 
   // One of these before a connection's first write. The first is the usual way, and fails if a
@@ -70,6 +93,7 @@ class Holds {
     int partings = 0;  // whose commits are under way
     nbd::Parting parting = nbd::Parting::kCutOff;
     bool yielded = false;
+    bool away = false;       // it was cut off, and has not written or flushed since
     bool untouched = false;  // its hold is new, and it has not written
     bool wrote = false;
     bool refused = false;
@@ -79,12 +103,13 @@ class Holds {
   // The clients of one disk that are connected, or whose parting is not committed yet.
   struct Tenants {
     std::list<std::shared_ptr<Presence>> present;
+    std::list<Use*> uses;
     Semaphore choosing_writer;
-    Condition parted;
+    Condition parted;  // a client's last connection
+    Condition closed;  // any connection
   };
 
   const Presence* find(DiskId disk, const pb::Client& client) const;
-  void tidy(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence);
   const pb::Hold* find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const;
@@ -93,8 +118,7 @@ class Holds {
 
   disk::Context& context_;
   Attachments& attachments_;
-  // Until then this host, or an earlier run of it, may have served clients with no hold.
-  Time last_unrecorded_;
+  const Time started_;
   std::map<DiskId, std::shared_ptr<Tenants>> disks_;
   TaskGroup tasks_;
 };

@@ -14,7 +14,9 @@ class SnapshotExport : public nbd::Export {
 
   Task<> open() { return reader_.open(); }
 
-  nbd::ExportInfo info() const override { return {reader_.record().size(), true}; }
+  nbd::ExportInfo info() const override {
+    return {.size = reader_.record().size(), .read_only = true, .id = reader_.record().layer()};
+  }
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return reader_.read(offset, length);
   }

@@ -11,18 +11,27 @@ constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
 
+bool has_source(const pb::Disk& disk, const pb::Client& visitor) {
+  return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+    return hold.client().host() != visitor.host() && meta::is_live(disk, hold);
+  });
+}
+
 }  // namespace
 
 Visit::Visit(rpc::Network& network, meta::Client meta, Attachments& attachments,
-             const pb::Disk& disk, std::shared_ptr<Holds::Use> use, Arrive arrive)
+             const pb::Disk& disk, pb::Client visitor, std::shared_ptr<Holds::Use> use,
+             Arrive arrive)
     : network_(network),
       meta_(meta),
       attachments_(attachments),
       disk_(disk.id()),
       migration_(disk.migration().id()),
       size_(disk.size()),
+      visitor_(std::move(visitor)),
       use_(std::move(use)),
-      arrive_(std::move(arrive)) {}
+      arrive_(std::move(arrive)),
+      had_source_(has_source(disk, visitor_)) {}
 
 // Empty if there is none yet.
 Task<std::string> Visit::find_owner() {
@@ -125,8 +134,25 @@ Task<> Visit::zero(uint64_t offset, uint64_t length) {
   co_await client_->zero(offset, length);
 }
 
-Task<> Visit::revoked() {
-  co_await arrived_.get();
+// Returns when the connection must close.
+Task<> Visit::follow_record() {
+  Env& env = network_.env();
+  while (!co_await attempt(arrived_.get(env.now() + kLookAgainAfter))) {
+    meta::Reader reader(meta_);
+    const auto found =
+        co_await attempt(with_timeout(env, kLookAgainAfter, reader.get(meta::disks() / disk_)));
+    if (!found || client_) continue;
+    if (!*found) co_return;
+    const pb::Disk& disk = (*found)->record;
+    const pb::Hold* hold = meta::find_hold(disk, visitor_);
+    if (hold == nullptr || !meta::stands(disk, *hold)) co_return;
+    if (has_source(disk, visitor_)) {
+      had_source_ = true;
+    } else if (had_source_ && meta::admits(disk, migration_)) {
+      probe("host.followed_departed_source");
+      co_await attempt(arrive());
+    }
+  }
   co_await client_->revoked();
 }
 

@@ -3,7 +3,7 @@
 // Nothing in NBD marks the moment at which a VM moves: the destination connects and reads while the
 // source still runs. So a visitor's reads go to the owner, whoever that is, and its hold is in
 // the source's way no more than the source's is in its. Its first write has the owner give way,
-// and makes it an ordinary client here.
+// and makes it an ordinary client here. So does the source's letting go.
 #pragma once
 
 #include "host/nbd/export.h"
@@ -18,9 +18,11 @@ class Visit : public nbd::Export {
   using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>(Promise<> unwanted)>;
 
   Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
-        std::shared_ptr<Holds::Use> use, Arrive arrive);
+        pb::Client visitor, std::shared_ptr<Holds::Use> use, Arrive arrive);
 
-  nbd::ExportInfo info() const override { return {.size = size_, .id = disk_}; }
+  nbd::ExportInfo info() const override {
+    return {.size = size_, .id = disk_, .exclusive = use_->is_exclusive()};
+  }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
   Task<> write(uint64_t offset, Bytes data) override;
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
@@ -29,7 +31,8 @@ class Visit : public nbd::Export {
   Task<> write_piece(uint64_t offset, Bytes data, nbd::Place place) override;
   Task<> zero(uint64_t offset, uint64_t length) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
-  Task<> revoked() override;
+  void flushed() override { use_->note_flush(); }
+  Task<> revoked() override { return use_->until_ousted_or(follow_record()); }
   void disconnected(nbd::Parting parting) override;
 
  private:
@@ -41,6 +44,7 @@ class Visit : public nbd::Export {
                                        pb::VisitOrder order);
   Task<std::string> find_owner();
   Task<> arrive();
+  Task<> follow_record();
 
   rpc::Network& network_;
   const meta::Client meta_;
@@ -48,9 +52,11 @@ class Visit : public nbd::Export {
   const DiskId disk_;
   const uint64_t migration_;
   const uint64_t size_;
+  const pb::Client visitor_;
   const std::shared_ptr<Holds::Use> use_;
   const Arrive arrive_;
 
+  bool had_source_;    // a source with no hold may be on a host of 0.2.0, and still run
   std::string owner_;  // its address, or empty if it must be looked up
   Semaphore arriving_;
   Promise<> arrived_;

@@ -14,6 +14,18 @@ const pb::Hold* live_hold(const pb::Disk& disk, const pb::Client& client) {
   return hold != nullptr && meta::is_live(disk, *hold) ? hold : nullptr;
 }
 
+// One that an older release let in keeps its hold.
+void check_identifiable(const pb::Disk& disk, const pb::Hold& who) {
+  const pb::Client& client = who.client();
+  if (client.token() != 0 || client.has_process() || !client.address().empty()) return;
+  if (live_hold(disk, client) != nullptr) return;
+  probe("host.nameless_client_refused");
+  throw Error(Code::kDenied,
+              "{0} cannot be told from other VMs, so it needs a token. Open the name that "
+              "`millpond disk attach {1} --host {2} --token` prints, or a snapshot",
+              meta::client_text(who), disk.name(), client.host());
+}
+
 void check_not_lost(const pb::Disk& disk, const Arrival& arrival) {
   const pb::Client& client = arrival.who.client();
   if (client.token() != 0 && !meta::token_fits(disk, client.token())) {
@@ -24,15 +36,16 @@ void check_not_lost(const pb::Disk& disk, const Arrival& arrival) {
                 disk.name());
   }
   const pb::Hold* hold = meta::find_hold(disk, client);
+  if (hold == nullptr) hold = meta::find_lost_token(disk, client);
   if (hold == nullptr || meta::is_live(disk, *hold)) return;
   if (hold->state() == pb::Hold::RENAMED && arrival.knows_of_rename) return;
   probe("host.former_client_refused");
   throw Error(Code::kDenied,
               "the disk that {0} knew as {1} has been {2}. Start the client afresh, with what "
-              "`millpond disk attach {1} --host {3}` prints",
+              "`millpond disk attach {1} --host {3}{4}` prints",
               meta::client_text(*hold), disk.name(),
               hold->state() == pb::Hold::RENAMED ? "renamed" : "taken from it, reset or removed",
-              client.host());
+              client.host(), client.token() != 0 ? " --token" : "");
 }
 
 void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
@@ -61,7 +74,9 @@ bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client&
   if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
   // The source may itself have come as a visitor, and not have written since.
   const auto is_source = [&](const pb::Hold& here) {
-    return here.client().host() == client.host() && meta::is_live(disk, here) &&
+    const bool counts =
+        meta::is_same(here.client(), client) ? meta::is_live(disk, here) : meta::stands(disk, here);
+    return here.client().host() == client.host() && counts &&
            (here.state() != pb::Hold::VISITING || meta::is_pending(disk, hold.migration()));
   };
   return hold.state() != pb::Hold::VISITING || std::ranges::none_of(disk.holds(), is_source);
@@ -74,12 +89,15 @@ bool is_held_by_writer(const pb::Disk& disk, const pb::Hold& hold) {
 }  // namespace
 
 void check_welcome(const pb::Disk& disk, const Arrival& arrival) {
+  check_identifiable(disk, arrival.who);
   check_not_lost(disk, arrival);
   check_host_not_barred(disk, arrival);
 }
 
-bool would_visit(const pb::Disk& disk, const pb::Client& client, int64_t now) {
+bool would_visit(const pb::Disk& disk, const Arrival& arrival, int64_t now) {
+  const pb::Client& client = arrival.who.client();
   const pb::Migration& leave = disk.migration();
+  if (leave.incoming_only() && arrival.starts_afresh) return false;
   if (leave.to() != client.host() || !meta::has_leave(disk, now)) return false;
   const pb::Hold* own = live_hold(disk, client);
   if (own != nullptr && own->state() != pb::Hold::VISITING) return false;
@@ -96,7 +114,12 @@ std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& c
 
 // The first to come is taken for the writer, so that its first write needs no commit.
 pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last) {
-  if (live_hold(disk, who.client()) != nullptr) return *meta::find_hold(disk, who.client());
+  if (live_hold(disk, who.client()) != nullptr) {
+    pb::Hold& hold = *meta::find_hold(disk, who.client());
+    hold.clear_witness();
+    if (who.has_witness()) *hold.mutable_witness() = who.witness();
+    return hold;
+  }
   meta::erase_holds(
       disk, [&](const pb::Hold& hold) { return meta::is_same(hold.client(), who.client()); });
   const bool has_writer =
@@ -129,12 +152,13 @@ void grant_hold(pb::Disk& disk, const Arrival& arrival, std::optional<Seq> last)
   pb::Hold& hold = add_hold(disk, arrival.who, last);
   if (hold.state() != pb::Hold::HELD) hold.clear_migration();
   hold.set_state(pb::Hold::HELD);
+  meta::pardon_moved_tokens(disk);
 }
 
 void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
   check_welcome(disk, arrival);
   const pb::Client& client = arrival.who.client();
-  if (!would_visit(disk, client, now) || disk.migration().id() != arrival.migration) {
+  if (!would_visit(disk, arrival, now) || disk.migration().id() != arrival.migration) {
     throw Error(Code::kStale, "the migration has changed");
   }
   *disk.mutable_migration()->mutable_client() = client;
@@ -142,6 +166,8 @@ void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
   hold.set_state(pb::Hold::VISITING);
   hold.set_role(pb::Hold::READER);
   hold.set_migration(arrival.migration);
+  // Its host may be displaced, and be barred when the source reconnects.
+  hold.set_passed_bar(true);
 }
 
 void end_visit(pb::Disk& disk, const Arrival& arrival) {
@@ -173,6 +199,16 @@ bool is_writer(const pb::Disk& disk, const pb::Client& client, Seq last) {
          std::ranges::none_of(disk.holds(), [&](const pb::Hold& hold) {
            return &hold != own && hold.state() == pb::Hold::SUSPENDED;
          });
+}
+
+void promote_lone_reader(pb::Disk& disk, const std::string& host, Seq last) {
+  const auto is_live = std::bind_front(meta::is_live, std::cref(disk));
+  if (std::ranges::count_if(disk.holds(), is_live) != 1) return;
+  pb::Hold& hold = *std::ranges::find_if(*disk.mutable_holds(), is_live);
+  if (hold.client().host() != host || hold.state() != pb::Hold::HELD) return;
+  if (hold.role() != pb::Hold::READER) return;
+  hold.set_role(pb::Hold::WRITER);
+  hold.set_unwritten_at(last);
 }
 
 void make_writer(pb::Disk& disk, const pb::Client& client) {

@@ -13,8 +13,10 @@ namespace millpond::host {
 // What a host knows of a client that opens a disk.
 struct Arrival {
   pb::Hold who;
-  // It began after this host last served a client that the metadata may not know, so a bar on the
-  // host, which is against those, is not against it.
+  bool is_remote = false;
+  bool starts_afresh = false;  // see Peer
+  // It began after this host did. A bar on the host is against those that an older release may have
+  // served with no hold, and so not against it.
   bool is_young = false;
   // It knew another disk by this name, and means this one all the same.
   bool knows_of_rename = false;
@@ -22,11 +24,11 @@ struct Arrival {
   uint64_t migration = 0;        // the leave that it uses
 };
 
-// Throws kDenied if the client has lost the disk, or cannot be told from one that has.
+// Throws kDenied if the client has lost the disk, or cannot be told from others.
 void check_welcome(const pb::Disk& disk, const Arrival& arrival);
 
 // Whether the client would be the destination of a migration, at the Unix time `now`.
-bool would_visit(const pb::Disk& disk, const pb::Client& client, int64_t now);
+bool would_visit(const pb::Disk& disk, const Arrival& arrival, int64_t now);
 
 // The other hosts whose clients would keep this one out.
 std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& client);
@@ -43,6 +45,8 @@ pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last)
 bool may_have_written(const pb::Hold& hold, Seq last);
 // Whether the record would show the client as the writer if it wrote now, with no commit.
 bool is_writer(const pb::Disk& disk, const pb::Client& client, Seq last);
+// Spares a disk's only client a commit at its first write, if that client is on `host`.
+void promote_lone_reader(pb::Disk& disk, const std::string& host, Seq last);
 void make_writer(pb::Disk& disk, const pb::Client& client);
 
 }  // namespace millpond::host

@@ -4,6 +4,7 @@
 #include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
 #include "protocol/admin/uri.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/migration.h"
 
@@ -51,10 +52,13 @@ Task<std::string> release_by_force(Context& context, pb::Disk disk, Clients clie
 Task<bool> take_for(Context& context, const pb::AttachRequest& request, const std::string& host,
                     const pb::Disk& seen, meta::Versioned<pb::Disk> present, bool& begun) {
   const pb::Disk& disk = present.record;
-  const auto is_meant = [&, was_held = held_when(seen)](const pb::Hold& hold) {
+  const auto is_anothers = [&](const pb::Hold& hold) {
     const bool asks =
         hold.client().host() == host && meta::is_among(hold.client(), request.askers());
-    return meta::is_live(disk, hold) && was_held(hold) && !asks;
+    return meta::is_live(disk, hold) && !asks;
+  };
+  const auto is_meant = [&, was_held = held_when(seen)](const pb::Hold& hold) {
+    return is_anothers(hold) && was_held(hold);
   };
   const auto is_elsewhere = [&](const pb::Hold& hold) {
     return is_meant(hold) &&
@@ -69,8 +73,17 @@ Task<bool> take_for(Context& context, const pb::AttachRequest& request, const st
     });
     co_return false;
   }
-  if (disk.owner() != host || disk.term() != seen.term()) co_return true;
-  if (std::ranges::none_of(disk.holds(), is_meant)) co_return true;
+  if (disk.owner() != host || std::ranges::none_of(disk.holds(), is_meant)) co_return true;
+  // A host that restarts takes its own disks in a new term. The eviction would spare nobody.
+  const auto is_newcomer = [&](const pb::Hold& hold) {
+    return is_anothers(hold) && !is_meant(hold);
+  };
+  if (disk.term() != seen.term() && std::ranges::any_of(disk.holds(), is_newcomer)) {
+    throw Error(Code::kBusy,
+                "disk {} changed hands during the command, and is in use on {}. To cut its clients "
+                "off, run it again",
+                disk.name(), host);
+  }
   co_await release_by_force(context, disk, Clients::kBar, begun);
   co_return false;
 }
@@ -105,12 +118,24 @@ Task<bool> try_bring(Context& context, const pb::AttachRequest& request, const s
   co_return true;
 }
 
+bool takes_pinned_snapshots(const Context& context) {
+  return std::ranges::all_of(context.roster.records().hosts, [](const auto& host) {
+    return host.second.level() >= cluster::kPinnedSnapshotsLevel;
+  });
+}
+
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attachment& attachment,
                       pb::Outcome& outcome, bool& begun) {
   const pb::Disk seen = unwrap(attachment.seen);
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
-  if (!attachment.snapshot.empty()) co_await meta::find_snapshot(reader, disk, attachment.snapshot);
+  uint64_t token = 0;
+  if (!attachment.snapshot.empty()) {
+    const auto snapshot = co_await meta::find_snapshot(reader, disk, attachment.snapshot);
+    if (takes_pinned_snapshots(context)) token = snapshot.record.layer();
+  } else if (request.token()) {
+    token = meta::make_token(disk, context.env().random());
+  }
 
   std::string host = attachment.reached.empty() ? request.host() : attachment.reached;
   if (host.empty()) host = holders_host(context, disk);
@@ -139,10 +164,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
     attachment.reached.clear();
     co_return false;
   }
-  if (request.token() && attachment.snapshot.empty()) {
-    const uint64_t token = meta::make_token(disk, context.env().random());
-    outcome.set_export_name(meta::with_token(outcome.name(), token));
-  }
+  if (token != 0) outcome.set_export_name(meta::with_token(outcome.name(), token));
   outcome.set_host(host);
   outcome.set_socket(record->socket());
   const std::string& name = outcome.export_name().empty() ? outcome.name() : outcome.export_name();
@@ -200,35 +222,53 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   co_return true;
 }
 
-void give_leave(pb::Disk& disk, const std::string& host, uint64_t intent, int64_t now) {
+// `under_way`: a visitor is connected, and goes on under the leave that it has.
+void give_leave(pb::Disk& disk, const pb::MigrateRequest& request, bool under_way, int64_t now) {
+  const std::string& host = request.host();
   const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
     return meta::stands(disk, hold) && hold.client().host() != host;
   });
   pb::Migration& leave = *disk.mutable_migration();
   if (host.empty() || (host == disk.owner() && !held_elsewhere)) return leave.clear_to();
-  if (leave.to() != host || !meta::is_visited(disk)) {
-    leave.set_id(intent);
+  if (!under_way) {
+    leave.set_id(request.intent().id());
     leave.set_to(host);
     leave.clear_client();
+    leave.set_incoming_only(request.incoming_only());
   }
-  leave.set_lapses(now + meta::kLeaveSeconds);
+  // Clocks need not agree, so an owner times it by its own.
+  leave.set_lapses(disk.owner().empty() ? now + meta::kLeaveSeconds : 0);
+}
+
+// The record still shows a visitor that died with its host.
+Task<bool> is_under_way(Context& context, pb::Disk disk, std::string host) {
+  if (disk.migration().to() != host || !meta::is_visited(disk)) co_return false;
+  pb::ClientsQuery query;
+  pb::ClientsQuery::Entry& entry = *query.add_entries();
+  entry.set_disk(disk.id());
+  *entry.mutable_client() = disk.migration().client();
+  const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
+  co_return sightings.front() == pb::Whereabouts::CONNECTED;
 }
 
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const uint64_t intent = request.intent().id();
   const std::string& host = request.host();
-  co_return co_await try_change(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const bool under_way = co_await is_under_way(context, present.record, host);
+  co_return co_await try_change(context, present, [&](pb::Disk& disk) {
     // Sent again, the command must not renew a leave that has been used since.
-    if (disk.migration().id() == intent) return;
+    if (disk.migration().id() == request.intent().id()) return;
     // If another leave has been given since the command began, the command counts as of then. So it
     // does if the destination has had the disk, and lost it.
     const bool was_there = meta::evicted_since(disk, host, seen.term());
     if (disk.migration().id() == seen.migration().id()) {
-      give_leave(disk, was_there ? "" : host, intent, context.env().unix_seconds());
+      was_there ? disk.mutable_migration()->clear_to()
+                : give_leave(disk, request, under_way, context.env().unix_seconds());
     }
     if (!was_there) meta::unbar(disk, host);
     pardon(disk, seen, host, false, request.askers());
+    let_tokens_return(disk, seen, host);
   });
 }
 

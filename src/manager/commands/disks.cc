@@ -1,5 +1,6 @@
 // Changes to a disk's own record, and its removal.
 #include "manager/commands/commands.h"
+#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
 
 namespace millpond::manager {
@@ -40,6 +41,8 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   if (disk.name() == request.new_name()) co_return true;
   if (disk.name() != request.name()) refuse_overtaken(disk);
   require_made_by(disk, request.name(), request.made_by());
+  // Its clients reconnect by name.
+  if (!co_await check_unheld(context, reader, disk)) co_return false;
   // An owner that is cut off opens disks by the names that it remembers, and this one may be
   // reused.
   if (!disk.owner().empty() && disk.loss().empty()) {
@@ -51,6 +54,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
     co_await give_order(context, disk.owner(), control::kForgetName, order, Effect::kPreparatory);
   }
   meta::Transaction transaction(context.meta);
+  meta::take_holds(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());
   meta::take_name(transaction, disk, co_await reader.get(meta::former_clients() / disk.name()));

@@ -91,6 +91,14 @@ void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool 
   }
 }
 
+void let_tokens_return(pb::Disk& disk, const pb::Disk& seen, const std::string& host) {
+  meta::pardon_moved_tokens(disk);
+  meta::erase_holds(disk, [&, was_held = held_when(seen)](const pb::Hold& hold) {
+    return hold.client().host() == host && hold.client().token() != 0 &&
+           hold.state() == pb::Hold::PARDONED && !was_held(hold);
+  });
+}
+
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
                       std::function<void(pb::Disk&)> edit) {
   pb::Disk disk = present.record;

@@ -26,6 +26,9 @@ HoldFilter held_when(const pb::Disk& seen);
 void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced,
             const meta::Processes& askers);
 
+// Forgets that tokens had moved away from `host` in `seen`, so that their VMs may migrate back.
+void let_tokens_return(pb::Disk& disk, const pb::Disk& seen, const std::string& host);
+
 // Commits `edit` of the record, if that changes it. Returns false if it lost a race.
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
                       std::function<void(pb::Disk&)> edit);

@@ -14,6 +14,8 @@ inline constexpr uint32_t kSectorsLevel = 1;
 inline constexpr uint32_t kCalendarsLevel = 1;
 // Straight segments, and pointers to them in logs.
 inline constexpr uint32_t kStraightLevel = 2;
+// Export names that say which snapshot of a name is meant.
+inline constexpr uint32_t kPinnedSnapshotsLevel = 2;
 
 inline constexpr uint32_t kOwnLevel = kStraightLevel;
 

@@ -56,10 +56,10 @@ ExportName parse_export_name(std::string_view text) {
   ExportName name{.path = parse_path(text.substr(0, tilde))};
   if (tilde == std::string_view::npos) return name;
   std::from_chars(text.data() + tilde + 1, text.data() + text.size(), name.token, 16);
-  if (name.token == 0 || text != with_token(name.path.disk, name.token)) {
+  if (name.token == 0 || text != with_token(text.substr(0, tilde), name.token)) {
     throw Error(Code::kInvalid,
                 "that is not a valid token: use what `millpond disk attach {} --token` prints",
-                name.path.disk);
+                text.substr(0, tilde));
   }
   return name;
 }

@@ -17,7 +17,7 @@ struct Path {
 // What an NBD client asks for: a path, or "DISK~TOKEN".
 struct ExportName {
   Path path;
-  uint64_t token = 0;
+  uint64_t token = 0;  // for a snapshot, the layer that it must have
 };
 
 inline constexpr size_t kMaxNameLength = 100;

@@ -19,6 +19,13 @@ pb::Hold::State state_of(const pb::Disk& disk, const pb::Hold& hold) {
   return outdated ? pb::Hold::TAKEN : hold.state();
 }
 
+bool has_moved(const pb::Disk& disk, const pb::Hold& hold) {
+  const uint64_t token = hold.client().token();
+  return token != 0 && std::ranges::any_of(disk.holds(), [&](const pb::Hold& other) {
+           return other.client().token() == token && stands(disk, other);
+         });
+}
+
 void demote(pb::Disk& disk, pb::Hold& hold, pb::Hold::State state) {
   if (!is_live(disk, hold)) return;
   if (hold.state() == pb::Hold::VISITING && hold.migration() == disk.migration().id()) {
@@ -86,9 +93,28 @@ bool bars_host(const pb::Disk& disk, const pb::Hold& hold) {
   return state_of(disk, hold) == pb::Hold::TAKEN && hold.client().token() == 0;
 }
 
+const pb::Hold* find_lost_token(const pb::Disk& disk, const pb::Client& client) {
+  if (client.token() == 0) return nullptr;
+  for (const pb::Hold& hold : disk.holds()) {
+    const bool taken = hold.client().token() == client.token() && hold.state() == pb::Hold::TAKEN;
+    if (taken && !has_moved(disk, hold)) return &hold;
+  }
+  return nullptr;
+}
+
+void pardon_moved_tokens(pb::Disk& disk) {
+  for (pb::Hold& hold : *disk.mutable_holds()) {
+    if (hold.state() == pb::Hold::TAKEN && has_moved(disk, hold))
+      hold.set_state(pb::Hold::PARDONED);
+  }
+}
+
 void suspend(pb::Disk& disk, pb::Hold& hold) { demote(disk, hold, pb::Hold::SUSPENDED); }
 
-void take(pb::Disk& disk, pb::Hold& hold) { demote(disk, hold, pb::Hold::TAKEN); }
+void take(pb::Disk& disk, pb::Hold& hold) {
+  demote(disk, hold, pb::Hold::TAKEN);
+  pardon_moved_tokens(disk);
+}
 
 void take_holds(pb::Disk& disk, const std::string& unless_on) {
   for (pb::Hold& hold : *disk.mutable_holds()) {
@@ -101,9 +127,7 @@ pb::FormerClients clients_to_keep_out(const pb::Disk& disk) {
   former.set_name(disk.name());
   for (const pb::Hold& hold : disk.holds()) {
     if (hold.client().token() != 0) continue;
-    pb::Hold& entry = *former.add_holds() = hold;
-    entry.set_state(is_live(disk, hold) ? pb::Hold::RENAMED : state_of(disk, hold));
-    if (is_live(disk, hold)) entry.set_disk(disk.id());
+    (*former.add_holds() = hold).set_state(std::max(state_of(disk, hold), pb::Hold::TAKEN));
   }
   return former;
 }

@@ -36,6 +36,12 @@ bool stands(const pb::Disk& disk, const pb::Hold& hold);
 // Its client has lost the disk and may still run, so its host admits no newcomer without a token.
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold);
 
+// The entry, on any host, by which the client's token has lost the disk. Null if there is none.
+const pb::Hold* find_lost_token(const pb::Disk& disk, const pb::Client& client);
+// A token that has lost its hold only to itself, on another host, is kept out of the old host
+// alone.
+void pardon_moved_tokens(pb::Disk& disk);
+
 // Both leave alone a hold that is not live, and end the migration of one that is visiting.
 void suspend(pb::Disk& disk, pb::Hold& hold);
 void take(pb::Disk& disk, pb::Hold& hold);

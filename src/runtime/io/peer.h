@@ -17,6 +17,7 @@ struct Peer {
   std::string address;  // of a TCP peer, with no port
   ProcessName process;  // of a unix socket's
   std::string program;
+  bool starts_afresh = false;  // its arguments can be read, and QEMU's -incoming is not among them
 };
 
 }  // namespace millpond

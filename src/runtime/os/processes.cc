@@ -11,6 +11,18 @@
 #include "runtime/os/endpoint.h"
 
 namespace millpond::os {
+namespace {
+
+bool starts_afresh(pid_t pid) {
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
+  bool any = false;
+  for (std::string word; std::getline(arguments, word, '\0'); any = true) {
+    if (word == "-incoming" || word == "--incoming") return false;
+  }
+  return any;
+}
+
+}  // namespace
 
 std::optional<ProcessStat> stat_of(pid_t pid) {
   std::string text;
@@ -49,7 +61,8 @@ Peer peer_of(int socket) {
   if (credentials.pid <= 0) return {};
   const ProcessStat stat = stat_of(credentials.pid).value_or(ProcessStat());
   return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
-          .program = stat.program};
+          .program = stat.program,
+          .starts_afresh = starts_afresh(credentials.pid)};
 }
 
 std::optional<Duration> age_of(const ProcessName& process, Time now) {

@@ -18,6 +18,8 @@ void admit_migration(Context& context, const std::string& domain) {
   for (const host::Options& host : context.config().hosts) {
     pb::MigrateRequest request;
     request.set_host(host.name);
+    // libvirt also calls the hook for a migration that is offline, or that it then gives up.
+    request.set_incoming_only(true);
     for (const libvirt::NbdDisk& disk : disks) {
       if (!disk.is_served_at(host.socket)) continue;
       const meta::Path path = meta::parse_export_name(disk.name).path;

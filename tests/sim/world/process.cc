@@ -32,7 +32,9 @@ Time Loop::now() const { return process_.clock(); }
 
 uint64_t Loop::random() { return world_.random()(); }
 
-int64_t Loop::unix_seconds() const { return kUnixSecondsAtStart + world_.now() / 1s; }
+int64_t Loop::unix_seconds() const {
+  return kUnixSecondsAtStart + (world_.now() + process_.clock_lead) / 1s;
+}
 
 std::optional<Duration> Loop::age_of(const ProcessName& program) const {
   return world_.wires().age_of(program);

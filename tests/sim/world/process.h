@@ -91,6 +91,7 @@ class Process {
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
   std::string stuck_thread;  // the name of one that runs nothing
+  Duration clock_lead{};     // of its Unix time
   Duration network_delay{};  // added to all that it sends or receives
   double loss_rate = 0;      // of that, the share that TCP must send again
 

@@ -73,7 +73,8 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
       std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
     }
     sockets_.insert(sockets_.end(), {near, far});
-    far->caller = {.process = caller, .program = "guest"};
+    far->caller = looks_.contains(caller.pid) ? looks_.at(caller.pid) : Peer{.program = "guest"};
+    if (far->caller.address.empty()) far->caller.process = caller;
     if (!address.starts_with('/')) far->caller.address = from.name();
     port.waiting.push_back(far->stream());
     port.changed.notify_all();
@@ -88,9 +89,10 @@ std::optional<Duration> Wires::age_of(const ProcessName& program) const {
   return world_.now() - found->second;
 }
 
-Program::Program(Wires& wires)
+Program::Program(Wires& wires, Peer looks)
     : wires_(wires), name_{.boot = kOldProgram.boot, .pid = ++wires.last_pid_} {
   wires_.programs_[name_.pid] = wires_.world_.now();
+  wires_.looks_[name_.pid] = std::move(looks);
 }
 
 void Wires::heal_one_way(const Process& from, const Process& to) {

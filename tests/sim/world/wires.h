@@ -83,6 +83,7 @@ class Wires {
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::map<std::string, Port> ports_;
   std::map<uint32_t, Duration> programs_{{kOldProgram.pid, -24h}};  // when each was started
+  std::map<uint32_t, Peer> looks_;
   uint32_t last_pid_ = kOldProgram.pid;
   int last_port_ = 40000;
   uint64_t bytes_sent_ = 0;
@@ -91,9 +92,13 @@ class Wires {
 // A process on every server's machine, as a client of unix sockets. It runs while this exists.
 class Program {
  public:
-  explicit Program(Wires& wires);
+  // `looks` is what a server sees of it besides its process.
+  explicit Program(Wires& wires, Peer looks = {.program = "guest"});
   Program(const Program&) = delete;
-  ~Program() { wires_.programs_.erase(name_.pid); }
+  ~Program() {
+    wires_.programs_.erase(name_.pid);
+    wires_.looks_.erase(name_.pid);
+  }
 
   const ProcessName& name() const { return name_; }
 

@@ -289,20 +289,16 @@ TEST_P(Barring, HoldsOnAHostThatCannotAsk) {
 
 TEST_P(Barring, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
   client->write(0, 1);
-  // The owner never hears that the rename has been committed.
-  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
-    if (!record("e").name().empty() && wires.reaches(host(0), manager())) {
-      wires.cut(host(0), manager());
-    }
-  };
-  pb::RenameRequest rename;
-  rename.set_name("d");
-  rename.set_new_name("e");
-  command(admin::kRename, rename);
-  create("d");
+  // A manager of 0.3.0 renames a disk that is held. The owner never hears of the commit.
+  pb::RenameOrder order;
+  order.set_disk(record().id());
+  order.set_name("d");
+  order.set_revision(cluster.store().revision());
+  rpc::Caller& owner = stage.network.peer(host(0).name() + ":1");
+  world.run(stage.process, owner.call(control::kForgetName, order, kPatience));
+  wires.cut(host(0), manager());
   EXPECT_FALSE(try_open(0));
   EXPECT_EQ(client->read(0), 1);
-  cluster.store().on_commit = nullptr;
 }
 
 TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {

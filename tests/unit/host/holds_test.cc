@@ -1,127 +1,11 @@
 // Clients that keep their disks, or stay out, across their connections.
-#include <gmock/gmock.h>
-
-#include "protocol/meta/holds.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/migration.h"
-#include "unit/host/site.h"
+#include "unit/host/holding.h"
 
 namespace millpond::host {
 namespace {
 
-using testing::HasSubstr;
-
-// The disk's client is a VM, which has written since the snapshot d@s. Like QEMU, it does not come
-// back until a test has it open the disk again.
-class Holding : public Site {
- protected:
-  using Process = std::unique_ptr<sim::Program>;
-
-  Holding() {
-    client.reset();
-    world.run_for(100ms);
-    client = open(0, "d", vm->name());
-    client->write(0, 1);
-    snapshot("d@s");
-    client->write(0, 2);
-  }
-
-  Process start() { return std::make_unique<sim::Program>(wires); }
-  // A process of its own, which lasts as long as the test.
-  const ProcessName& newcomer() { return newcomers_.emplace_back(start())->name(); }
-  void stop_vm() {
-    client.reset();
-    vm.reset();
-  }
-
-  pb::Client meta_client(const sim::Program& process) {
-    pb::Client known;
-    known.set_host(host(0).name());
-    *known.mutable_process() = meta::to_record(process.name());
-    return known;
-  }
-
-  void restart_host(size_t index, Duration down = 0s) {
-    restart(*cluster.members(sim::Role::kHost)[index], [&] { world.run_for(down); });
-    world.run_for(3s);
-  }
-
-  // The host does not hear that it has suspended the hold. The manager is left paused.
-  void come_back_without_the_metadata() {
-    cluster.store().latency = {20ms, 20ms};
-    wires.reset_connections(host(0));
-    ASSERT_TRUE(eventually([&] { return record().holds(0).state() == pb::Hold::SUSPENDED; }));
-    manager().pause();
-    client = open(0, "d", vm->name());
-    client->write(0, 3);
-  }
-
-  // Each gives the refusal, if there is one.
-  template <class Request>
-  std::string run(rpc::Method<Request, pb::Outcomes> method, Request request = {},
-                  const std::string& name = "d") {
-    request.add_names(name);
-    return command(method, request).outcomes(0).error();
-  }
-  std::string reset(bool force = false) {
-    pb::ResetRequest request;
-    request.set_snapshot("d@s");
-    request.set_force(force);
-    return run(admin::kReset, request);
-  }
-  std::string migrate(size_t to) {
-    pb::MigrateRequest request;
-    request.set_host(host(to).name());
-    return run(admin::kMigrate, request);
-  }
-  void remove() {
-    ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
-    ASSERT_EQ(run(admin::kRemoveDisks), "");
-  }
-  void rename(const std::string& from, const std::string& to) {
-    pb::RenameRequest request;
-    request.set_name(from);
-    request.set_new_name(to);
-    command(admin::kRename, request);
-  }
-  std::string name_with_token(size_t index) {
-    pb::AttachRequest request;
-    request.add_names("d");
-    request.set_host(host(index).name());
-    request.set_token(true);
-    return command(admin::kAttach, request).outcomes(0).export_name();
-  }
-  pb::DiskInfo info() {
-    pb::DiskInfoRequest request;
-    request.set_name("d");
-    return command(admin::kDiskInfo, request);
-  }
-
-  void expect_held() {
-    const auto in_use = HasSubstr(fmt::format("in use on host0 by guest (pid {})", vm->name().pid));
-    EXPECT_THAT(reset(), in_use);
-    EXPECT_THAT(run(admin::kDetach), in_use);
-    pb::AttachRequest elsewhere;
-    elsewhere.set_host(host(2).name());
-    EXPECT_THAT(run(admin::kAttach, elsewhere), in_use);
-    for (const size_t other : {1, 2}) {
-      EXPECT_FALSE(try_open(other, "d", newcomer()));
-      EXPECT_THAT(refusal, in_use);
-    }
-    const auto twin = open(0, "d", newcomer());
-    EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
-    ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
-    EXPECT_THAT(run(admin::kRemoveDisks), in_use);
-    client = open(0, "d", vm->name());
-    EXPECT_EQ(client->read(0), 2);
-    client->write(0, 4);
-  }
-
-  Process vm = start();
-
- private:
-  std::vector<Process> newcomers_;
-};
 INSTANTIATE_TEST_SUITE_P(Seeds, Holding, kSeeds);
 
 TEST_P(Holding, OutlastsARestartOfTheHost) {
@@ -288,48 +172,49 @@ TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   expect_held();
 }
 
-TEST_P(Holding, AClientThatCameDuringAnOutageGetsItsHoldAfterwards) {
+TEST_P(Holding, NoClientIsServedWhoseHoldCannotBeStored) {
+  manager().pause();
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("no manager or etcd answers"));
+  open(0, "d", vm->name())->write(0, 3);
+  client.reset();
+  world.run_for(100ms);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(Holding, AClientThatComesDuringAShortOutageWaitsForItsHold) {
   stop_vm();
   world.run_for(100ms);
   manager().pause();
+  TaskGroup ending(stage.env);
+  ending.spawn(after(4s, [&] { manager().resume(); }));
   vm = start();
   client = open(0, "d", vm->name());
   client->write(0, 2);
-  const auto twin = open(0, "d", newcomer());
-  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
-  manager().resume();
-  world.run_for(10s);
   restart_host(0);
   expect_held();
 }
 
-TEST_P(Holding, OneWhoseHoldWasNeverRecordedIsBarredWithItsHost) {
-  stop_vm();
-  world.run_for(100ms);
-  wires.cut(host(0), manager());
-  vm = start();
-  client = open(0, "d", vm->name());
-  client->write(0, 3);
-  wires.isolate(host(0));
+TEST_P(Holding, OneThatAnOlderReleaseServedWithNoHoldIsBarredWithItsHost) {
+  host(0).kill();
+  pb::Disk disk = record();
+  disk.clear_holds();
+  plant(disk);
   open(1, "d", newcomer())->write(0, 4);
-  wires.heal_all();
-  world.run_for(5s);
+  restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
   EXPECT_EQ(open(0, "d", newcomer())->read(0), 4);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
 TEST_P(Holding, SoItIsByARollback) {
-  stop_vm();
-  world.run_for(100ms);
-  wires.cut(host(0), manager());
-  vm = start();
-  client = open(0, "d", vm->name());
   host(0).kill();
+  pb::Disk disk = record();
+  disk.clear_holds();
+  plant(disk);
   world.run_for(5s);
   ASSERT_EQ(reset(), "");
   ASSERT_THAT(record().holds(), testing::IsEmpty());
-  wires.heal_all();
   restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
@@ -408,11 +293,7 @@ TEST_P(Holding, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
 TEST_P(Holding, OneThatComesBackWithoutTheMetadataAndIsCutOffKeepsItsDisk) {
   ASSERT_NO_FATAL_FAILURE(come_back_without_the_metadata());
   // The host can now never learn how its commit ended, and so cuts the VM off.
-  pb::CommitRequest commit;
-  pb::Entry& put = *commit.add_puts();
-  put.set_key((meta::disks() / record().id()).text);
-  put.set_value(meta::encode_value(0, record()));
-  cluster.store().commit_now(commit);
+  plant(record());
   cluster.store().compact(cluster.store().revision());
   world.run_for(5s);
   manager().resume();
@@ -439,7 +320,7 @@ TEST_P(Holding, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
   world.run_for(5s);
   remove();
   create("e");
-  rename("e", "d");
+  ASSERT_EQ(rename("e", "d"), "");
   restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
@@ -454,14 +335,91 @@ TEST_P(Holding, AFormerClientIsForgottenOnceItExits) {
 }
 
 TEST_P(Holding, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
-  rename("d", "e");
+  detach(/*force=*/true);
+  ASSERT_EQ(rename("d", "e"), "");
   create("d");
-  restart_host(0);
+  attach(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
   open(0, "d", newcomer())->write(0, 3);
-  ASSERT_EQ(run(admin::kRemoveDisks), "");
-  rename("e", "d");
-  EXPECT_EQ(open(0, "d", vm->name())->read(0), 2);
+}
+
+TEST_P(Holding, NorDoesItGetItsOwnOtherDisk) {
+  create("new");
+  const auto second_drive = open(0, "new", vm->name());
+  second_drive->write(0, 7);
+  detach(/*force=*/true);
+  ASSERT_EQ(rename("d", "old"), "");
+  EXPECT_THAT(rename("new", "d"), HasSubstr("in use on host0"));
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_EQ(open(0, "new", vm->name())->read(0), 7);
+}
+
+TEST_P(Holding, NorDoesOneWhoseDiskAnOlderReleaseRenamed) {
+  create("e");
+  pb::Disk namesake = record("e");
+  pb::Hold& entry = *namesake.add_holds() = record().holds(0);
+  entry.set_state(pb::Hold::RENAMED);
+  entry.set_disk(record().id());
+  plant(namesake);
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "e", vm->name()));
+  EXPECT_THAT(refusal, HasSubstr("renamed"));
+}
+
+TEST_P(Holding, ASnapshotsReaderGetsNoOtherByItsName) {
+  const std::string name = name_with_token(0, "d@s");
+  EXPECT_EQ(open(0, name)->read(0), 1);
+  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+  snapshot("d@s");
+  EXPECT_FALSE(try_open(0, name));
+  EXPECT_THAT(refusal, HasSubstr("another snapshot"));
+  EXPECT_EQ(open(0, name_with_token(0, "d@s"))->read(0), 2);
+}
+
+TEST_P(Holding, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
+  host(0).kill();
+  TaskGroup starting(stage.env);
+  starting.spawn(after(300ms, [&] { cluster.start(*cluster.members(sim::Role::kHost)[0]); }));
+  attach(0, /*force=*/true);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(0, "d", newcomer())->write(0, 3);
+}
+
+TEST_P(Holding, OutlastsTheClosingOfASecondDriveOfItsQemu) {
+  stop_vm();
+  const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
+  client = open(0, "d", qemu);
+  client->write(0, 3);
+  restart_host(0);
+  open(0, "d", qemu)->say_goodbye();
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  client = open(0, "d", qemu);
+  client->flush();
+  client->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Holding, TheLastOfTwoClientsWritesWithoutTheMetadata) {
+  const ProcessName& next = newcomer();
+  const auto last = open(0, "d", next);
+  stop_vm();
+  world.run_for(1s);
+  manager().pause();
+  EXPECT_TRUE(last->succeeds(last->send_write(0, 3), 100ms));
+  manager().resume();
+  restart_host(0);
+  const auto twin = open(0, "d", newcomer());
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
+  open(0, "d", next)->write(0, 5);
+}
+
+TEST_P(Holding, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
+  const auto reader = open(0, "d", newcomer());
+  stop_vm();
+  world.run_for(1s);
+  restart_host(0);
+  open(0, "d", newcomer())->write(0, 3);
 }
 
 TEST_P(Holding, ATokenIsOneClientWhateverItsProcess) {
@@ -485,7 +443,7 @@ TEST_P(Holding, ATokenFitsOneIncarnation) {
   ASSERT_EQ(reset(), "");
   EXPECT_FALSE(try_open(0, name));
   EXPECT_THAT(refusal, HasSubstr("--token"));
-  for (const char* wrong : {"d~", "d~1", "d~0000000000000000", "d@s~0123456789abcdef"}) {
+  for (const char* wrong : {"d~", "d~1", "d~0000000000000000", "d@s~1"}) {
     EXPECT_FALSE(try_open(0, wrong));
     EXPECT_THAT(refusal, HasSubstr("not a valid token"));
   }

@@ -1,6 +1,7 @@
 // Orders that are held up, on their way or half done, until their command has failed.
 #include <gmock/gmock.h>
 
+#include "protocol/control/host_methods.h"
 #include "protocol/meta/era.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
@@ -165,12 +166,17 @@ TEST_P(LateOrders, ATakeoverFromASilentOwnerSparesItOnceItIsBack) {
 }
 
 TEST_P(LateOrders, ARenameLeavesTheNameGoodThroughAnOutage) {
-  wires.cut(host(0), manager());
-  ASSERT_NE(failure_of(admin::kRename, rename_request("d", "e"), 0s), "");
+  // Only a manager of 0.3.0 sends this order for a disk that is held.
+  client = open(0);
+  pb::RenameOrder late;
+  late.set_disk(record().id());
+  late.set_name("d");
+  late.set_era(cluster.store().revision() + 1);
   const ProbeCount dropped("host.late_order_dropped");
-  wires.heal_all();
-  // Soon, since the disk's next commit would end the doubt too.
-  ASSERT_TRUE(eventually([&] { return dropped() > 0; }));
+  rpc::Caller& owner = stage.network.peer(host(0).name() + ":1");
+  EXPECT_FALSE(
+      world.run(stage.process, attempt(owner.call(control::kForgetName, late, kPatience))));
+  EXPECT_GT(dropped(), 0);
   manager().pause();
   EXPECT_TRUE(try_open(0));
 }
@@ -178,6 +184,7 @@ TEST_P(LateOrders, ARenameLeavesTheNameGoodThroughAnOutage) {
 TEST_P(LateOrders, SoDoesOneThatIsUndone) {
   command(admin::kRename, rename_request("d", "e"));
   command(admin::kRename, rename_request("e", "d"));
+  client = open(0);
   manager().pause();
   EXPECT_TRUE(try_open(0));
 }

@@ -88,6 +88,10 @@ const sim::NbdClient::Reply& Client::reply_to(Ticket ticket) {
 
 void Client::write(uint64_t block, uint8_t value) { reply_to(send_write(block, value)); }
 
+void Client::flush() { reply_to(send(nbd::kCmdFlush, 0, 0, {})); }
+
+void Client::say_goodbye() { succeeds(send(nbd::kCmdDisconnect, 0, 0, {})); }
+
 void Client::write_bytes(uint64_t offset, Bytes data) {
   const auto length = static_cast<uint32_t>(data.size());
   reply_to(send(nbd::kCmdWrite, offset, length, std::move(data)));

@@ -39,6 +39,10 @@ class Client {
     return reply_to(send_read(block, length)).data;
   }
 
+  void flush();
+  // Returns once the host has closed the connection.
+  void say_goodbye();
+
   bool is_open() const { return open_; }
 
  private:

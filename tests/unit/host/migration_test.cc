@@ -1,0 +1,108 @@
+// Migrations that fail, are repeated, or leave a VM that has not written.
+#include "protocol/meta/migration.h"
+
+#include "unit/host/holding.h"
+
+namespace millpond::host {
+namespace {
+
+class Migrating : public Holding {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Migrating, kSeeds);
+
+TEST_P(Migrating, IsRetriedAfterTheDestinationsMachineFails) {
+  ASSERT_EQ(migrate(1), "");
+  Process doomed = start();
+  const auto first_try = open(1, "d", doomed->name());
+  host(1).kill();
+  doomed.reset();
+  restart_host(1);
+  ASSERT_EQ(migrate(1), "");
+  open(1, "d", newcomer())->write(0, 3);
+}
+
+TEST_P(Migrating, ARepeatedCommandLeavesADestinationAlone) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  ASSERT_EQ(migrate(1), "");
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  moved->write(0, 3);
+}
+
+TEST_P(Migrating, ReachesAHostThatLostTheDiskToAFailover) {
+  stop_vm();
+  world.run_for(100ms);
+  restart_host(0, 10s);
+  const size_t owner = record().owner() == host(1).name() ? 1 : 2;
+  pb::Disk disk = record();
+  // The source is a VM that has not been back since the failover.
+  pb::Hold& hold = *disk.add_holds();
+  vm = start();
+  *hold.mutable_client() = meta_client(*vm);
+  hold.mutable_client()->set_host(host(owner).name());
+  hold.set_incarnation(disk.intent());
+  plant(disk);
+  ASSERT_EQ(migrate(0), "");
+  const auto moved = open(0, "d", newcomer());
+  client = open(owner, "d", vm->name());
+  moved->write(0, 3);
+}
+
+TEST_P(Migrating, TheDiskFollowsOnceTheSourceHasGone) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  world.run_for(5s);
+  EXPECT_EQ(record().owner(), host(0).name());
+  stop_vm();
+  world.run_for(5s);
+  manager().pause();
+  EXPECT_EQ(moved->read(0), 2);
+  moved->write(0, 3);
+}
+
+TEST_P(Migrating, ItStaysWithASourceThatIsOnlyAway) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  restart_host(0);
+  world.run_for(5s);
+  open(0, "d", vm->name())->write(0, 3);
+  EXPECT_EQ(moved->read(0), 3);
+}
+
+TEST_P(Migrating, ForceCutsOffAnIdleDestination) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  detach(/*force=*/true);
+  EXPECT_TRUE(eventually([&] { return !moved->is_open(); }, 2s));
+}
+
+TEST_P(Migrating, TheHooksLeaveIsNotForAVmThatStartsAfresh) {
+  ASSERT_EQ(migrate(1, /*incoming_only=*/true), "");
+  EXPECT_FALSE(try_open(1, "d", newcomer({.program = "qemu-system-x86", .starts_afresh = true})));
+  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
+  open(1, "d", newcomer())->write(0, 3);
+}
+
+// The source's host dies as the source is killed, and so never sees it go.
+TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  restart_host(0);
+  stop_vm();
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("in use on host1"));
+}
+
+TEST_P(Migrating, NeedsNoClocksThatAgree) {
+  host(1).clock_lead = 1h;
+  ASSERT_EQ(migrate(1), "");
+  world.run_for(100s);
+  open(1, "d", newcomer())->write(0, 3);
+  host(2).clock_lead = -1h;
+  client = open(1, "d", newcomer());
+  ASSERT_EQ(migrate(2), "");
+  world.run_for(meta::kLeaveSeconds * 1s + 1s);
+  EXPECT_FALSE(try_open(2, "d", newcomer()));
+}
+
+}  // namespace
+}  // namespace millpond::host

@@ -1,0 +1,147 @@
+// Clients that a host cannot know by their processes: behind proxies, or remote.
+#include "unit/host/holding.h"
+
+namespace millpond::host {
+namespace {
+
+// The disk has no client, and `name` has a token.
+class Tokens : public Holding {
+ protected:
+  Tokens() {
+    stop_vm();
+    name = name_with_token(0);
+  }
+
+  const ProcessName& proxy() { return newcomer({.program = "socat"}); }
+  const ProcessName& remote() { return newcomer({.address = "10.0.0.9"}); }
+
+  std::string name;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Tokens, kSeeds);
+
+TEST_P(Tokens, AnOldTunnelDeliversNothingOnceThereIsANewOne) {
+  const auto old = open(0, name, proxy());
+  old->write(0, 3);
+  client = open(0, name, proxy());
+  client->write(0, 4);
+  EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
+  EXPECT_EQ(client->read(0), 4);
+}
+
+TEST_P(Tokens, ANewTunnelWaitsOutTheOldOnesWrites) {
+  const auto old = open(0, name, proxy());
+  old->write(0, 3);
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  old->send_write(0, 4);
+  world.run_for(10ms);
+  client = open(0, name, proxy());
+  const int first_read = client->read(0);
+  world.run_for(5s);
+  EXPECT_EQ(client->read(0), first_read);
+}
+
+TEST_P(Tokens, AHoldOutlastsItsProxy) {
+  open(0, name, proxy())->write(0, 3);
+  world.run_for(10min);
+  EXPECT_THAT(reset(), HasSubstr("detach d --force"));
+  client = open(0, name, proxy());
+  client->write(0, 4);
+  client->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Tokens, AClientBehindAProxyNeedsOne) {
+  EXPECT_FALSE(try_open(0, "d", proxy()));
+  EXPECT_THAT(refusal, HasSubstr("disk attach d --host host0 --token"));
+  EXPECT_FALSE(try_open(0, "d", ProcessName()));
+  EXPECT_THAT(refusal, HasSubstr("needs a token"));
+  EXPECT_EQ(open(0, "d@s", proxy())->read(0), 1);
+}
+
+TEST_P(Tokens, OneThatAnOlderReleaseLetInWithNoneGoesOn) {
+  detach();
+  pb::Disk disk = record();
+  pb::Hold& hold = *disk.add_holds();
+  hold.mutable_client()->set_host(host(0).name());
+  hold.set_role(pb::Hold::WRITER);
+  hold.set_incarnation(disk.intent());
+  plant(disk);
+  open(0, "d", proxy())->write(0, 3);
+}
+
+TEST_P(Tokens, OneThatWasTakenIsRefusedOnEveryHost) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  attach(1, /*force=*/true);
+  open(1, "d", newcomer())->write(0, 4);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_FALSE(try_open(index, name, proxy()));
+    EXPECT_THAT(refusal, HasSubstr("taken from it"));
+  }
+}
+
+TEST_P(Tokens, OneFollowsItsVmFromADeadMachine) {
+  client = open(0, name, newcomer());
+  client->write(0, 3);
+  host(0).kill();
+  for (const size_t index : {1, 2}) {
+    client = open(index, name, newcomer());
+    client->write(0, 4);
+    client->say_goodbye();
+  }
+  restart_host(0);
+  attach(0);
+  EXPECT_FALSE(try_open(0, name, newcomer()));
+}
+
+TEST_P(Tokens, OneMigratesBackHoweverItsSourceEnded) {
+  client = open(0, name, newcomer());
+  client->write(0, 3);
+  for (const size_t to : {1, 0, 2, 0}) {
+    ASSERT_EQ(migrate(to), "");
+    auto moved = open(to, name, newcomer());
+    moved->write(0, 4);
+    client = std::move(moved);
+  }
+}
+
+TEST_P(Tokens, AKilledSourceLetsNobodyInBesideTheVmThatMoved) {
+  client = open(0, name, newcomer());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, name, newcomer());
+  client.reset();
+  world.run_for(5s);
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("in use on host1"));
+  // It may only have lost its connection.
+  open(0, name, newcomer())->write(0, 4);
+}
+
+TEST_P(Tokens, ALocalQemuThatExitsUnseenLetsGo) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  client->write(0, 3);
+  restart_host(0);
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  stop_vm();
+  open(1, "d", newcomer())->write(0, 4);
+}
+
+TEST_P(Tokens, ARemoteWriterTakesItsSeatBack) {
+  const std::string other = name_with_token(0);
+  client = open(0, name, remote());
+  client->write(0, 3);
+  EXPECT_FALSE(try_open(0, other, remote()));
+  EXPECT_FALSE(try_open(0, name, remote()));
+  restart_host(0);
+  const auto second = open(0, other, remote());
+  EXPECT_FALSE(second->succeeds(second->send_write(0, 9)));
+  client = open(0, name, remote());
+  client->write(0, 4);
+  EXPECT_FALSE(second->is_open());
+  EXPECT_FALSE(try_open(0, other, remote()));
+}
+
+}  // namespace
+}  // namespace millpond::host
