@@ -43,6 +43,44 @@ def test_a_release_is_checked_and_restores_with_its_own_tool(
     assert cluster.read("a", 0, MIB) == b"a" * MIB
 
 
+def test_a_member_with_a_disk_from_before_a_restore_rejoins(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.create("kept")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.create("later")
+    cluster.kill_all()
+    for name in ("etcd0", "etcd1"):
+        cluster.cli("metadata", "restore", tmp_path / "backup", "--name", name)
+    cluster.up()
+    wait_until(lambda: all(each["up"] for each in cluster.status()["etcd_members"]), "all three")
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
+
+
+def test_a_learner_that_is_told_its_former_id_starts_again(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    # A peer that is behind gives the id that was removed. Here the first join gets a log with it.
+    data = cluster.dir / "etcd0"
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin" / "etcd").write_text(f"""#!/bin/sh
+case "$*" in *state=existing*)
+    if mkdir {tmp_path}/misled; then
+        cp -a {data}/former-member {data}/copy && mv {data}/copy {data}/member && exit
+    fi;;
+esac
+exec {shutil.which("etcd")} "$@"
+""")
+    (tmp_path / "bin" / "etcd").chmod(0o755)
+    cluster.kill("etcd0")
+    env = dict(cluster.env, PATH=f"{tmp_path}/bin:{os.environ['PATH']}")
+    run(MILLPOND, "dev", "start", cluster.dir, "etcd0", env=env)
+    assert (tmp_path / "misled").exists()
+    cluster.wait_for_health("ok")
+
+
 def test_a_leader_on_a_slow_disk_hands_over(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(etcd=3)
     names = {member["address"]: name for name, member in cluster.settings()["etcd"].items()}

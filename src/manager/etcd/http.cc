@@ -98,10 +98,8 @@ void Http::set_up(Transfer& transfer, Response& response) const {
   transfer.set(CURLOPT_HTTP_VERSION,
                long{version_ == Version::k1 ? CURL_HTTP_VERSION_1_1 : CURL_HTTP_VERSION_2TLS});
   transfer.set(CURLOPT_HTTPHEADER, headers_);
-  if (version_ == Version::k2) {
-    transfer.set(CURLOPT_HEADERFUNCTION, add_field);
-    transfer.set(CURLOPT_HEADERDATA, &response);
-  }
+  transfer.set(CURLOPT_HEADERFUNCTION, add_field);
+  transfer.set(CURLOPT_HEADERDATA, &response);
   transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
   transfer.set(CURLOPT_WRITEDATA, &response.body);
   transfer.set(CURLOPT_PREREQFUNCTION, send_only_once);

@@ -20,7 +20,7 @@ class Http {
     long status = 0;        // zero if there was no answer
     bool was_sent = false;  // otherwise the server cannot have acted on the request
     std::string body;       // or why there was no answer
-    std::map<std::string, std::string> fields;  // the headers and trailers of HTTP/2
+    std::map<std::string, std::string> fields;  // its headers and trailers
   };
   enum class Version : uint8_t { k1, k2 };
 

@@ -5,19 +5,17 @@
 
 #include <algorithm>
 #include <deque>
-#include <filesystem>
 
 #include "manager/etcd/membership.h"
 #include "manager/etcd/roll_call.h"
+#include "manager/etcd/shelf.h"
 #include "runtime/base/address.h"
 #include "runtime/os/endpoint.h"
-#include "runtime/os/files.h"
 
 namespace millpond::etcd {
 
 namespace {
 
-namespace fs = std::filesystem;
 using Members = std::vector<Membership::Member>;
 
 constexpr Duration kRetryPause = 100ms;
@@ -34,19 +32,23 @@ std::string listening_url(const std::string& address) {
 class Starter {
  public:
   Starter(Env& env, MemberOptions options)
-      : env_(env), options_(std::move(options)), self_(options_.self()) {
+      : env_(env),
+        options_(std::move(options)),
+        self_(options_.self()),
+        shelf_(options_.directory) {
     for (const MemberAddress& member : options_.members) {
       if (member.name != self_.name) others_.emplace_back(env, member.client, options_.credentials);
     }
   }
 
-  Task<std::vector<std::string>> prepare(rpc::Network& network) {
+  Task<Start> prepare(rpc::Network& network) {
     // Fails if the member is running, in which case it would count toward the quorum.
     env_.listen(self_.peer);
+    known_cluster_ = shelf_.cluster();
     for (std::string reason;;) {
-      const Result<std::vector<std::string>> arguments = co_await attempt(try_to_prepare(network));
-      if (arguments || arguments.error().code() != Code::kUnavailable) co_return unwrap(arguments);
-      if (std::exchange(reason, arguments.error().what()) != arguments.error().what()) {
+      const Result<Start> start = co_await attempt(try_to_prepare(network));
+      if (start || start.error().code() != Code::kUnavailable) co_return unwrap(start);
+      if (std::exchange(reason, start.error().what()) != start.error().what()) {
         spdlog::warn("{} is waiting: {}", self_.name, reason);
       }
       co_await env_.sleep(2 * kRetryPause);
@@ -66,18 +68,15 @@ class Starter {
     }
     co_await attempt(own.make_durable());
     for (Membership& other : others_) co_await attempt(other.make_durable());
-    std::error_code ignored;
-    fs::remove_all(former_data(), ignored);
+    shelf_.clear();
   }
 
  private:
   struct View {
     Membership* source;
+    uint64_t cluster;
     Members members;
   };
-
-  fs::path data() const { return fs::path(options_.directory) / "member"; }
-  fs::path former_data() const { return fs::path(options_.directory) / "former-member"; }
 
   const Membership::Member* find_self(const Members& members) const {
     const auto found = std::ranges::find(members, self_.peer, &Membership::Member::peer);
@@ -86,14 +85,26 @@ class Starter {
 
   // Asks them all, which also brings each up to date with the latest change of members.
   Task<std::optional<View>> ask_others() {
-    std::vector<Task<Result<Members>>> questions;
+    std::vector<Task<Result<Membership::List>>> questions;
     questions.reserve(others_.size());
     for (Membership& other : others_) questions.push_back(attempt(other.list()));
-    std::vector<Result<Members>> answers = co_await gather(env_, std::move(questions));
+    auto answers = co_await gather(env_, std::move(questions));
     for (size_t i = 0; i < answers.size(); ++i) {
-      if (answers[i]) co_return View{&others_[i], std::move(*answers[i])};
+      if (answers[i] && may_join(*answers[i])) {
+        co_return View{&others_[i], answers[i]->cluster, std::move(answers[i]->members)};
+      }
     }
     co_return std::nullopt;
+  }
+
+  // A member that has been given the folder of a smaller cluster has a quorum by itself.
+  bool may_join(const Membership::List& list) const {
+    const auto votes = [&](const MemberAddress& member) {
+      const auto found = std::ranges::find(list.members, member.peer, &Membership::Member::peer);
+      return found != list.members.end() && !found->is_learner;
+    };
+    return known_cluster_ == 0 || known_cluster_ == list.cluster ||
+           2 * std::ranges::count_if(options_.members, votes) > std::ssize(options_.members);
   }
 
   Task<bool> is_listening(std::string address) {
@@ -115,49 +126,35 @@ class Starter {
     co_await view.source->remove(learner->id);
   }
 
-  Task<> require_turn(rpc::Network& network, bool has_data) {
+  RollCall& roll_call(rpc::Network& network) {
+    return roll_call_ ? *roll_call_ : roll_call_.emplace(network, options_, shelf_.log());
+  }
+
+  Task<Start> try_to_prepare(rpc::Network& network) {
+    const Start from_disk{arguments("new", options_.members)};
     if (others_.empty()) {
-      if (has_data) co_return;
+      if (shelf_.has_log() || options_.founding) co_return from_disk;
       throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
                   self_.name);
     }
-    if (!roll_call_) {
-      roll_call_.emplace(network, options_,
-                         has_data ? std::optional(last_position(data() / "wal")) : std::nullopt);
+    // First, since a founder that runs takes seconds to say that it has no quorum.
+    if (options_.founding && (roll_call_ || !shelf_.has_log())) {
+      if (co_await roll_call(network).may_found()) co_return from_disk;
     }
-    co_await roll_call_->require_turn();
-  }
-
-  Task<std::vector<std::string>> try_to_prepare(rpc::Network& network) {
-    const bool has_data = fs::exists(data() / "wal");
     const std::optional<View> view = co_await ask_others();
     if (!view) {
-      if (has_data || !options_.founding) co_await require_turn(network, has_data);
-      co_return arguments("new", options_.members);
+      co_await roll_call(network).require_turn();
+      co_return from_disk;
     }
     roll_call_.reset();
-    const Membership::Member* listed = find_self(view->members);
-    if (listed != nullptr && !listed->has_started && !listed->is_learner && !has_data &&
-        options_.founding) {
-      co_return arguments("new", options_.members);
-    }
     co_await claim_learners_place(*view);
-    if (listed != nullptr) co_await view->source->remove(listed->id);
-    set_data_aside();
-    co_await view->source->add_learner(self_.peer);
+    if (const auto* listed = find_self(view->members)) co_await view->source->remove(listed->id);
+    shelf_.set_aside();
+    const uint64_t id = co_await view->source->add_learner(self_.peer);
     co_await ask_others();
     spdlog::info("{} rejoins etcd as a learner", self_.name);
-    co_return arguments("existing", addresses_of(co_await view->source->list()));
-  }
-
-  // It is kept until the member has caught up.
-  void set_data_aside() const {
-    if (!fs::exists(data())) return;
-    std::error_code error;
-    fs::remove_all(former_data(), error);
-    if (!error) fs::rename(data(), former_data(), error);
-    if (error) throw Error(Code::kIo, "cannot move {}: {}", data().native(), error.message());
-    os::sync_parent(data());
+    co_return Start{arguments("existing", addresses_of((co_await view->source->list()).members)),
+                    id};
   }
 
   std::vector<MemberAddress> addresses_of(const Members& members) const {
@@ -208,6 +205,8 @@ class Starter {
   Env& env_;
   MemberOptions options_;
   MemberAddress self_;
+  Shelf shelf_;
+  uint64_t known_cluster_ = 0;
   std::deque<Membership> others_;
   std::optional<RollCall> roll_call_;
 };
@@ -227,7 +226,7 @@ const MemberAddress& MemberOptions::self() const {
   return *found;
 }
 
-Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options) {
+Task<Start> prepare_member(rpc::Network& network, MemberOptions options) {
   co_return co_await Starter(network.env(), std::move(options)).prepare(network);
 }
 

@@ -32,14 +32,20 @@ struct MemberOptions {
   std::vector<MemberAddress> members;  // all of them, with this one
   Credentials credentials;             // this member's
   std::string token;                   // unique to the cluster
-  // Whether this member has never run. Only then may it start with no data and no quorum to join:
-  // otherwise it could help to elect a member that lacks committed entries.
+  // Whether this member knows of no time when it was in a quorum. It starts with no data and no
+  // quorum to join only if the same is true of all: otherwise it could help to elect a member that
+  // lacks committed entries.
   bool founding = true;
 };
 
-// Call before each start of a member. Returns the arguments to run etcd with, without argv[0].
+struct Start {
+  std::vector<std::string> arguments;  // to run etcd with, without argv[0]
+  uint64_t learner = 0;                // the id under which it has been admitted, if it rejoins
+};
+
+// Call before each start of a member.
 // Waits until the others have a quorum, or need this member's disk. Throws kBusy if it runs.
-Task<std::vector<std::string>> prepare_member(rpc::Network& network, MemberOptions options);
+Task<Start> prepare_member(rpc::Network& network, MemberOptions options);
 
 // Call once the member has been started. Returns when it votes and the cluster has a quorum,
 // promoting it if it is a learner. Waits as long as that takes.

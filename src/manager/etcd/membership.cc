@@ -14,33 +14,39 @@ constexpr const char* kUnusedKey = R"({"key":"AA=="})";
 
 }  // namespace
 
-Task<std::vector<Membership::Member>> Membership::list() {
+Task<Membership::List> Membership::list() {
   // etcd lists from its local state. A linearizable read of any key first brings that up to date.
   co_await gateway_.call("kv/range", kUnusedKey, kCallTimeout);
   const std::string text = co_await gateway_.call("cluster/member/list", "{}", kCallTimeout);
-  std::vector<Member> members;
+  List list;
   try {
     const json whole = json::parse(text);
+    list.cluster = std::stoull(whole.at("header").at("cluster_id").get<std::string>());
     for (const json& member : whole.at("members")) {
-      members.push_back(
+      list.members.push_back(
           {.id = member.at("ID"),
            .peer = member.at("peerURLs").at(0).get<std::string>().substr(kScheme.size()),
-           .is_learner = member.value("isLearner", false),
-           .has_started = member.contains("clientURLs")});
+           .is_learner = member.value("isLearner", false)});
     }
   } catch (const std::exception& error) {
     throw Error(Code::kUnavailable, "etcd's list of members is malformed: {}", error.what());
   }
-  co_return members;
+  co_return list;
 }
 
 Task<> Membership::remove(std::string id) {
   co_await gateway_.call("cluster/member/remove", json{{"ID", id}}.dump(), kCallTimeout);
 }
 
-Task<> Membership::add_learner(std::string peer) {
+Task<uint64_t> Membership::add_learner(std::string peer) {
   const json request{{"peerURLs", json::array({std::string(kScheme) + peer})}, {"isLearner", true}};
-  co_await gateway_.call("cluster/member/add", request.dump(), kCallTimeout);
+  const std::string text =
+      co_await gateway_.call("cluster/member/add", request.dump(), kCallTimeout);
+  try {
+    co_return std::stoull(json::parse(text).at("member").at("ID").get<std::string>());
+  } catch (const std::exception& error) {
+    throw Error(Code::kUnavailable, "etcd's new member is malformed: {}", error.what());
+  }
 }
 
 Task<> Membership::promote(std::string id) {

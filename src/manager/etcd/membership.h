@@ -11,16 +11,20 @@ class Membership {
     std::string id;
     std::string peer;  // "HOST:PORT"
     bool is_learner = false;
-    bool has_started = false;
+  };
+  struct List {
+    uint64_t cluster = 0;
+    std::vector<Member> members;
   };
 
   Membership(Env& env, const std::string& endpoint, Credentials credentials)
       : gateway_(env, {endpoint}, std::move(credentials)) {}
 
   // Current as of the call, so it succeeds only on a voting member that is part of a quorum.
-  Task<std::vector<Member>> list();
+  Task<List> list();
   Task<> remove(std::string id);
-  Task<> add_learner(std::string peer);
+  // Gives its id.
+  Task<uint64_t> add_learner(std::string peer);
   // Fails until the learner has caught up.
   Task<> promote(std::string id);
   // A member syncs its knowledge of what is committed only along with the next entry, so after a

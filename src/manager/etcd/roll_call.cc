@@ -1,9 +1,14 @@
 #include "manager/etcd/roll_call.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <nlohmann/json.hpp>
 
 namespace millpond::etcd {
@@ -14,12 +19,41 @@ constexpr Duration kRollTimeout = 1s;
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
 
-bool lists_as_voter(const std::string& members, const MemberAddress& member) {
+bool lists_as_voter(const nlohmann::json& members, const MemberAddress& member) {
   const nlohmann::json urls = nlohmann::json::array({"https://" + member.peer});
-  return std::ranges::any_of(nlohmann::json::parse(members, nullptr, false), [&](const auto& each) {
+  return std::ranges::any_of(members, [&](const auto& each) {
     return each.is_object() && each.value("peerURLs", nlohmann::json()) == urls &&
            !each.value("isLearner", false);
   });
+}
+
+// The id that etcd gives a founder. A restore, which has another token, gives another.
+uint64_t founders_id(const MemberAddress& member, const std::string& token) {
+  const std::string text = "https://" + member.peer + token;
+  std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
+  SHA1(bytes_in(text).data(), text.size(), hash.data());
+  return std::byteswap(load<uint64_t>(hash));
+}
+
+// Members publish their client addresses as soon as there is a quorum.
+bool lists_only_founders(const nlohmann::json& members, const MemberOptions& options) {
+  return std::ranges::all_of(options.members, [&](const MemberAddress& member) {
+    const uint64_t id = founders_id(member, options.token);
+    return std::ranges::any_of(members, [&](const auto& each) {
+      return each.is_object() && each.value("id", nlohmann::json()) == id &&
+             !each.contains("clientURLs");
+    });
+  });
+}
+
+uint64_t cluster_of(const Http::Response& response) {
+  uint64_t cluster = 0;
+  for (const auto& [name, value] : response.fields) {
+    if (absl::EqualsIgnoreCase(name, "X-Etcd-Cluster-ID") && absl::SimpleHexAtoi(value, &cluster)) {
+      return cluster;
+    }
+  }
+  return 0;
 }
 
 }  // namespace
@@ -30,11 +64,10 @@ Task<std::unique_ptr<Stream>> RollCall::Quiet::as_server(std::unique_ptr<Stream>
   co_return std::move(*trusted);
 }
 
-RollCall::RollCall(rpc::Network& network, const MemberOptions& options,
-                   std::optional<Position> position)
+RollCall::RollCall(rpc::Network& network, const MemberOptions& options, std::optional<Log> log)
     : network_(network),
       options_(options),
-      position_(position),
+      log_(log),
       began_(network.env().now()),
       http_(network.env(), options.credentials, {}),
       quiet_(network.handshake()),
@@ -49,68 +82,117 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   }
   pb::RollAnswer answer;
   answer.set_name(options_.name);
-  if (position_) {
-    answer.mutable_position()->set_term(position_->term);
-    answer.mutable_position()->set_index(position_->index);
+  answer.set_founding(is_founding());
+  if (log_) {
+    answer.set_cluster(log_->cluster);
+    answer.mutable_position()->set_term(log_->last.term);
+    answer.mutable_position()->set_index(log_->last.index);
   }
   co_return answer;
 }
 
-Task<RollCall::Standing> RollCall::standing_of(MemberAddress other) {
-  const auto answer = co_await attempt(network_.peer(other.peer).call(kRoll, {}, kRollTimeout));
-  if (answer && answer->name() == other.name) {
-    learning_since_.erase(other.name);
-    seen_waiting_.insert(other.name);
+Task<RollCall::Other> RollCall::ask(MemberAddress member) {
+  const std::string& name = member.name;
+  const auto answer = co_await attempt(network_.peer(member.peer).call(kRoll, {}, kRollTimeout));
+  if (answer && answer->name() == name) {
+    learning_since_.erase(name);
+    seen_waiting_.insert(name);
     const Position position{answer->position().term(), answer->position().index()};
-    const bool ahead = answer->has_position() &&
-                       (position == position_ ? other.name < options_.name : position > position_);
-    co_return ahead ? Standing::kAhead : Standing::kBehind;
+    const bool ahead =
+        answer->has_position() &&
+        (!log_ || (position == log_->last ? name < options_.name : position > log_->last));
+    co_return Other{name, ahead ? Standing::kAhead : Standing::kBehind, answer->cluster(),
+                    answer->founding()};
   }
   // Its client address answers nothing until it has been part of a quorum.
-  const std::string url = "https://" + other.peer + "/members";
-  const Http::Response members = co_await http_.get(url, kRollTimeout);
-  if (members.status != 200 || lists_as_voter(members.body, other)) {
-    learning_since_.erase(other.name);
-    co_return members.status == 200 ? Standing::kRunning : Standing::kUnheard;
+  const std::string url = "https://" + member.peer + "/members";
+  const Http::Response response = co_await http_.get(url, kRollTimeout);
+  const nlohmann::json members = nlohmann::json::parse(response.body, nullptr, false);
+  if (response.status != 200 || lists_as_voter(members, member)) {
+    learning_since_.erase(name);
+    if (response.status != 200) co_return Other{name};
+    co_return Other{name, Standing::kRunning, cluster_of(response),
+                    lists_only_founders(members, options_)};
   }
   const Time now = network_.env().now();
-  const Time since = learning_since_.try_emplace(other.name, now).first->second;
-  co_return now - since < kSettlingTime ? Standing::kUnheard : Standing::kBehind;
+  const Time since = learning_since_.try_emplace(name, now).first->second;
+  co_return Other{name, now - since < kSettlingTime ? Standing::kUnheard : Standing::kBehind};
+}
+
+Task<std::vector<RollCall::Other>> RollCall::ask_all() {
+  // An excuse counts from the next round, so that its answer has left before this server closes.
+  const auto excused = excused_;
+  std::vector<Task<Other>> questions;
+  for (const MemberAddress& member : options_.members) {
+    if (member.name != options_.name) questions.push_back(ask(member));
+  }
+  std::vector<Other> others = co_await gather(network_.env(), std::move(questions));
+  std::erase_if(others, [&](const Other& other) {
+    return excused.contains(other.name) &&
+           (other.standing == Standing::kUnheard || (other.standing == Standing::kRunning && log_));
+  });
+  co_return others;
+}
+
+Task<bool> RollCall::may_found() {
+  if (!is_founding()) co_return false;
+  co_return std::ranges::all_of(co_await ask_all(), &Other::founding);
+}
+
+void RollCall::require_kin(const std::vector<Other>& others) const {
+  size_t kin = 1;
+  std::vector<std::string> strangers;
+  for (const Other& other : others) {
+    if (other.cluster == 0 || other.founding) continue;
+    if (other.cluster == log_->cluster) {
+      ++kin;
+    } else {
+      strangers.push_back(other.name);
+    }
+  }
+  if (strangers.size() < kin) return;
+  throw Error(Code::kUnavailable,
+              "its data belongs to another cluster of etcd than that of {}, and it joins theirs "
+              "once they have a quorum. If a backup is being restored, restore the same file on "
+              "every member",
+              absl::StrJoin(strangers, " and "));
 }
 
 Task<> RollCall::require_turn() {
-  if (!position_) {
+  if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
   }
-  // An excuse counts from the next round, so that its answer has left before this server closes.
-  const auto excused = excused_;
-  std::vector<std::string> names;
-  std::vector<Task<Standing>> questions;
-  for (const MemberAddress& member : options_.members) {
-    if (member.name == options_.name) continue;
-    names.push_back(member.name);
-    questions.push_back(standing_of(member));
-  }
-  const std::vector<Standing> standings = co_await gather(network_.env(), std::move(questions));
-
+  const std::vector<Other> others = co_await ask_all();
   std::vector<std::string> missing;
-  for (size_t i = 0; i < names.size(); ++i) {
-    if (standings[i] == Standing::kUnheard && !excused.contains(names[i])) {
-      missing.push_back(names[i]);
-    }
+  std::vector<std::string> running;
+  size_t ahead = 0;
+  for (const Other& other : others) {
+    if (other.standing == Standing::kUnheard) missing.push_back(other.name);
+    if (log_ && other.cluster != 0 && other.cluster != log_->cluster) continue;
+    if (other.standing == Standing::kRunning) running.push_back(other.name);
+    ahead += other.standing == Standing::kAhead;
   }
   if (!missing.empty()) {
     throw Error(Code::kUnavailable,
-                "etcd has no quorum, and only {0} can show that this member's disk is not an old "
-                "copy. Start {0}. If that cannot be done, and no disk of etcd has been put back "
-                "from a copy, run `millpond metadata start-without {1}`",
-                absl::StrJoin(missing, " and "), absl::StrJoin(missing, " "));
+                "etcd has no quorum, and only {0} can show that {2}. Start {0}. If that cannot be "
+                "done, and {3}, run `millpond metadata start-without {1}`",
+                absl::StrJoin(missing, " and "), absl::StrJoin(missing, " "),
+                log_ ? "this member's disk is not an old copy" : "the cluster is a new one",
+                log_ ? "no disk of etcd has been put back from a copy" : "it is new");
   }
-  const size_t running = std::ranges::count(standings, Standing::kRunning);
-  const size_t ahead = std::ranges::count(standings, Standing::kAhead);
-  const bool settled = seen_waiting_.size() == names.size() || running == 0 ||
-                       network_.env().now() - began_ >= kSettlingTime;
-  if (running + ahead > options_.members.size() / 2 || !settled) {
+  if (!log_) throw Error(Code::kUnavailable, "it has no data, and the others have no quorum yet");
+  require_kin(others);
+  const bool waited = network_.env().now() - began_ >= kSettlingTime;
+  if (waited && running.size() > options_.members.size() / 2) {
+    throw Error(Code::kUnavailable,
+                "{} run, and have not chosen a leader. If that lasts, mend the network between "
+                "them. If that cannot be done, and this member's disk has not been put back from a "
+                "copy, run `millpond metadata start-without {}`",
+                absl::StrJoin(running, " and "), absl::StrJoin(running, " "));
+  }
+  const bool settled =
+      seen_waiting_.size() + 1 == options_.members.size() || running.empty() || waited;
+  if (running.size() + ahead > options_.members.size() / 2 || !settled) {
     throw Error(Code::kUnavailable, "other members come first, and have not chosen a leader yet");
   }
 }

@@ -5,6 +5,10 @@
 // their logs go, and only if those that run or rank above it are not yet a majority. The first
 // quorum then includes the best log, and elects a leader that has it. The rest rejoin as learners.
 //
+// Only logs of one cluster are compared, and a member does not start unless more of those that it
+// hears belong to its cluster than to others. A new cluster is founded only once every member has
+// said that it has never been part of one, since a machine that was reinstalled cannot know.
+//
 // A member that waits answers at its peer address, which etcd is not using yet.
 #pragma once
 
@@ -23,14 +27,22 @@ inline constexpr rpc::Method<pb::RollQuery, pb::RollAnswer> kRoll{0x0801};
 
 class RollCall {
  public:
-  // Answers the others until it is destroyed. `position` is empty for a member with no data.
-  RollCall(rpc::Network& network, const MemberOptions& options, std::optional<Position> position);
+  // Answers the others until it is destroyed. `log` is empty for a member with no data.
+  RollCall(rpc::Network& network, const MemberOptions& options, std::optional<Log> log);
 
+  // Whether this member may help to found a new cluster now.
+  Task<bool> may_found();
   // Throws kUnavailable, with the reason, unless this member may start from its disk now.
   Task<> require_turn();
 
  private:
   enum class Standing : uint8_t { kUnheard, kRunning, kAhead, kBehind };
+  struct Other {
+    std::string name;
+    Standing standing = Standing::kUnheard;
+    uint64_t cluster = 0;  // zero if it has none, or does not say
+    bool founding = false;
+  };
 
   // Members that run keep dialling this address with their certificates, which is no news.
   struct Quiet final : rpc::Handshake {
@@ -44,11 +56,15 @@ class RollCall {
   };
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
-  Task<Standing> standing_of(MemberAddress other);
+  bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
+  Task<Other> ask(MemberAddress member);
+  // Leaves out those that the operator has excused, unless they are waiting too.
+  Task<std::vector<Other>> ask_all();
+  void require_kin(const std::vector<Other>& others) const;
 
   rpc::Network& network_;
   const MemberOptions& options_;
-  const std::optional<Position> position_;
+  const std::optional<Log> log_;
   const Time began_;
   std::set<std::string> excused_;
   std::set<std::string> seen_waiting_;

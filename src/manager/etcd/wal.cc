@@ -42,6 +42,7 @@ Message contents_of(const pb::WalRecord& record) {
 }
 
 struct Segment {
+  pb::WalMetadata owner;
   std::optional<Position> entry;  // the last written, which may have replaced later ones
   Position snapshot;              // the latest that is known to be committed
 };
@@ -63,6 +64,8 @@ Segment read_segment(const fs::path& path) {
     } else if (record->type() == pb::WalRecord::SNAPSHOT) {
       const auto taken = contents_of<pb::WalSnapshot>(*record);
       snapshot = {taken.term(), taken.index()};
+    } else if (record->type() == pb::WalRecord::METADATA) {
+      segment.owner = contents_of<pb::WalMetadata>(*record);
     } else if (record->type() == pb::WalRecord::STATE) {
       commit = contents_of<pb::WalState>(*record).commit();
     }
@@ -74,19 +77,26 @@ Segment read_segment(const fs::path& path) {
 
 }  // namespace
 
-Position last_position(const fs::path& folder) {
+Log read_log(const fs::path& folder) {
   std::set<fs::path> segments;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (entry.path().extension() == ".wal") segments.insert(entry.path());
   }
   // A snapshot from the leader stands in for all the entries before it.
-  Position last;
+  Log log;
   for (const fs::path& path : std::views::reverse(segments)) {
     const Segment segment = read_segment(path);
-    last = std::max({last, segment.snapshot, segment.entry.value_or(Position{})});
+    if (segment.owner.cluster() != 0) {
+      log.cluster = segment.owner.cluster();
+      log.member = segment.owner.member();
+    }
+    log.last = std::max({log.last, segment.snapshot, segment.entry.value_or(Position{})});
+    // The first leader is chosen in the second term. A restored log starts with a snapshot.
+    log.unused = segments.size() == 1 && log.cluster != 0 && log.last.term <= 1 &&
+                 segment.snapshot.index == 0;
     if (segment.entry) break;
   }
-  return last;
+  return log;
 }
 
 }  // namespace millpond::etcd

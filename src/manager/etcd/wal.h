@@ -1,4 +1,4 @@
-// How far a stopped member's log goes. etcd can tell that only once it runs, and so votes.
+// What a stopped member's log says. etcd can tell that only once it runs, and so votes.
 #pragma once
 
 #include <compare>
@@ -15,8 +15,16 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+struct Log {
+  // A restore makes a new cluster, whose positions cannot be compared with the former one's.
+  uint64_t cluster = 0;
+  uint64_t member = 0;
+  Position last;
+  bool unused = false;  // it holds only the list of members with which etcd began it
+};
+
 // Reads a `wal` folder of etcd 3. As for etcd, a log ends at its first torn or damaged record.
 // Throws if a file cannot be read, since what it holds may be the last copy of a commit.
-Position last_position(const std::filesystem::path& folder);
+Log read_log(const std::filesystem::path& folder);
 
 }  // namespace millpond::etcd

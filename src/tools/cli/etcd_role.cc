@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <thread>
+#include "manager/etcd/wal.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/os/os.h"
@@ -61,30 +62,31 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
   _exit(0);
 }
 
-Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, process::Command& command) {
-  command = {"etcd"};
-  std::ranges::copy(co_await etcd::prepare_member(network, std::move(member)),
-                    std::back_inserter(command));
+Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, etcd::Start& start) {
+  start = co_await etcd::prepare_member(network, std::move(member));
+  start.arguments.insert(start.arguments.begin(), "etcd");
 }
 
 // An etcd that joins with no log asks its peers for the list of members, once, and exits if they do
-// not answer. So that step is left to a child, which is stopped as soon as there is a log.
-bool get_first_log(const process::Command& command, const etcd::MemberOptions& member) {
-  if (std::ranges::count(command, "--initial-cluster-state=existing") == 0) return true;
+// not answer. So that step is left to a child, which is stopped as soon as there is a log. It
+// takes its id from the first peer that answers, and one that is behind gives the id that was
+// removed, under which it would wait for ever.
+bool get_first_log(const etcd::Start& start, const etcd::MemberOptions& member) {
+  if (start.learner == 0) return true;
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) _exit(1);
-    process::become(command);
+    process::become(start.arguments);
   }
   const fs::path log = fs::path(member.directory) / "member" / "wal";
   while (waitpid(child, nullptr, WNOHANG) == 0) {
     if (fs::exists(log)) kill(child, SIGKILL);
     std::this_thread::sleep_for(5ms);
   }
-  return fs::exists(log);
+  return fs::exists(log) && etcd::read_log(log).member == start.learner;
 }
 
 }  // namespace
@@ -96,16 +98,16 @@ void run_etcd(Context& context, const std::string& name) {
   member.founding = !fs::exists(founded_mark(member));
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);
-  process::Command command;
+  etcd::Start start;
   for (;; std::this_thread::sleep_for(2s)) {
-    context.run([&](rpc::Network& network) { return prepare_etcd(network, member, command); });
-    if (get_first_log(command, member)) break;
+    context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });
+    if (get_first_log(start, member)) break;
     spdlog::warn("{} could not join etcd, and tries again", member.name);
   }
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.
   setenv("GOGC", "400", 0);
   setenv("GOMAXPROCS", "4", 0);
-  process::become(command);
+  process::become(start.arguments);
 }
 
 }  // namespace millpond::cli

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <numeric>
 
 #include "manager/etcd/certificates.h"
 #include "manager/etcd/member.h"
@@ -54,8 +55,10 @@ class TestCluster {
             .founding = !has_run_[i]};
   }
 
-  Task<> launch(size_t i) {
-    std::vector<std::string> arguments = co_await prepare_member(network_, member(i));
+  Task<> launch(size_t i) { return launch_as(i, member(i)); }
+
+  Task<> launch_as(size_t i, MemberOptions options) {
+    std::vector<std::string> arguments = (co_await prepare_member(network_, options)).arguments;
     arguments.insert(arguments.begin(), "etcd");
     std::vector<char*> pointers;
     pointers.reserve(arguments.size() + 1);
@@ -85,8 +88,16 @@ class TestCluster {
   Task<> await(size_t i) { return with_timeout(env_, 60s, await_member(env_, member(i))); }
 
   Task<> start_all() {
-    for (size_t i = 0; i < pids_.size(); ++i) co_await launch(i);
-    for (size_t i = 0; i < pids_.size(); ++i) co_await await(i);
+    std::vector<size_t> all(pids_.size());
+    std::iota(all.begin(), all.end(), 0);
+    return restart(std::move(all));
+  }
+
+  // The machine loses its data, and all that says that it ever had any.
+  void reinstall(size_t i) {
+    kill(i);
+    std::filesystem::remove_all(member(i).directory);
+    has_run_[i] = false;
   }
 
   bool is_running(size_t i) const { return pids_[i] != 0; }

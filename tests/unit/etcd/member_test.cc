@@ -12,7 +12,8 @@ using os::error_of;
 
 Task<size_t> count_learners(Env& env, const Options& options) {
   Membership membership(env, options.endpoints[2], options.credentials);
-  co_return std::ranges::count_if(co_await membership.list(), &Membership::Member::is_learner);
+  co_return std::ranges::count_if((co_await membership.list()).members,
+                                  &Membership::Member::is_learner);
 }
 
 Task<> thaw_soon(Env& env, TestCluster& cluster, size_t member) {
@@ -68,7 +69,7 @@ Task<std::string> id_of(Env& env, const TestCluster& cluster, size_t member) {
   const MemberOptions options = cluster.member(member);
   const MemberAddress& address = options.members[member];
   Membership membership(env, address.client, options.credentials);
-  const std::vector<Membership::Member> members = co_await membership.list();
+  const std::vector<Membership::Member> members = (co_await membership.list()).members;
   co_return std::ranges::find(members, address.peer, &Membership::Member::peer)->id;
 }
 
@@ -100,6 +101,58 @@ Task<> restore_an_old_disk(Env& env) {
 }
 TEST(Members, AnOldDiskOutvotesNoCommit) { os::run(restore_an_old_disk); }
 
+// Only members 1 and 2 have the commit, and 1 then forgets that it ever ran.
+Task<> reinstall_a_machine(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  cluster.kill(0);
+  co_await read_patiently(env, *store, "a");
+  EXPECT_TRUE((co_await store->commit(change("a", 0, "kept"))).applied());
+  cluster.kill(2);
+  cluster.reinstall(1);
+
+  EXPECT_EQ(co_await error_of(with_timeout(env, 3s, cluster.restart({0, 1}))), Code::kUnavailable);
+  EXPECT_FALSE(cluster.is_running(0) || cluster.is_running(1));
+  co_await cluster.restart({0, 1, 2});
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+
+  // It answers the roll call of one that restarts, while the third runs with no quorum.
+  cluster.kill(2);
+  cluster.reinstall(1);
+  co_await cluster.restart({1, 2});
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, AReinstalledOneNeitherFoundsNorVotes) { os::run(reinstall_a_machine); }
+
+// Member 0 comes back with the longer log of a cluster that has it as its only member.
+Task<> bring_another_clusters_folder(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await store->commit(change("a", 0, "kept"));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  cluster.reinstall(0);
+  MemberOptions alone = cluster.member(0);
+  alone.members.resize(1);
+  co_await cluster.launch_as(0, alone);
+  co_await cluster.await(0);
+  Options through_it = cluster.options();
+  through_it.endpoints.resize(1);
+  const auto stranger = open_store(env, through_it);
+  for (int i = 0; i < 30; ++i) co_await stranger->commit(change(std::to_string(i), 0, "other"));
+  cluster.kill(0);
+
+  co_await cluster.restart({0, 1, 2});
+  EXPECT_EQ(value_in(co_await read_patiently(env, *stranger, "a")), "kept");
+  const auto is_kept = [](const auto& entry) {
+    return entry.path().filename().string().starts_with("kept-");
+  };
+  EXPECT_EQ(std::ranges::count_if(std::filesystem::directory_iterator(alone.directory), is_kept),
+            1);
+}
+TEST(Members, OneWithAnotherClustersFolderDrawsNobodyIn) { os::run(bring_another_clusters_folder); }
+
 Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
   co_await env.sleep(2s);
   const MemberOptions options = cluster.member(absent);
@@ -126,17 +179,17 @@ Task<> read_a_real_log(Env& env) {
   const auto store = open_store(env, cluster.options());
   const fs::path wal = fs::path(cluster.member(0).directory) / "member" / "wal";
   co_await store->commit(change("a", 0, "first"));
-  const Position first = last_position(wal);
+  const Position first = read_log(wal).last;
   EXPECT_GT(first.term, 0);
   co_await store->commit(change("b", 0, "second"));
   cluster.kill(0);
-  EXPECT_EQ(last_position(wal), (Position{first.term, first.index + 1}));
+  EXPECT_EQ(read_log(wal).last, (Position{first.term, first.index + 1}));
 
   std::fstream file(wal / "0000000000000000-0000000000000000.wal");
   std::string front(64 * kKiB, '\0');
   file.read(front.data(), std::ssize(front));
   file.seekp(static_cast<std::streamoff>(front.find("second"))) << "torn" << std::flush;
-  EXPECT_EQ(last_position(wal), first);
+  EXPECT_EQ(read_log(wal).last, first);
 }
 TEST(Wal, EndsAtItsLastWholeEntry) { os::run(read_a_real_log); }
 
@@ -144,9 +197,9 @@ TEST(Wal, ThatCannotBeReadIsNotTakenForAShortOne) {
   const os::ScratchDirectory wal;
   const std::string segment = wal / "0000000000000000-0000000000000000.wal";
   std::filesystem::create_symlink(wal / "missing", segment);
-  EXPECT_EQ(os::error_of_call([&] { last_position(wal.path()); }), Code::kNotFound);
+  EXPECT_EQ(os::error_of_call([&] { read_log(wal.path()); }), Code::kNotFound);
   std::filesystem::create_directory(wal / "missing");  // it opens, and its reads fail
-  EXPECT_EQ(os::error_of_call([&] { last_position(wal.path()); }), Code::kIo);
+  EXPECT_EQ(os::error_of_call([&] { read_log(wal.path()); }), Code::kIo);
 }
 
 // etcd admits one learner at a time.
