@@ -1,5 +1,6 @@
 #include "node/drive/watched_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
@@ -47,25 +48,33 @@ Task<> WatchedFile::timed(Task<> operation) {
     Result<> result = co_await attempt(std::move(operation));
     refused_ = !result && result.error().code() != Code::kNoSpace;
     unwrap(std::move(result));
-    while (trying_) co_await tried_.wait();
+    while (trying_ > 0) co_await tried_.wait();
   }
   if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
+}
+
+Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
+  if (refused_ || !failure_.empty()) co_return false;
+  const Waits::Timing timing(writes_);
+  ++trying_;
+  const absl::Cleanup tried = [this] {
+    --trying_;
+    tried_.notify_all();
+  };
+  const Result<> result =
+      co_await attempt(file_->write(block * kBlockBytes, std::move(bytes), Durability::kOnReturn));
+  if (result || result.error().code() == Code::kNoSpace) co_return result.has_value();
+  probe("drive.trial_write_failed");
+  failure_ = result.error().what();
+  spdlog::error("a drive takes no more writes until this node restarts: {}", failure_);
+  co_return false;
 }
 
 Task<> WatchedFile::keep_trying_writes() {
   while (failure_.empty()) {
     co_await env_.sleep(kTrialInterval);
-    if (std::exchange(written_, false) || refused_ || !writes_.is_idle()) continue;
-    const Waits::Timing timing(writes_);
-    trying_ = true;
-    const Result<> result = co_await attempt(
-        file_->write(kTrialBlock * kBlockBytes, Bytes::zeros(kBlockBytes), Durability::kOnReturn));
-    trying_ = false;
-    tried_.notify_all();
-    if (result || result.error().code() == Code::kNoSpace) continue;
-    probe("drive.trial_write_failed");
-    failure_ = result.error().what();
-    spdlog::error("a drive takes no more writes until this node restarts: {}", failure_);
+    if (std::exchange(written_, false) || !writes_.is_idle()) continue;
+    co_await try_write(kTrialBlock, Bytes::zeros(kBlockBytes));
   }
 }
 

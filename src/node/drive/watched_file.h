@@ -16,6 +16,8 @@ namespace millpond::drive {
 
 // The watch writes zeros here. Neither a log nor a pool keeps anything in this block.
 inline constexpr uint64_t kTrialBlock = 1;
+// Nor in this one, which is for keep_note.
+inline constexpr uint64_t kNoteBlock = 2;
 
 class WatchedFile final : public File {
  public:
@@ -30,6 +32,9 @@ class WatchedFile final : public File {
 
   // Begins the trials. The file must be known to hold a log or a pool.
   void watch();
+
+  // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
+  Task<bool> keep_note(Bytes block) { return try_write(kNoteBlock, std::move(block)); }
 
   bool is_stalled() const;
   // Why a trial write failed. It may have taken the error of an earlier write, so from then on
@@ -56,6 +61,7 @@ class WatchedFile final : public File {
 
  private:
   Task<> timed(Task<> operation);
+  Task<bool> try_write(uint64_t block, Bytes bytes);
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();
@@ -72,7 +78,7 @@ class WatchedFile final : public File {
   Waits segments_;
   bool written_ = false;  // by its owner, since the last trial was due
   bool refused_ = false;  // the owner's last write failed, and the owner decides what that means
-  bool trying_ = false;
+  int trying_ = 0;
   Condition tried_;
   uint32_t failed_reads_ = 0;  // in a row
   std::string failure_;
