@@ -54,7 +54,8 @@ def test_a_member_with_a_disk_from_before_a_restore_rejoins(
     for name in ("etcd0", "etcd1"):
         cluster.cli("metadata", "restore", tmp_path / "backup", "--name", name)
     cluster.up()
-    wait_until(lambda: all(each["up"] for each in cluster.status()["etcd_members"]), "all three")
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 
