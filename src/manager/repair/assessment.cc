@@ -16,7 +16,8 @@ namespace {
 std::string trouble_with(const Picture& picture, const GroupState& group, NodeId id) {
   const NodeState& node = picture.node(id);
   const std::vector<NodeId> partners = without(group.final_nodes(), id);
-  if (node.presence == Presence::kServing) {
+  const bool cramped = std::ranges::count(group.cramped, id) > 0;
+  if (node.presence == Presence::kServing && !cramped) {
     if (!picture.is_verified(group, id)) {
       return fmt::format(
           picture.has_source(group)
@@ -29,8 +30,9 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
     return fmt::format(
         "on {} share a failure domain with a partner: they move when another has room", node.name);
   }
-  const std::string lost = fmt::format("on {} are {}", node.name,
-                                       node.presence == Presence::kAway ? "out of reach" : "lost");
+  const char* const absence = node.presence == Presence::kAway ? "are out of reach" : "are lost";
+  const std::string lost =
+      fmt::format("on {} {}", node.name, cramped ? "are missing, with no room there" : absence);
   if (!picture.has_source(group)) return lost + ", and wait for a partner to return";
   if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
   if (picture.find_home(partners, group.bytes) == nullptr) {

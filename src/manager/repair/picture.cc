@@ -77,6 +77,13 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
     const std::optional<uint64_t> bytes = by_readability[1] ? by_readability[1] : by_readability[0];
     group.bytes = bytes.value_or(0);
     group.measured = bytes.has_value();
+    for (const NodeId id : group.record.nodes()) {
+      const uint64_t held = reported_bytes(reports, id, group.record.id()).value_or(group.bytes);
+      if (node(id).presence == Presence::kServing && !is_verified(group, id) &&
+          held + node(id).room < group.bytes) {
+        group.cramped.push_back(id);
+      }
+    }
     for (const NodeId id : group.final_nodes()) {
       const auto found = nodes.find(id);
       if (found == nodes.end()) continue;
@@ -129,14 +136,23 @@ bool Picture::shares_domain(NodeId id, const std::vector<NodeId>& partners) cons
   });
 }
 
+Time Picture::failed_to_reach(NodeId id, const std::vector<NodeId>& partners) const {
+  Time last = Time::min();
+  for (const NodeId partner : partners) {
+    const auto found = failed_links.find(std::minmax(id, partner));
+    if (found != failed_links.end()) last = std::max(last, found->second);
+  }
+  return last;
+}
+
 const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_t bytes) const {
+  const auto rank = [&](const NodeState& node) {
+    return std::tuple(failed_to_reach(node.id, partners), node.fill(), node.groups);
+  };
   const NodeState* best = nullptr;
   for (const auto& [id, node] : nodes) {
     if (!node.takes_groups() || node.room < bytes || shares_domain(id, partners)) continue;
-    if (best == nullptr ||
-        std::pair(node.fill(), node.groups) < std::pair(best->fill(), best->groups)) {
-      best = &node;
-    }
+    if (best == nullptr || rank(node) < rank(*best)) best = &node;
   }
   return best;
 }

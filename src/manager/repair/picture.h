@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manager/repair/assessment.h"
+#include "runtime/io/scheduler.h"
 
 namespace millpond::repair {
 
@@ -42,6 +43,7 @@ struct GroupState {
   uint64_t bytes = 0;            // of one copy
   bool measured = false;         // some member has reported them
   std::vector<uint64_t> copied;  // by each joining node so far
+  std::vector<NodeId> cramped;   // members that are yet to catch up, and have no room to
 
   bool is_moving() const { return !record.joining().empty(); }
   // The members once the move under way, if any, has finished.
@@ -49,6 +51,9 @@ struct GroupState {
   // How much the node that replaces `member` has already.
   uint64_t copied_for(NodeId member) const;
 };
+
+// When a node last could not copy from another, by their ids, the lower first.
+using FailedLinks = std::map<std::pair<NodeId, NodeId>, Time>;
 
 class Picture {
  public:
@@ -66,10 +71,13 @@ class Picture {
   bool has_source(const GroupState& group) const;
 
   // The emptiest node that could join `partners` with `bytes`, in a failure domain of its own.
+  // Those that have failed to reach one of them come last, the longest ago first.
   const NodeState* find_home(const std::vector<NodeId>& partners, uint64_t bytes) const;
   // Why find_home gives nothing, for an operator.
   std::string why_homeless(const std::vector<NodeId>& partners) const;
   bool shares_domain(NodeId id, const std::vector<NodeId>& partners) const;
+  // Time::min() if it has not.
+  Time failed_to_reach(NodeId id, const std::vector<NodeId>& partners) const;
 
   // These keep the picture in step with what is being planned.
   void add_group(const std::vector<NodeId>& members);
@@ -78,6 +86,7 @@ class Picture {
   uint32_t copies = 0;
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;
+  FailedLinks failed_links;
 
  private:
   void expect_copy(GroupState& group, NodeId joining, uint64_t copied);

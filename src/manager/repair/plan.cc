@@ -29,7 +29,11 @@ void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate 
     const std::vector<NodeId> partners = without(group.final_nodes(), id);
     if (!must_leave(picture.node(id), partners)) continue;
     const NodeState* home = picture.find_home(partners, group.bytes);
-    if (home == nullptr || home->incoming >= most_incoming ||
+    // A move that is likely to fail again must not keep others waiting.
+    const auto most = [&] {
+      return picture.failed_to_reach(home->id, partners) == Time::min() ? most_incoming : 1;
+    };
+    if (home == nullptr || home->incoming >= most() ||
         std::ranges::count(group.record.nodes(), home->id) > 0) {
       continue;
     }
@@ -68,7 +72,8 @@ bool even_out(Picture& picture, const NodeState& to, Plan& plan) {
       const double closing =
           bytes / static_cast<double>(from.capacity) + bytes / static_cast<double>(to.capacity);
       if (!is_much_fuller(from, to) || closing > 1.25 * (from.fill() - to.fill()) ||
-          picture.shares_domain(to.id, without(group.final_nodes(), id))) {
+          picture.shares_domain(to.id, without(group.final_nodes(), id)) ||
+          picture.failed_to_reach(to.id, group.final_nodes()) != Time::min()) {
         continue;
       }
       if (best == nullptr ||
@@ -132,7 +137,10 @@ Plan make_plan(Picture picture, bool rebalance) {
   }
   // Missing copies first, since the moves into a node are limited.
   for (GroupState& group : picture.groups) {
-    replace_members(picture, group, plan, is_lost);
+    replace_members(
+        picture, group, plan, [&](const NodeState& node, const std::vector<NodeId>& partners) {
+          return is_lost(node, partners) || std::ranges::count(group.cramped, node.id) > 0;
+        });
   }
   for (GroupState& group : picture.groups) {
     replace_members(picture, group, plan,

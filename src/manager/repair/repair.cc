@@ -24,6 +24,10 @@ constexpr Duration kRebalanceAfter = 10s;
 // A slow node is the emptiest because hosts spare it, and for that reason looks sound now and then.
 constexpr Duration kAilmentLasts = 2min;
 constexpr Duration kMaxRetryPause = 10s;
+// A move that has copied nothing for this long is given up, and its nodes are paired last for a
+// while.
+constexpr Duration kStuckAfter = 10s;
+constexpr Duration kFailureCounts = 10min;
 
 // Whether much of the pool's room is where too few failure domains share it. Writers cannot even
 // that out, and will be refused when the rest is gone.
@@ -56,6 +60,7 @@ class Maintainer {
       } else {
         jobs_.clear();
       }
+      if (jobs_.empty()) options_.complain("");
       co_await env_.sleep(
           std::max(kMinInterval, kRestPerGroup * (acted ? 0 : view().groups_size())));
       co_await peers_.directory().changed().wait_until(env_.now() + kMaxInterval);
@@ -87,6 +92,12 @@ class Maintainer {
     }
     const bool is_urgent = has_stranded_room(view());
     for (auto& [id, node] : picture.nodes) node.ails = !is_urgent && ailing_until_.contains(id);
+    std::erase_if(failed_links_,
+                  [&](const auto& each) { return each.second + kFailureCounts < env_.now(); });
+    picture.failed_links = failed_links_;
+    for (const GroupState& group : picture.groups) {
+      if (group.is_moving()) copied_[group.record.id()] = group.copied;
+    }
     Plan plan =
         make_plan(std::move(picture), env_.now() > last_even_ + kRebalanceAfter || is_urgent);
     if (!plan.uneven) last_even_ = env_.now();
@@ -133,23 +144,43 @@ class Maintainer {
 
   Task<> keep_settling(GroupId id) {
     std::string reported;
+    std::vector<uint64_t> copied;
+    Time progressed = env_.now();
     for (Backoff backoff(250ms, kMaxRetryPause);;) {
       const Result<> result = co_await attempt(settle(peers_, meta_, id));
-      if (!result && result.error().code() == Code::kNoSpace) co_await attempt(give_up(id));
       if (!result && backoff.pause() > 1s && reported != result.error().what()) {
         reported = result.error().what();
         spdlog::warn("group {} cannot get its copies yet: {}", id, reported);
+      }
+      if (std::exchange(copied, copied_[id]) != copied_[id]) progressed = env_.now();
+      const bool stuck = !result && env_.now() - progressed >= kStuckAfter;
+      if (stuck) options_.complain(result.error().what());
+      if (!result && result.error().code() == Code::kNoSpace) {
+        co_await attempt(give_up(id, "its new node is full"));
+      } else if (stuck && result.error().code() == Code::kUnavailable) {
+        note_failed_links(id);
+        progressed = env_.now();
+        co_await attempt(give_up(id, "its nodes do not reach each other"));
       }
       co_await backoff.wait(env_);
       if (result) co_return;
     }
   }
 
-  // The node that was to join has filled up meanwhile.
-  Task<> give_up(GroupId id) {
+  void note_failed_links(GroupId id) {
+    const pb::GroupView* listed = peers_.directory().group(id);
+    if (listed == nullptr) return;
+    for (const NodeId joining : listed->group().joining()) {
+      for (const NodeId member : listed->group().nodes()) {
+        failed_links_[std::minmax(joining, member)] = env_.now();
+      }
+    }
+  }
+
+  Task<> give_up(GroupId id, std::string reason) {
     const pb::GroupView* listed = peers_.directory().group(id);
     if (listed == nullptr || !listed->group().closed()) co_return;
-    co_await apply(give_up_move(listed->group(), listed->revision(), "its new node is full"));
+    co_await apply(give_up_move(listed->group(), listed->revision(), std::move(reason)));
   }
 
   Env& env_;
@@ -159,6 +190,9 @@ class Maintainer {
   std::map<NodeId, Time> down_since_;
   Time last_even_ = env_.now();
   std::map<NodeId, Time> ailing_until_;
+  FailedLinks failed_links_;
+  std::map<GroupId, std::vector<uint64_t>>
+      copied_;                         // by the joining nodes, when last they reported
   std::map<GroupId, TaskGroup> jobs_;  // each is cancelled when the plan no longer wants it
 };
 

@@ -17,6 +17,8 @@ struct Options {
   std::function<bool()> leads;       // a hint: whether this manager should do the work now
   // Told how much of each pool a rebuild is going to take, which writers should count as used.
   std::function<void(Promised)> promise = [](const Promised&) {};
+  // Told why copying has made no progress for a while, and nothing once all of it has ended.
+  std::function<void(std::string)> complain = [](const std::string&) {};
 };
 
 // Creates groups, compares returning nodes with their partners, rebuilds lost copies, empties

@@ -11,6 +11,8 @@ using pool::Rig;
 using testing::Contains;
 using testing::HasSubstr;
 
+Task<NodeId> inherited(NodeId id) { co_return id; }
+
 class RepairTest : public testing::Test, protected Rig {
  protected:
   uint64_t written_to(const Node& node) { return reports.at(node.id).device_written_bytes(); }
@@ -69,6 +71,28 @@ TEST_F(RepairTest, AllNodesRebuildALostOneAfterTheDelay) {
   world.run_for(3s);
   EXPECT_GT(dropped(), 0);
   EXPECT_EQ(used_bytes(nodes[0]), 0);
+}
+
+TEST_F(RepairTest, ARebuildGoesRoundALinkThatIsCut) {
+  start_cluster(4);
+  write_mebibytes(20);
+  world.wires().cut(nodes[1].process, nodes[2].process);
+  nodes[0].process.kill();
+  wait_until_whole();
+  expect_all_copies();
+}
+
+TEST_F(RepairTest, WhatDoesNotFitASmallerPoolIsRebuiltElsewhere) {
+  start_cluster(4);
+  write_mebibytes(40);
+  // As if its pool were new, and its log were not.
+  nodes[0].process.kill();
+  nodes[0].drive().wipe();
+  nodes[0].options.size_if_new = 12 * kMiB;
+  nodes[0].options.id_if_new = [id = nodes[0].id] { return inherited(id); };
+  start(nodes[0]);
+  wait_until_whole();
+  expect_all_copies();
 }
 
 TEST_F(RepairTest, ANodeThatWasAwayCopiesNothing) {
