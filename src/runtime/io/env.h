@@ -37,6 +37,8 @@ class Stream {
   virtual Bytes take(size_t size) = 0;
   // After has(size): the bytes where they lie, until the reader suspends or reads again.
   virtual ByteSpan take_in_place(size_t size) = 0;
+  // About how much has arrived and is not yet taken. It moves while a long message comes in.
+  virtual size_t buffered() const = 0;
 
   // Queues `bytes`. All that one turn of the loop queues leaves together. No-op on an ended stream.
   virtual void write(Bytes bytes) = 0;

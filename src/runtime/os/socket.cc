@@ -34,6 +34,7 @@ class Socket::Handle final : public Stream {
   Waiter arrival() override { return socket_->arrived_.wait(); }
   Bytes take(size_t size) override { return socket_->inbox_.take(size, size); }
   ByteSpan take_in_place(size_t size) override { return socket_->inbox_.take_in_place(size); }
+  size_t buffered() const override { return socket_->inbox_.size(); }
 
   void write(Bytes bytes) override {
     if (socket_->output_ended_) return;

@@ -24,6 +24,10 @@ constexpr Duration kPongWithin = 3s;
 
 Error broken() { return {Code::kUnavailable, "the connection was lost"}; }
 
+bool is_answer(const FrameHeader& header) {
+  return header.kind == Kind::kReply || header.kind == Kind::kFailure;
+}
+
 Error decode_failure(const FrameHeader& header, const Bytes& message) {
   return {static_cast<Code>(header.subject), "{}", message.text()};
 }
@@ -50,7 +54,10 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
   Call call(shared_from_this());
   const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = peer_});
   Time now = timed.began();
-  const Time deadline = now + std::min(timeout, kNever - now);
+  const auto timeout_after = [timeout](Time time) {
+    return time + std::min(timeout, kNever - time);
+  };
+  Time deadline = timeout_after(now);
   unanswered_since_ = std::min(unanswered_since_, now);
   check_silence(now);
   while (open_ && backlog() > kBacklogBytes) {
@@ -66,6 +73,8 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
     now = env_.now();
     unanswered_since_ = std::min(unanswered_since_, now);
     check_silence(now);
+    // A retry would only join the queue that this call is in, and on a slow link never leave it.
+    deadline = timeout_after(std::max(timed.began(), last_progress(call.id)));
     if (!call.result && now >= deadline) {
       throw Error(Code::kUnavailable, "no answer within {} ms", timeout / 1ms);
     }
@@ -73,7 +82,23 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
   co_return unwrap(std::move(*call.result));
 }
 
+Time Channel::last_progress(uint32_t call) const {
+  const bool is_earlier = static_cast<int32_t>(answered_call_ - call) < 0;
+  return is_earlier || (arriving_ && is_answer(*arriving_)) ? answered_at_ : Time::min();
+}
+
+void Channel::note_arrival(const FrameHeader& header, Time now) {
+  unanswered_since_ = pinged_at_ = kNever;
+  if (!is_answer(header)) return;
+  answered_call_ = header.call;
+  answered_at_ = now;
+}
+
 void Channel::check_silence(Time now) {
+  if (arriving_ && std::exchange(arrived_bytes_, stream_->buffered()) != stream_->buffered()) {
+    note_arrival(*arriving_, now);
+    unanswered_since_ = now;
+  }
   if (pinged_at_ == kNever && now - unanswered_since_ >= kPingAfter) {
     pinged_at_ = now;
     send(Kind::kPing, 0, 0, {});
@@ -130,8 +155,16 @@ Task<> Channel::receive() {
   while (open_) {
     while (!stream_->has(sizeof(FrameHeader))) co_await stream_->arrival();
     const FrameHeader header = decode_header(stream_->take_in_place(sizeof(FrameHeader)));
-    unanswered_since_ = pinged_at_ = kNever;
-    while (!stream_->has(header.size)) co_await stream_->arrival();
+    note_arrival(header, env_.now());
+    if (!stream_->has(header.size)) {
+      arriving_ = header;
+      arrived_bytes_ = stream_->buffered();
+      do {
+        co_await stream_->arrival();
+      } while (!stream_->has(header.size));
+      arriving_.reset();
+      note_arrival(header, env_.now());
+    }
     Bytes body = header.size == 0 ? Bytes() : stream_->take(header.size);
     if (header.kind == Kind::kCall || header.kind == Kind::kPing) {
       while (open_ && handling_ >= kHandlingBytes) co_await handler_ended_.wait();

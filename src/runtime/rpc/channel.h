@@ -52,6 +52,9 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
   void send_failure(uint32_t call, const Error& error);
   void check_silence(Time now);
+  void note_arrival(const FrameHeader& header, Time now);
+  // When the connection last brought something that `call` may be queued behind.
+  Time last_progress(uint32_t call) const;
 
   Env& env_;
   std::unique_ptr<Stream> stream_;
@@ -66,6 +69,10 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   uint32_t last_call_ = 0;
   Time unanswered_since_ = kNever;  // the first call after the last frame that arrived
   Time pinged_at_ = kNever;
+  std::optional<FrameHeader> arriving_;  // a frame whose body is not all here
+  size_t arrived_bytes_ = 0;             // of that body, when last looked at
+  uint32_t answered_call_ = 0;           // by the last answer, whole or not
+  Time answered_at_ = Time::min();
 
   size_t handling_ = 0;  // what the running handlers cost, in bytes
   Condition handler_ended_;

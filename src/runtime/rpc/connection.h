@@ -53,7 +53,8 @@ class Caller {
  public:
   virtual ~Caller() = default;
 
-  // Throws the handler's Error, or kUnavailable if the connection breaks or `timeout` passes.
+  // Throws the handler's Error, or kUnavailable if the connection breaks or `timeout` passes. That
+  // begins anew while its answer, or those of earlier calls, are arriving.
   template <class Request, class Reply>
   Task<Received<Reply>> call(Method<Request, Reply> method, Sent<Request> request,
                              Duration timeout) {

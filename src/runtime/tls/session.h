@@ -27,6 +27,9 @@ class Session final : public Stream {
   Waiter arrival() override { return helped_to_open_ ? opened_.wait() : wire_->arrival(); }
   Bytes take(size_t size) override { return opener_->take(size); }
   ByteSpan take_in_place(size_t size) override { return opener_->take_in_place(size); }
+  size_t buffered() const override {
+    return wire_->buffered() + (helped_to_open_ ? 0 : opener_->size());
+  }
   void write(Bytes bytes) override;
   void write_copy(ByteSpan bytes) override;
   size_t backlog() const override;

@@ -66,6 +66,7 @@ class Socket::Handle final : public Stream {
   }
 
   ByteSpan take_in_place(size_t size) override { return in_place_ = take(size); }
+  size_t buffered() const override { return socket_->received_.size(); }
 
   void write(Bytes bytes) override {
     if (socket_->ended_ || bytes.empty()) return;

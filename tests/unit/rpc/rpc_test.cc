@@ -93,6 +93,41 @@ TEST_F(RpcTest, CarriesMessagesOfAnySize) {
   }
 }
 
+TEST_F(RpcTest, WaitsForAnAnswerThatIsStillArriving) {
+  client.downlink.speed = kMiB;
+  client.downlink.is_shallow = true;
+  const std::string text(10 * kMiB, 'x');
+  EXPECT_TRUE(echo(text).value().text() == text);
+}
+
+TEST_F(RpcTest, WaitsWhileEarlierAnswersFillTheLink) {
+  client.downlink.speed = kMiB;
+  for (const size_t size : {kKiB, kMiB}) {
+    std::vector<Task<Bytes>> asked;
+    for (size_t total = 0; total < 10 * kMiB; total += size) {
+      asked.push_back(network.peer(kAddress).call(kEcho, {Bytes::zeros(size)}, 2s));
+    }
+    EXPECT_TRUE(run(gather(client.env(), std::move(asked)))) << size;
+  }
+}
+
+TEST_F(RpcTest, GivesUpOnAnAnswerThatStopsArriving) {
+  client.downlink.speed = kMiB;
+  client.downlink.is_shallow = true;
+  world.after(3s, [this] { world.wires().cut(client, server_process); });
+  EXPECT_FALSE(echo(std::string(10 * kMiB, 'x')));
+  EXPECT_LT(world.now(), 6s);
+}
+
+TEST_F(RpcTest, LaterAnswersDoNotProlongACall) {
+  for (int i = 1; i < 100; ++i) {
+    world.after(i * 100ms,
+                [this] { calls.spawn(call_and_forget(network.peer(kAddress), kLarge)); });
+  }
+  EXPECT_FALSE(run(network.peer(kAddress).call(kHold, {}, 2050ms)));
+  EXPECT_LT(world.now(), 2100ms);
+}
+
 TEST_F(RpcTest, CarriesAnErrorWithItsCodeAndMessage) {
   pb::Entry entry;
   entry.set_key("vm{1}");
