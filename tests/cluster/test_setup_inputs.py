@@ -132,6 +132,7 @@ def test_init_hands_over_no_folder_that_was_not_named(tmp_path: Path, exists: bo
     [
         ("cluster.key", "invite b"),
         ("certs/member-b.key", "invite b"),
+        ("certs/member-a.key", "etcd"),
         ("certs/client.key", "metadata backup FOLDER/backup"),
     ],
 )
@@ -165,6 +166,14 @@ def test_a_corrected_address_gets_its_certificate(tmp_path: Path, again: str) ->
         a.cli("invite", "b")
     certificate = ssl.PEM_cert_to_DER_cert((tmp_path / "a/certs/member-b.crt").read_text())
     assert b"\x87\4\x7f\0\0\1" in certificate, "it does not list 127.0.0.1"
+
+
+def test_a_member_refuses_a_certificate_for_another_address(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    site.init()
+    a = site.machines["a"]
+    a.config.write_text(a.config.read_text().replace("127.0.0.1", "127.0.0.9"))
+    assert "member-a.crt is not for 127.0.0.9" in a.refused("etcd")
 
 
 def test_a_name_that_means_loopback_here_is_refused(tmp_path: Path) -> None:

@@ -286,12 +286,19 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
   std::vector<Attachment> attachments;
   std::vector<std::string> disk_names;
   for (const std::string& name : request.names()) {
-    meta::Path path = meta::parse_path(name);
-    disk_names.push_back(std::move(path.disk));
-    attachments.push_back({.snapshot = std::move(path.snapshot)});
+    try {
+      meta::Path path = meta::parse_path(name);
+      disk_names.push_back(std::move(path.disk));
+      attachments.push_back({.snapshot = std::move(path.snapshot)});
+    } catch (const Error& error) {
+      disk_names.emplace_back();
+      attachments.push_back({.seen = std::unexpected(error)});
+    }
   }
   auto disks = co_await resolve_all(context, request.intent(), std::move(disk_names));
-  for (size_t i = 0; i < disks.size(); ++i) attachments[i].seen = std::move(disks[i]);
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (attachments[i].seen) attachments[i].seen = std::move(disks[i]);
+  }
   if (request.host().empty())
     co_await converge(context, [&] { return plan(context, attachments); });
 

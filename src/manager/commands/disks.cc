@@ -20,11 +20,28 @@ Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+// An owner has no other reason to read the record again. Whoever takes the disk over reads it.
+Task<> tell_owner(Context& context, const pb::Disk& disk) {
+  constexpr Duration kTellingTimeout = 2s;
+  if (disk.owner().empty() || context.hosts.is_silent(disk.owner_session())) co_return;
+  pb::RefreshOrder order;
+  order.set_disk(disk.id());
+  const Result<> told = co_await attempt(with_timeout(
+      context.env(), kTellingTimeout, context.hosts.order(disk.owner(), control::kRefresh, order)));
+  if (told) co_return;
+  throw Error(Code::kUnavailable, "host {} has not heard of the change to disk {} ({})",
+              disk.owner(), disk.name(), told.error().what());
+}
+
+Task<bool> try_edit_and_tell(Context& context, pb::Disk& disk, const Edit& edit) {
+  if (!co_await try_edit(context, disk, edit)) co_return false;
+  co_await tell_owner(context, disk);
+  co_return true;
+}
+
 // For the fields that others may change under an owner.
-Task<pb::Disk> edit_disk(Context& context, pb::Disk disk, Edit edit) {
-  co_await converge(context, [&] { return try_edit(context, disk, edit); });
-  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
-  co_return disk;
+Task<> edit_disk(Context& context, pb::Disk disk, Edit edit) {
+  co_await converge(context, [&] { return try_edit_and_tell(context, disk, edit); });
 }
 
 [[noreturn]] void refuse_overtaken(const pb::Disk& disk) {

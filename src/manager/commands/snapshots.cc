@@ -100,6 +100,38 @@ void check_harmless(const pb::Disk& disk, const Target& target) {
   }
 }
 
+// For a snapshot of an earlier release: whether the disk's origin is the nearest image below it.
+Task<bool> lies_on_origin(meta::Reader& reader, const pb::Disk& disk, LayerId layer) {
+  std::set<LayerId> between;
+  for (; layer != disk.origin_layer();
+       layer = (co_await read_layer(reader, layer)).record.parent()) {
+    if (layer == 0) co_return false;
+    between.insert(layer);
+  }
+  bool nearest = true;
+  co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+    if (snapshot.disk() != disk.id() && between.contains(snapshot.layer())) nearest = false;
+  });
+  co_return nearest;
+}
+
+// A disk becomes a clone of another's snapshot, and at one of its own is again what it was then.
+Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
+  const pb::Snapshot& snapshot = target.snapshot;
+  pb::Origin origin = snapshot.origin();
+  if (snapshot.disk() != disk.id()) {
+    origin.set_path(target.path);
+    origin.set_layer(snapshot.layer());
+    origin.set_disk(snapshot.disk());
+  } else if (!snapshot.has_origin() && disk.origin_layer() != 0 &&
+             co_await lies_on_origin(reader, disk, snapshot.layer())) {
+    co_return;
+  }
+  disk.set_origin(origin.path());
+  disk.set_origin_layer(origin.layer());
+  disk.set_origin_disk(origin.disk());
+}
+
 enum class Repointing : uint8_t { kRollback, kReset, kForcedReset };
 
 // Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
@@ -135,11 +167,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   begin_incarnation(disk, intent);
-  if (target.snapshot.disk() != disk.id()) {
-    disk.set_origin(target.path);
-    disk.set_origin_layer(parent.id());
-    disk.set_origin_disk(target.snapshot.disk());
-  }
+  co_await set_origin(reader, disk, target);
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "protocol/meta/holds.h"
+#include "protocol/meta/receipts.h"
 
 namespace millpond::meta {
 namespace {
@@ -159,7 +160,13 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   snapshot.set_size(disk.size());
   snapshot.set_created(env.unix_seconds());
   snapshot.set_intent(intent);
-  snapshot.set_identity(identity);
+  // Not the layer's id, which a restore of the metadata would give to other contents again.
+  snapshot.set_identity(identity != 0 ? identity : new_id(env));
+  pb::Origin& origin = *snapshot.mutable_origin();
+  origin.set_path(disk.origin());
+  origin.set_layer(disk.origin_layer());
+  origin.set_disk(disk.origin_disk());
+  if (intent != 0) transaction.put(receipt(intent), {});
   transaction.expect(snapshots(disk.id()) / name, 0);
   transaction.put(snapshots(disk.id()) / name, snapshot);
 

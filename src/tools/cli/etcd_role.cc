@@ -17,6 +17,7 @@
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/cli/roles.h"
+#include "tools/config/secrets.h"
 #include "tools/setup/backup.h"
 
 namespace millpond::cli {
@@ -94,6 +95,7 @@ bool get_first_log(const etcd::Start& start, const etcd::MemberOptions& member) 
 void run_etcd(Context& context, const std::string& name) {
   etcd::MemberOptions member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
+  config::require_usable(member);
   setup::check_etcd();
   member.founding = !fs::exists(founded_mark(member));
   make_parent(member.directory);

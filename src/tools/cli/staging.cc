@@ -143,11 +143,8 @@ void require_writable(const fs::path& file, bool overwrite) {
   if (!fs::is_directory(file.parent_path())) {
     throw Error(Code::kNotFound, "there is no directory {}", file.parent_path().string());
   }
-  if (!fs::exists(file)) {
-    // A new file there would be in memory.
-    if (!file.native().starts_with("/dev/") || file.native().starts_with("/dev/shm/")) return;
-    throw Error(Code::kNotFound, "there is no device {}", file.string());
-  }
+  config::require_no_missing_device(file);
+  if (!fs::exists(file)) return;
   if (!fs::is_regular_file(file) && !fs::is_block_file(file)) {
     throw Error(Code::kInvalid, "{} is neither a file nor a block device", file.string());
   }

@@ -166,12 +166,80 @@ TEST_F(Making, ARemovedDiskDoesNotComeBackWithTheNextManager) {
   EXPECT_FALSE(exists("d"));
 }
 
+TEST_F(Making, ARemovedSnapshotDoesNotComeBackWithTheNextManager) {
+  const auto command = begin(admin::kCreateSnapshot, about<pb::SnapshotRequest>("golden@v2"));
+  world.run_until([&] { return records(meta::all_snapshots()).size() == 2; });
+  restart_manager();
+  erase((meta::snapshots(disk("golden").id()) / "v2").text);
+  EXPECT_EQ(error_of(command), "");
+  EXPECT_EQ(records(meta::all_snapshots()).size(), 1U);
+}
+
 TEST_F(Making, ReceiptsAreErasedInTime) {
   const meta::Prefix<pb::Ticket> all{std::string(meta::kReceipts)};
   world.run_for(30min);
   EXPECT_FALSE(records(all).empty());
   world.run_for(95min);
   EXPECT_TRUE(records(all).empty());
+}
+
+// Whether the snapshots are as an earlier release took them.
+class Origins : public Making, public testing::WithParamInterface<bool> {
+ protected:
+  void clone(const std::string& image, const std::string& name) {
+    auto request = about<pb::CloneRequest>(name);
+    request.set_snapshot(image);
+    ask(admin::kClone, request);
+  }
+  // Gives the error, if there is one.
+  std::string reset(const std::string& name, const std::string& to = "") {
+    auto request = about<pb::ResetRequest>(name);
+    request.set_snapshot(to);
+    request.set_force(!to.empty());
+    return ask(admin::kReset, request).outcomes(0).error();
+  }
+  void roll_back(const std::string& path) {
+    for (pb::Snapshot each : records(meta::all_snapshots())) {
+      if (GetParam()) each.clear_origin();
+      put(meta::snapshots(each.disk()) / each.name(), each);
+    }
+    ask(admin::kRollback, about<pb::SnapshotRequest>(path));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Releases, Origins, testing::Bool());
+
+TEST_P(Origins, ADiskThatIsRolledBackPastAResetIsNoCloneAgain) {
+  create("accounts");
+  snapshot("accounts@v1");
+  ASSERT_EQ(reset("accounts", "golden@v1"), "");
+  roll_back("accounts@v1");
+  EXPECT_THAT(reset("accounts"), testing::HasSubstr("is not a clone"));
+}
+
+TEST_P(Origins, ACloneThatIsRolledBackPastAResetNeverGetsTheLaterImage) {
+  snapshot("golden@v2");
+  clone("golden@v2", "desk");
+  snapshot("desk@v1");
+  ASSERT_EQ(reset("desk", "golden@v1"), "");
+  roll_back("desk@v1");
+  EXPECT_EQ(reset("desk").empty(), !GetParam());
+  EXPECT_EQ(disk("desk").origin(), GetParam() ? "" : "golden@v2");
+}
+
+TEST_P(Origins, ACloneThatIsOnlyRolledBackKeepsItsImage) {
+  clone("golden@v1", "desk");
+  snapshot("desk@v1");
+  snapshot("desk@v2");
+  roll_back("desk@v2");
+  EXPECT_EQ(reset("desk"), "");
+  EXPECT_EQ(disk("desk").origin(), "golden@v1");
+}
+
+TEST_F(Making, OneMalformedNameKeepsNoOtherFromBeingAttached) {
+  const pb::Outcomes outcomes = attach({"bad name", "golden@bad name", "golden"});
+  EXPECT_THAT(outcomes.outcomes(0).error(), testing::HasSubstr("'bad name' is not a valid"));
+  EXPECT_THAT(outcomes.outcomes(1).error(), testing::HasSubstr("'bad name' is not a valid"));
+  EXPECT_EQ(disk("golden").owner(), "h0");
 }
 
 class Adopting : public Making {
