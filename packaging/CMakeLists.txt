@@ -38,7 +38,9 @@ endfunction()
 install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes" "ReadWritePaths=/etc/millpond/certs")
 install_unit(manager "manager" "PrivateDevices=yes")
 # The shell has a kill of its own. The program of that name is in procps, which may be missing.
-install_unit(node "storage node" "ExecReload=sh -c 'kill -HUP $MAINPID'" "CPUWeight=900")
+# A node that stops moves data from its log to its pool, and gives up by itself if that stalls.
+install_unit(node "storage node" "ExecReload=sh -c 'kill -HUP $MAINPID'" "CPUWeight=900"
+             "TimeoutStopSec=1h")
 install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"
              "RuntimeDirectoryPreserve=yes" "OOMScoreAdjust=-500")
 install(FILES systemd/millpond-libvirt.service DESTINATION lib/systemd/system)

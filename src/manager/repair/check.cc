@@ -16,7 +16,7 @@ struct Findings {
   std::set<GroupId> damaged_groups;
 };
 
-Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
+Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group, bool audit,
                   Findings& findings) {
   CheckReport& report = findings.report;
   pb::CatchUpRequest request;
@@ -24,11 +24,13 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
   request.set_group(group.id());
   request.set_version(group.version());
   request.set_scrub(true);
+  request.set_audit(audit);
   for (const NodeId partner : group.nodes()) {
     if (partner != node.id() && peers.is_up(partner)) request.add_sources(partner);
   }
   while (true) {
     const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
+    request.clear_audit();
     report.checked_bytes += reply.checked_bytes();
     report.mended_segments += reply.mended_segments();
     for (const pb::SegmentName& name : reply.damaged()) report.damaged.insert(pool::id_of(name));
@@ -47,12 +49,14 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
 
 Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids,
                   Findings& findings) {
+  bool audit = true;
   for (const GroupId id : ids) {
     const pb::GroupView* view = peers.directory().group(id);
     if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
     const pb::Group group = view->group();
     const Result<> checked = peers.is_up(node.id())
-                                 ? co_await attempt(check_copy(peers, node, group, findings))
+                                 ? co_await attempt(check_copy(
+                                       peers, node, group, std::exchange(audit, false), findings))
                                  : std::unexpected(Error(Code::kUnavailable, "it is down"));
     if (!checked) {
       findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),

@@ -5,12 +5,16 @@
 #include <map>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/blank_member.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::repair {
 
 namespace {
+
+constexpr Duration kRetryPause = 1s;
 
 // The registered nodes of one group, as they were when its record was read.
 using Registered = std::map<NodeId, meta::Versioned<pb::Node>>;
@@ -52,7 +56,8 @@ std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
     sources.push_back(id);
     verified |= pool::is_verified(group, id, registered.at(id).record.boot());
   }
-  if (sources.empty() || (someone_is_away && !verified)) {
+  const auto is_blank = [&](NodeId id) { return pool::is_blank_member(group, id); };
+  if (std::ranges::all_of(sources, is_blank) || (someone_is_away && !verified)) {
     throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
   }
   return sources;
@@ -65,18 +70,45 @@ void check_boot(const Registered& registered, NodeId node, const BootId& boot) {
   }
 }
 
-Task<> catch_up(pool::Peers& peers, pb::CatchUpRequest request, const Registered& registered) {
-  while (true) {
+// Goes through the whole group, so that one bad segment does not leave the others uncopied. Returns
+// whether any block that is lacking could not be read.
+Task<bool> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
+                         const Registered& registered) {
+  bool unreadable = false;
+  std::optional<pool::SegmentId> damaged;
+  for (bool more = true; more;) {
     const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
     check_boot(registered, request.node(), reply.boot());
     for (const pb::Member& source : reply.sources()) {
       check_boot(registered, source.node(), source.boot());
     }
-    if (!reply.damaged().empty() && !request.accept_damage()) {
-      throw Error(Code::kDamaged, "{} is damaged, and a node that is down may have a good copy",
-                  describe(pool::id_of(reply.damaged(0))));
+    unreadable |= reply.unreadable();
+    if (!reply.damaged().empty()) damaged = pool::id_of(reply.damaged(0));
+    more = reply.has_next();
+  }
+  if (damaged && !request.accept_damage()) {
+    throw Error(Code::kDamaged, "{} is damaged, and a node that is down may have a good copy",
+                describe(*damaged));
+  }
+  co_return unreadable;
+}
+
+// Read errors are given time to pass. If they last, the node stores what there is, and goes on
+// asking its partners for the rest: so the source must stay one of them.
+Task<> catch_up(pool::Peers& peers, pb::CatchUpRequest request, const Registered& registered,
+                bool a_source_leaves) {
+  request.set_awaits_unreadable(true);
+  Time first_error = kNever;
+  while (co_await catch_up_once(peers, request, registered) && request.awaits_unreadable()) {
+    probe("repair.source_unreadable");
+    first_error = std::min(first_error, peers.env().now());
+    if (peers.env().now() > first_error + pool::kReadErrorsPass) {
+      if (a_source_leaves) {
+        throw Error(Code::kIo, "a node that is to leave cannot read a block that no other has");
+      }
+      request.set_awaits_unreadable(false);
     }
-    if (!reply.has_next()) co_return;
+    co_await peers.env().sleep(kRetryPause);
   }
 }
 
@@ -151,6 +183,8 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
     revision = *raised;
   }
 
+  const bool a_source_leaves =
+      std::ranges::find_first_of(sources, group.leaving()) != sources.end();
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request;
@@ -161,7 +195,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
     for (const NodeId source : sources) {
       if (source != node) request.add_sources(source);
     }
-    copies.push_back(catch_up(peers, std::move(request), registered));
+    copies.push_back(catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 

@@ -43,7 +43,8 @@ Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {
       bytes += next->stored_bytes();
     }
     // A lost record is copied too, with no data, so that it never comes to look absent.
-    for (Stored& record : co_await read_records(env_, device_, index_, std::move(step))) {
+    Found found = co_await read_records(env_, device_, index_, std::move(step));
+    for (Stored& record : found.records) {
       probe("log.copied_forward");
       writer_.submit({record.listing, std::move(record.data), Claim::kCopy, nullptr});
     }

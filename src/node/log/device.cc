@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 
+#include "node/drive/twins.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/blank.h"
@@ -116,12 +117,12 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
   // Making the file's buffers takes milliseconds, which the first guest should not wait for.
   Bytes block = file->write_buffer(kBlockBytes);
   std::ranges::copy(bytes_of(superblock), block.mutable_data());
-  for (const uint64_t position : {kSpareAt, uint64_t{0}}) {
-    if (front.slice(position, kBlockBytes) == block) continue;
-    co_await file->write(position, block, File::Durability::kOnReturn);
-  }
-  co_return Device(std::make_unique<drive::WatchedFile>(env, std::move(file)), superblock.layout);
+  co_await drive::mend_twins(*file, {kSpareAt, 0}, block);
+  co_return Device(std::make_unique<drive::WatchedFile>(env, std::move(file)), superblock.layout,
+                   drive::block_of(block));
 }
+
+Task<uint64_t> Device::audit() { return drive::mend_twins(*file_, {kSpareAt, 0}, superblock_); }
 
 Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);

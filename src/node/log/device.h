@@ -23,6 +23,9 @@ class Device {
   drive::WatchedFile& drive() const { return *file_; }
   uint64_t written_bytes() const { return written_bytes_; }
 
+  // Mends the copies of the superblock that are bad, and returns how many were.
+  Task<uint64_t> audit();
+
   // Reads the blocks that cover the range. Tries a few times before it throws.
   Task<Window> read(uint64_t start, uint64_t end);
   // The table that ends a chunk, unless it is unreadable or of another generation.
@@ -39,11 +42,12 @@ class Device {
   Task<> prepare(ChunkId chunk);
 
  private:
-  Device(std::unique_ptr<drive::WatchedFile> file, Layout layout)
-      : file_(std::move(file)), layout_(layout) {}
+  Device(std::unique_ptr<drive::WatchedFile> file, Layout layout, Bytes superblock)
+      : file_(std::move(file)), layout_(layout), superblock_(std::move(superblock)) {}
 
   std::unique_ptr<drive::WatchedFile> file_;
   Layout layout_;
+  Bytes superblock_;
   uint64_t written_bytes_ = 0;
 };
 

@@ -19,8 +19,11 @@ Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
     throw Error(Code::kInvalid, "a fetch may ask for {} MiB at most", log::kMaxFetchBytes / kMiB);
   }
   const Semaphore::Permit memory = co_await memory_.acquire(data_bytes);
+  const Found found = co_await read_records(env_, device_, index_, std::move(wanted));
+  // A record that is left out of the answer is taken to be lost here.
+  if (found.any_unreadable) throw Error(Code::kIo, "a part of the log cannot be read");
   Rope reply;
-  for (Stored& record : co_await read_records(env_, device_, index_, std::move(wanted))) {
+  for (const Stored& record : found.records) {
     if (record.listing.entry.lost) continue;
     reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
     if (!record.data.empty()) reply.push_back(guest_data(record.listing.entry, record.data));

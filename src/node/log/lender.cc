@@ -39,7 +39,7 @@ Pins Lender::missing() const {
 }
 
 std::optional<Lender::Loan> Lender::lend(DiskId disk, std::span<const Wanted> wanted) {
-  if (!space_.can_lend()) {
+  if (!lends_ || !space_.can_lend()) {
     probe("log.loan_refused");
     return std::nullopt;
   }

@@ -37,6 +37,7 @@ class Lender {
   // Finds and pins in one step. Nothing while the log needs its room back.
   std::optional<Loan> lend(DiskId disk, std::span<const Wanted> wanted);
   void give_back(const Pins& pins);
+  void stop_lending() { lends_ = false; }
 
   // How much the log has ever taken.
   uint64_t stored_bytes() const { return space_.added_bytes(); }
@@ -55,6 +56,7 @@ class Lender {
   Layout layout_;
   Space& space_;
   Time waited_at_ = Time::min();
+  bool lends_ = true;
   const Index& index_;
   absl::flat_hash_map<uint64_t, Held> held_;
 };

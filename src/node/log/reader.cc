@@ -17,7 +17,7 @@ constexpr size_t kParallelReads = 8;
 
 struct Slot {
   Stored stored;
-  enum : uint8_t { kWanted, kFound, kMissing } state = kWanted;
+  enum : uint8_t { kWanted, kFound, kMissing, kUnreadable } state = kWanted;
 
   uint64_t start() const { return stored.listing.entry.position(); }
   uint64_t end() const { return start() + stored.listing.entry.data_bytes(); }
@@ -34,7 +34,7 @@ Task<> read_run(Device& device, Index& index, std::span<Slot*> run) {
     }
     if (!window) {
       probe("log.unreadable");
-      slot->state = Slot::kMissing;
+      slot->state = Slot::kUnreadable;
       continue;
     }
     slot->state = Slot::kFound;
@@ -74,8 +74,7 @@ std::vector<Slot*> locate(const Index& index, std::vector<Slot>& slots) {
 
 }  // namespace
 
-Task<std::vector<Stored>> read_records(Env& env, Device& device, Index& index,
-                                       std::vector<Listing> wanted) {
+Task<Found> read_records(Env& env, Device& device, Index& index, std::vector<Listing> wanted) {
   std::vector<Slot> slots;
   slots.reserve(wanted.size());
   for (const Listing& listing : wanted) slots.push_back({.stored = {.listing = listing}});
@@ -93,9 +92,10 @@ Task<std::vector<Stored>> read_records(Env& env, Device& device, Index& index,
     co_await run_all(env, std::move(reads), kParallelReads);
   }
 
-  std::vector<Stored> found;
+  Found found;
   for (Slot& slot : slots) {
-    if (slot.state == Slot::kFound) found.push_back(std::move(slot.stored));
+    if (slot.state == Slot::kFound) found.records.push_back(std::move(slot.stored));
+    found.any_unreadable |= slot.state == Slot::kUnreadable;
   }
   co_return found;
 }

@@ -11,11 +11,15 @@ struct Stored {
   Bytes data;
 };
 
+struct Found {
+  std::vector<Stored> records;
+  bool any_unreadable = false;
+};
+
 // The data of each wanted record that the index holds, checked against its checksum, in the order
 // asked. Only the name in each listing is used. A record that moves meanwhile is followed. One
 // that is damaged is marked lost, and comes back with no data; one that is released, or that the
 // device will not read, is left out.
-Task<std::vector<Stored>> read_records(Env& env, Device& device, Index& index,
-                                       std::vector<Listing> wanted);
+Task<Found> read_records(Env& env, Device& device, Index& index, std::vector<Listing> wanted);
 
 }  // namespace millpond::logstore

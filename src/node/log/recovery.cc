@@ -6,12 +6,15 @@
 #include <map>
 
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::logstore {
 namespace {
 
 constexpr size_t kParallelScans = 16;
+// For each read. Then the drive stops, and is started again.
+constexpr Duration kReadPatience = 10s;
 
 // The batches of one generation in a chunk.
 struct Scan {
@@ -88,7 +91,10 @@ class Recovery {
   Task<Recovered> run();
 
  private:
-  Task<Window> salvage(ChunkId chunk);
+  Task<Window> read(uint64_t start, uint64_t end);
+  Task<Window> read_chunk(ChunkId chunk) {
+    return read(layout_.start_of(chunk), layout_.end_of(chunk));
+  }
   void note(ChunkId chunk, const Header& header);
   Task<> read_ends(ChunkId chunk, std::vector<ChunkId>& headless);
   Task<> find_generations();
@@ -118,22 +124,17 @@ void Recovery::report_damage(ChunkId chunk) {
   damaged_ = true;
 }
 
-// Reads a whole chunk, with zeros for the blocks that the device will not give.
-Task<Window> Recovery::salvage(ChunkId chunk) {
-  const uint64_t start = layout_.start_of(chunk);
-  Result<Window> whole = co_await attempt(device_.read(start, layout_.end_of(chunk)));
-  if (whole) co_return std::move(*whole);
-  Bytes bytes = Bytes::allocate(layout_.chunk_bytes);
-  bool complete = true;
-  for (uint64_t at = 0; at < bytes.size(); at += kBlockBytes) {
-    const Result<Window> block = co_await attempt(device_.read(start + at, start + at + 1));
-    complete &= block.has_value();
-    const Bytes found = block ? block->bytes() : Bytes::zeros(kBlockBytes);
-    std::copy_n(found.data(), kBlockBytes, bytes.mutable_data() + at);
+// What a start does not find is free to be written over, so it cannot go on without a read.
+Task<Window> Recovery::read(uint64_t start, uint64_t end) {
+  const Time deadline = env_.now() + kReadPatience;
+  for (Backoff backoff(1ms, 500ms);; co_await env_.sleep(backoff.next())) {
+    Result<Window> window = co_await attempt(device_.read(start, end));
+    if (window) co_return std::move(*window);
+    probe("log.start_waited_for_read");
+    if (env_.now() < deadline) continue;
+    throw Error(Code::kIo, "a part of its log cannot be read, so nothing in it is touched: {}",
+                window.error().what());
   }
-  // A crash tears a write, but does not make it unreadable.
-  if (!complete) report_damage(chunk);
-  co_return Window(layout_, start, std::move(bytes));
 }
 
 void Recovery::note(ChunkId chunk, const Header& header) {
@@ -146,10 +147,8 @@ void Recovery::note(ChunkId chunk, const Header& header) {
 Task<> Recovery::read_ends(ChunkId chunk, std::vector<ChunkId>& headless) {
   const uint64_t start = layout_.start_of(chunk);
   const uint64_t end = layout_.end_of(chunk);
-  const Result<Window> front = co_await attempt(device_.read(start, start + 1));
-  const Result<Window> back = co_await attempt(device_.read(end - 1, end));
-  const std::optional<Header> first = front ? front->batch_header(start) : std::nullopt;
-  const std::optional<Header> last = back ? back->summary_header() : std::nullopt;
+  const std::optional<Header> first = (co_await read(start, start + 1)).batch_header(start);
+  const std::optional<Header> last = (co_await read(end - 1, end)).summary_header();
   if (first) note(chunk, *first);
   if (last) note(chunk, *last);
   if (!first) headless.push_back(chunk);
@@ -168,7 +167,7 @@ Task<> Recovery::find_generations() {
   std::ranges::sort(headless);
   for (const ChunkId chunk : headless) {
     if (chunk > prepared_) break;
-    for (const Header& header : batch_headers(co_await salvage(chunk))) note(chunk, header);
+    for (const Header& header : batch_headers(co_await read_chunk(chunk))) note(chunk, header);
   }
 }
 
@@ -199,7 +198,7 @@ Task<> Recovery::rewrite_summary(const Scan& tail, ChunkId chunk) {
 // A chunk's later batches may land without its first, so one that is named as next is searched too.
 Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
   for (;; ++generation) {
-    const Scan tail = scan(co_await salvage(chunk), generation, true);
+    const Scan tail = scan(co_await read_chunk(chunk), generation, true);
     if (tail.gap) report_damage(chunk);
     if (tail.last) note(chunk, latest_ = *tail.last);
     co_await cover(tail, chunk);
@@ -226,7 +225,7 @@ Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
   std::optional<std::vector<Listing>> listings = co_await device_.read_summary(chunk, generation);
   if (!listings) {
     probe("log.summary_bad");
-    Scan batches = scan(co_await salvage(chunk), generation, false);
+    Scan batches = scan(co_await read_chunk(chunk), generation, false);
     if (batches.gap || !batches.last || batches.last->next == kNoChunk) report_damage(chunk);
     listings = std::move(batches.listings);
   }

@@ -40,6 +40,7 @@ class Service::State {
   State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage, Recovered start);
 
   pb::LogReport report();
+  Task<uint64_t> audit() { return storage_->device.audit(); }
   Task<> catch_up(meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 
@@ -283,6 +284,7 @@ Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Service::~Service() = default;
 
 pb::LogReport Service::report() { return state_->report(); }
+Task<uint64_t> Service::audit() { return state_->audit(); }
 Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
 Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   return state_->serve(std::move(listener), meta);

@@ -36,6 +36,9 @@ class Service {
   // look full, so call it before owners hear of this boot.
   Task<> catch_up(meta::Client meta);
 
+  // Mends what only a start would read, and returns how much was bad.
+  Task<uint64_t> audit();
+
   // Serves until cancelled. Appends, leases, surveys and fetches do not depend on `meta`.
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 

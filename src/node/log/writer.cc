@@ -18,6 +18,9 @@ constexpr Duration kSharedFor = 100ms;
 // A device that is quicker than this has one write at a time.
 constexpr Duration kOverlapAfter = 400us;
 constexpr size_t kMostInFlight = 8;
+// Damage to a batch passes for a torn write until a later one vouches for it. An empty one does,
+// if no other has come in this time.
+constexpr Duration kVouchAfter = 50ms;
 // While guests write, a new log rests this many times as long as it pre-writes, unless it runs
 // short.
 constexpr int kPreparingRest = 20;
@@ -34,6 +37,7 @@ Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered s
       report_(std::move(report)),
       tasks_(env) {
   tasks_.spawn(write_batches());
+  tasks_.spawn(vouch_when_quiet());
   tasks_.spawn(prepare_chunks());
 }
 
@@ -61,6 +65,10 @@ Task<> Writer::settle() {
 
 Task<> Writer::clear_damage() {
   damaged_ = false;
+  return want_batch();
+}
+
+Task<> Writer::want_batch() {
   batch_wanted_ = true;
   arrived_.notify_all();
   while (batch_wanted_) co_await settled_.wait();
@@ -129,6 +137,8 @@ std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
 
 // Gives the batch its place at the head.
 Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
+  is_vouched_for_ = batch.appends.empty() && in_flight_.empty();
+  written_floor_ = space_.floor();
   in_flight_.push_back(head_.position);
   const Header header{.generation = head_.generation,
                       .floor = space_.floor(),
@@ -193,6 +203,22 @@ Task<> Writer::await_all_landed() {
 void Writer::move_to(ChunkId next) {
   space_.close(head_.chunk);
   head_ = {next, head_.generation + 1, device_.layout().start_of(next), {}};
+}
+
+// The same batch records a floor that has risen, so that a start does not bring back what is free.
+Task<> Writer::vouch_when_quiet() {
+  const auto is_due = [this] { return !is_vouched_for_ || written_floor_ < space_.floor(); };
+  while (true) {
+    while (!is_due()) co_await settled_.wait_until(env_.now() + 1s);
+    const uint64_t before = distance();
+    co_await env_.sleep(kVouchAfter);
+    if (distance() != before || !in_flight_.empty() || !is_due()) continue;
+    probe("log.vouched");
+    // Once is enough, even if there is no room for it.
+    is_vouched_for_ = true;
+    written_floor_ = space_.floor();
+    co_await want_batch();
+  }
 }
 
 Task<> Writer::write_batches() {

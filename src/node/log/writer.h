@@ -70,6 +70,8 @@ class Writer {
   };
 
   Task<> write_batches();
+  Task<> vouch_when_quiet();
+  Task<> want_batch();
   Task<> prepare_chunks();
   Batch take_batch();
   void take_from(LaneId lane, Batch& batch);
@@ -91,6 +93,8 @@ class Writer {
   Head head_;
   std::deque<uint64_t> in_flight_;  // the position of each batch that has not landed
   bool damaged_;
+  bool is_vouched_for_ = false;  // a batch says that every record before it is durable
+  Generation written_floor_ = 0;
   bool batch_wanted_ = false;  // even an empty one
   Report report_;
   std::string failure_;

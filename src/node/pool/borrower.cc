@@ -131,8 +131,8 @@ Task<> Borrower::reconcile() {
   if (store_.unsettled().empty()) co_return;
   const Pins missing =
       co_await lender_.call_once_served(env_, [](Lender& lender) { return lender.missing(); });
-  if (const size_t hollow = store_.drop_hollow(missing); hollow > 0) {
-    probe("poolstore.hollow_dropped");
+  if (const size_t hollow = store_.note_hollow(missing); hollow > 0) {
+    probe("poolstore.hollow_found");
     spdlog::warn("{} no longer holds the blocks of {} segments: they are copied from other nodes",
                  log_path_, hollow);
   }

@@ -12,7 +12,7 @@ class Borrower {
   Borrower(Env& env, Store& store, Remote<logstore::Lender> lender, std::string log_path)
       : env_(env), store_(store), lender_(std::move(lender)), log_path_(std::move(log_path)) {}
 
-  // Waits for the log, and drops the segments that it no longer holds the blocks of. Call it before
+  // Waits for the log, and notes the segments that it does not hold the blocks of. Call it before
   // any read or inventory. It returns at once if there are no scattered segments.
   Task<> reconcile();
 

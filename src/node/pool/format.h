@@ -16,13 +16,15 @@ inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
 struct Superblock {
   std::array<char, 16> magic{"millpond pool"};
   uint32_t version = kFormatVersion;
-  uint32_t checksum = 0;  // of the whole, with this field zero
+  uint32_t checksum = 0;  // of the whole, with this field zero, but for a salt of zero
   NodeId node = 0;
   uint64_t cluster = 0;  // zero until the node first joins one
   uint64_t blocks = 0;   // the size of the pool
   uint64_t index_pages = 0;
+  // Not zero if an earlier pool had the same node's id. Its entries may still be on the device.
+  uint64_t salt = 0;
 };
-static_assert(sizeof(Superblock) == 56);
+static_assert(sizeof(Superblock) == 64);
 
 // In the order of writing. A format that is cut short can spoil only the first, which is therefore
 // where no other kind of device has its signature.
@@ -64,6 +66,7 @@ enum class Form : uint8_t {
   kAligned,      // the seals, padded to whole blocks, then the blocks
   kScattered,    // a table, then those blocks that the log does not hold for it: see table.h
   kPaired,       // scattered, with two places for each block
+  kMark,         // no segment, and no runs: the segment of this name has a bad block
 };
 
 constexpr bool is_scattered(Form form) { return form == Form::kScattered || form == Form::kPaired; }

@@ -10,12 +10,13 @@ namespace {
 
 constexpr uint64_t kGrowthPages = 8;
 constexpr uint64_t kLoadPages = 128;
+constexpr uint64_t kAuditPages = 16;
 constexpr size_t kWritesInFlight = 8;
 
 }  // namespace
 
 uint32_t Index::checksum_of(const Entry& entry, uint64_t slot) const {
-  const std::array<uint64_t, 2> place{node_, slot};
+  const std::array<uint64_t, 2> place{key_, slot};
   return checksum(bytes_of(entry).subspan(sizeof entry.checksum), checksum(bytes_of(place)));
 }
 
@@ -80,6 +81,37 @@ Task<> Index::load() {
     }
   }
   pages_.resize(used);
+}
+
+// The older side is behind by one change, which is no damage.
+bool Index::audit_page(uint64_t number, ByteSpan sides) {
+  Page& page = pages_[number];
+  for (const uint8_t side : {static_cast<uint8_t>(1 - page.next_side), page.next_side}) {
+    const bool is_current = side != page.next_side && !changed_.contains(number);
+    for (size_t i = 0; i < kEntriesPerPage; ++i) {
+      const auto entry = millpond::load<Entry>(sides, side * kBlockBytes + i * sizeof(Entry));
+      if (entry.checksum == checksum_of(entry, number * kEntriesPerPage + i) &&
+          (!is_current || entry.serial == page.entries[i].serial)) {
+        continue;
+      }
+      page.next_side = side;
+      changed_.insert(number);
+      return true;
+    }
+  }
+  return false;
+}
+
+Task<uint64_t> Index::audit(uint64_t& first) {
+  const uint64_t count = std::min(kAuditPages, pages_.size() - first);
+  const Result<Bytes> all =
+      co_await attempt(device_.read_blocks({index_block(first, 0), 2 * count}));
+  const Bytes bytes = all.value_or(Bytes::zeros(2 * count * kBlockBytes));
+  uint64_t bad = 0;
+  for (uint64_t i = 0; i < count; ++i) {
+    bad += audit_page(first++, ByteSpan(bytes).subspan(2 * i * kBlockBytes)) ? 1 : 0;
+  }
+  co_return bad;
 }
 
 Bytes Index::image_of(uint64_t first, uint64_t count, uint64_t sides) const {

@@ -19,7 +19,10 @@ using Slots = absl::InlinedVector<Slot, 2>;
 class Index {
  public:
   Index(Env& env, Device& device, const Superblock& superblock)
-      : env_(env), device_(device), node_(superblock.node), max_pages_(superblock.index_pages) {}
+      : env_(env),
+        device_(device),
+        key_(superblock.node ^ superblock.salt),
+        max_pages_(superblock.index_pages) {}
 
   // Reads the pages that have ever been used. Every slot counts as taken until it is released.
   Task<> load();
@@ -45,6 +48,11 @@ class Index {
   // The device must be synced between one call and the next.
   Task<> write_changes();
 
+  // Reads a stretch of pages from `first`, which it moves on, and has the next write_changes mend
+  // the worse side of each that is bad. Returns how many are. No write_changes may be under way, or
+  // unsynced.
+  Task<uint64_t> audit(uint64_t& first);
+
  private:
   struct Page {
     std::array<Entry, kEntriesPerPage> entries;
@@ -55,11 +63,12 @@ class Index {
   Task<Bytes> read_pages(uint64_t first, uint64_t count);
   bool load_page(ByteSpan sides);
   Bytes image_of(uint64_t first, uint64_t count, uint64_t sides) const;
+  bool audit_page(uint64_t number, ByteSpan sides);
   Task<> grow();
 
   Env& env_;
   Device& device_;
-  NodeId node_;
+  uint64_t key_;  // of the checksums
   uint64_t max_pages_;
   std::deque<Page> pages_;
   absl::btree_set<Slot> free_;

@@ -5,6 +5,7 @@
 
 #include "node/pool/table.h"
 #include "protocol/log/packing.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -92,12 +93,14 @@ struct Spot {
 };
 
 // One part of the log that cannot be read costs only its own blocks.
-Task<> read_spots(File* file, std::span<const Spot> spots) {
+Task<> read_spots(File* file, std::span<const Spot> spots, bool& failed) {
   const uint64_t start = round_down(spots.front().position, kBlockBytes);
   const uint64_t end = round_up(std::ranges::max(spots, {}, &Spot::end).end(), kBlockBytes);
   Bytes bytes = Bytes::zeros(end - start);
   if (file != nullptr && end <= file->size()) {
-    bytes = (co_await attempt(file->read(start, end - start))).value_or(bytes);
+    const Result<Bytes> read = co_await attempt(file->read(start, end - start));
+    failed |= !read;
+    bytes = read.value_or(bytes);
   }
   Bytes unpacked;
   uint64_t unpacked_from = 0;
@@ -153,7 +156,7 @@ std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t 
 }
 
 Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& location, uint32_t slot,
-                                     uint32_t count) {
+                                     uint32_t count, bool& failed) {
   if (location.table.empty()) location.table = co_await read_table(files.pool, location);
   const Bytes table = location.table;
   pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
@@ -166,8 +169,8 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
         spots[next].position < spots[first].position + kLongestGather) {
       continue;
     }
-    reads.push_back(
-        read_spots(own ? &files.pool : files.log, std::span(spots).subspan(first, next - first)));
+    reads.push_back(read_spots(own ? &files.pool : files.log,
+                               std::span(spots).subspan(first, next - first), failed));
     first = next;
   }
   co_await run_all(env, std::move(reads), kGathersAtOnce);
@@ -175,8 +178,8 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
 }
 
 Task<pool::SealedRun> read_unchecked(Env& env, Files files, const Location& location, uint32_t slot,
-                                     uint32_t count) {
-  if (is_scattered(location.form)) return read_scattered(env, files, location, slot, count);
+                                     uint32_t count, bool& failed) {
+  if (is_scattered(location.form)) return read_scattered(env, files, location, slot, count, failed);
   if (location.form == Form::kInterleaved && location.blocks > 1) {
     return read_interleaved(files.pool, location, slot, count);
   }
@@ -193,18 +196,21 @@ Task<BlocksRead> read_blocks(Env& env, Files files, const Location& location, po
                              uint32_t count) {
   CHECK(address.slot + count <= location.blocks);
   BlocksRead read;
+  bool failed = false;
   try {
-    read.run = co_await read_unchecked(env, files, location, address.slot, count);
+    read.run = co_await read_unchecked(env, files, location, address.slot, count, failed);
   } catch (const Error&) {
     probe("poolstore.read_error");
-    co_return {{Bytes::zeros(count * sizeof(pool::Seal)), Bytes::zeros(count * kBlockBytes)},
-               false};
+    failed = true;
+    read.run = {Bytes::zeros(count * sizeof(pool::Seal)), Bytes::allocate(count * kBlockBytes)};
+    std::fill_n(read.run.data.mutable_data(), read.run.data.size(), 0);
   }
+  const pool::Seal bad = failed ? pool::kUnreadableSeal : pool::Seal();
   for (uint32_t i = 0; i < count; ++i) {
     if (is_intact(address + i, read.run.seal(i), read.run.block(i))) continue;
     // The seals may be a part of the table, which other reads share.
     if (std::exchange(read.intact, false)) read.run.seals = Bytes::copy(read.run.seals);
-    std::fill_n(read.run.seals.mutable_data() + i * sizeof(pool::Seal), sizeof(pool::Seal), 0);
+    std::ranges::copy(bytes_of(bad), read.run.seals.mutable_data() + i * sizeof(pool::Seal));
     std::fill_n(read.run.data.mutable_data() + i * kBlockBytes, kBlockBytes, 0);
     location.table = {};
   }

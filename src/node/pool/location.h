@@ -27,7 +27,8 @@ struct Files {
 };
 
 struct BlocksRead {
-  pool::SealedRun run;  // a block that fails its seal, or cannot be read, is all zeros
+  // A bad block is zeros. So is its seal, unless a read failed: that gives pool::kUnreadableSeal.
+  pool::SealedRun run;
   bool intact = true;
 };
 

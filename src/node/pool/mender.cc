@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/pool/space.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
@@ -12,7 +13,11 @@ namespace {
 constexpr uint32_t kMendBlocks = 64;
 constexpr size_t kSegmentsInFlight = 64;
 constexpr Duration kSliceTime = 1s;
+// Of segments that the node does not have.
 constexpr size_t kMaxSuspects = 1024;
+constexpr Duration kLeastRetryPause = 1s;
+// Retries that go through many segments in vain should leave the drives to others.
+constexpr int kRestPerRetry = 9;
 
 constexpr uint64_t kBusyRequestsPerSecond = 200;
 constexpr uint64_t kBusyBytesPerSecond = 48 * kMiB;
@@ -32,8 +37,18 @@ struct Mender::Slice {
   pb::CatchUpReply reply;
 };
 
-Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta)
+// What has been gathered of one segment.
+struct Mender::Haul {
+  pool::SealedBlocks blocks;
+  bool had_copy = false;
+  bool gained = false;
+  bool source_unreadable = false;  // a source may have a block that is lacking
+  bool is_gone = false;            // no node has the segment, or it has been deleted
+};
+
+Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta, Audit audit_rest)
     : store_(store),
+      audit_rest_(std::move(audit_rest)),
       peers_(peers),
       groups_(peers.directory(), meta),
       copies_(peers, groups_),
@@ -41,6 +56,7 @@ Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta)
       counting_since_(peers.env().now()),
       tasks_(peers.env()) {
   tasks_.spawn(mend_suspects());
+  tasks_.spawn(retry_flaws());
 }
 
 Task<> Mender::pace(uint64_t bytes) {
@@ -51,6 +67,13 @@ Task<> Mender::pace(uint64_t bytes) {
   }
   return pacer_.pass(std::max(bytes, kMinTransferBytes),
                      busy_ ? kBusyBytesPerSecond : kIdleBytesPerSecond);
+}
+
+Task<uint64_t> Mender::audit() {
+  uint64_t mended = co_await store_.audit();
+  if (audit_rest_) mended += co_await audit_rest_();
+  if (mended > 0) spdlog::warn("wrote {} bad blocks of a drive's own records again", mended);
+  co_return mended;
 }
 
 // Empty if the node has no copy.
@@ -67,18 +90,10 @@ Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
   co_return blocks;
 }
 
-// Keeps the good blocks of the node's own copy, if it has one, and fetches the rest.
-Task<Mender::Outcome> Mender::restore(Order order) {
-  const bool had_copy = store_.blocks_in(order.name) > 0;
-  pool::SealedBlocks blocks(order.blocks);
-  if (had_copy) {
-    blocks = co_await read_own(order.name, order.blocks);
-    if (blocks.empty()) co_return Outcome::kGone;
-    if (is_complete(blocks)) co_return Outcome::kWhole;
-  }
-  bool gained = false;
-  for (uint32_t slot = 0; slot < order.blocks; slot += kMendBlocks) {
-    const auto first = blocks.begin() + slot;
+// Fills in what the sources have of the blocks that are lacking.
+Task<> Mender::fetch(const Order& order, Haul& haul) {
+  for (uint32_t slot = 0; slot < order.blocks && !haul.is_gone; slot += kMendBlocks) {
+    const auto first = haul.blocks.begin() + slot;
     pool::SealedBlocks piece(first, first + std::min(kMendBlocks, order.blocks - slot));
     if (is_complete(piece)) continue;
     co_await pace(piece.size() * kBlockBytes);
@@ -86,25 +101,55 @@ Task<Mender::Outcome> Mender::restore(Order order) {
         order.sources, order.name.address(slot), piece, pool::Purpose::kUpkeep);
     if (!is_complete(piece)) {
       if (!answers.all_answered) throw Error(Code::kUnavailable, "a partner does not answer");
-      if (!had_copy && answers.damaged.empty()) co_return Outcome::kGone;
+      haul.source_unreadable |= !answers.unreadable.empty();
+      haul.is_gone = !haul.had_copy && answers.damaged.empty();
+      // It is from an earlier boot, so it is not on its way to that partner.
+      if (store_.is_hollow(order.name) && answers.proved_absent) {
+        probe("poolstore.hollow_was_deleted");
+        co_await store_.erase({order.name});
+        haul.is_gone = true;
+      }
     }
     for (size_t i = 0; i < piece.size(); ++i) {
-      gained |= blocks[slot + i].data.empty() && !piece[i].data.empty();
-      blocks[slot + i] = std::move(piece[i]);
+      haul.gained |= haul.blocks[slot + i].data.empty() && !piece[i].data.empty();
+      haul.blocks[slot + i] = std::move(piece[i]);
     }
   }
-  const bool complete = is_complete(blocks);
-  if (had_copy && store_.blocks_in(order.name) == 0) co_return Outcome::kGone;
-  if (had_copy ? gained : complete || order.accept_damage) {
+}
+
+// Keeps the good blocks of the node's own copy, if it has one, and fetches the rest.
+Task<Mender::Outcome> Mender::restore(Order order) {
+  const std::shared_ptr<const Location> own = store_.locate(order.name);
+  Haul haul{.blocks = pool::SealedBlocks(order.blocks), .had_copy = own != nullptr};
+  if (own) {
+    haul.blocks = co_await read_own(order.name, order.blocks);
+    if (haul.blocks.empty()) co_return Outcome::kGone;
+    if (is_complete(haul.blocks) && !store_.is_hollow(order.name)) {
+      store_.forget_flaw(order.name);
+      co_return Outcome::kWhole;
+    }
+    co_await store_.note_flaw(order.name);
+  }
+  co_await fetch(order, haul);
+  const std::shared_ptr<const Location> now = store_.locate(order.name);
+  if (haul.is_gone || (own && (!now || now->serial != own->serial))) co_return Outcome::kGone;
+
+  const bool complete = is_complete(haul.blocks);
+  const bool own_unreadable = pool::any_unreadable(haul.blocks);
+  const bool is_worth_storing =
+      own ? haul.gained && !own_unreadable
+          : order.accept_damage && !(haul.source_unreadable && order.awaits_unreadable);
+  if (complete || is_worth_storing) {
     co_await store_.put({.name = order.name,
                          .group_version = order.group_version,
-                         .blocks = std::move(blocks),
+                         .blocks = std::move(haul.blocks),
                          .fill_limit = order.fill_limit,
-                         .replace = had_copy,
+                         .replace = haul.had_copy,
                          .is_upkeep = true});
     repaired_bytes_ += order.blocks * kBlockBytes;
   }
-  co_return complete ? Outcome::kRestored : Outcome::kDamaged;
+  if (complete) co_return Outcome::kRestored;
+  co_return own_unreadable || haul.source_unreadable ? Outcome::kUnreadable : Outcome::kDamaged;
 }
 
 // The next segments that the sources hold, and the node itself when it scrubs.
@@ -146,7 +191,8 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
                .group_version = static_cast<uint32_t>(request.version()),
                .sources = pool::Nodes(request.sources().begin(), request.sources().end()),
                .fill_limit = had_copy ? UINT64_MAX : limit,
-               .accept_damage = request.accept_damage()}));
+               .accept_damage = request.accept_damage(),
+               .awaits_unreadable = request.awaits_unreadable()}));
   pb::CatchUpReply& reply = slice.reply;
   if (!restored && restored.error().code() == Code::kNoSpace && request.scrub() && !had_copy) {
     *reply.add_uncopied() = name_of(segment.id);
@@ -156,7 +202,8 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
   // Either it has just been deleted, or a source has restarted: the next inventories will tell.
   if (outcome == Outcome::kGone) co_return slice.stop_at(segment.id);
   reply.set_checked_bytes(reply.checked_bytes() + bytes);
-  if (outcome == Outcome::kDamaged) *reply.add_damaged() = name_of(segment.id);
+  if (outcome >= Outcome::kDamaged) *reply.add_damaged() = name_of(segment.id);
+  if (outcome == Outcome::kUnreadable) reply.set_unreadable(true);
   if (outcome == Outcome::kRestored) {
     probe("poolstore.segment_copied");
     reply.set_copied_bytes(reply.copied_bytes() + bytes);
@@ -171,9 +218,12 @@ Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
     return store_.blocks_in({segment.group, segment.id}) == 0;
   };
   Slice slice;
+  if (request.audit()) slice.reply.set_mended_segments(co_await audit());
   std::vector<pool::StoredSegment> segments = co_await list_all(request, slice);
   if (!request.scrub()) {
-    std::erase_if(segments, std::not_fn(is_missing));
+    std::erase_if(segments, [&](const pool::StoredSegment& segment) {
+      return !is_missing(segment) && !store_.flaws().contains({segment.group, segment.id});
+    });
   } else if (std::ranges::any_of(segments, is_missing)) {
     // Writes and deletions that are on their way should not be reported as faults.
     co_await env.sleep(1s);
@@ -186,14 +236,12 @@ Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
     tasks.push_back(catch_up_on(request, segment, slice));
   }
   co_await run_all(env, std::move(tasks), kSegmentsInFlight);
-  // The check that asks for a scrub goes on to name the disks that have lost blocks.
-  if (request.scrub()) store_.forget_hollow(request.group());
   if (slice.next) *slice.reply.mutable_next() = name_of(*slice.next);
   co_return std::move(slice.reply);
 }
 
 void Mender::suspect(const Name& name) {
-  if (suspects_.size() < kMaxSuspects) suspects_.insert(name);
+  if (suspects_.size() < kMaxSuspects || store_.blocks_in(name) > 0) suspects_.insert(name);
   suspected_.notify_all();
 }
 
@@ -203,8 +251,11 @@ Task<> Mender::mend(Name name) {
   Order order{.name = name,
               .blocks = store_.blocks_in(name),
               .group_version = static_cast<uint32_t>(view->group().version())};
+  bool someone_is_away = false;
   for (const NodeId node : view->group().nodes()) {
-    if (node != store_.id() && peers_.is_up(node)) order.sources.push_back(node);
+    if (node == store_.id() || peers_.directory().node(node) == nullptr) continue;
+    if (peers_.is_up(node)) order.sources.push_back(node);
+    someone_is_away |= !peers_.is_up(node);
   }
   for (size_t i = 0; i < order.sources.size() && order.blocks == 0; ++i) {
     const pool::Inventory found =
@@ -215,11 +266,12 @@ Task<> Mender::mend(Name name) {
   }
   if (order.blocks == 0) co_return;
   const Outcome outcome = co_await restore(std::move(order));
+  store_.set_hopeless(name, outcome == Outcome::kDamaged && !someone_is_away);
   if (outcome == Outcome::kRestored) {
     probe("poolstore.segment_mended");
     spdlog::warn("mended the bad copy of {} from a partner", describe(name.segment));
-  } else if (outcome == Outcome::kDamaged) {
-    throw Error(Code::kDamaged, "no partner that is up has its bad blocks");
+  } else if (outcome >= Outcome::kDamaged) {
+    throw Error(Code::kDamaged, "no partner that is up can give its bad blocks");
   }
 }
 
@@ -228,11 +280,31 @@ Task<> Mender::mend_suspects() {
     while (suspects_.empty()) co_await suspected_.wait();
     const auto next = suspects_.upper_bound(last);
     last = next == suspects_.end() ? *suspects_.begin() : *next;
+    const bool is_news = !store_.flaws().contains(last);
     if (const Result<> mended = co_await attempt(mend(last)); !mended) {
-      spdlog::warn("cannot mend {}: {}", describe(last.segment), mended.error().what());
-      co_await peers_.env().sleep(1s);
+      if (is_news) {
+        spdlog::warn("cannot mend {}: {}", describe(last.segment), mended.error().what());
+      }
+      if (!is_news || !store_.flaws().contains(last)) co_await peers_.env().sleep(kLeastRetryPause);
     }
     suspects_.erase(last);
+  }
+}
+
+Task<> Mender::retry_flaws() {
+  Env& env = peers_.env();
+  for (Duration in_vain{};;) {
+    co_await env.sleep(kLeastRetryPause + kRestPerRetry * std::min<Duration>(in_vain, 2s));
+    in_vain = {};
+    std::vector<Name> names;
+    for (const auto& [name, flaw] : store_.flaws()) {
+      if (!flaw.is_hopeless) names.push_back(name);
+    }
+    for (const Name& name : names) {
+      if (!store_.flaws().contains(name) || store_.blocks_in(name) == 0) continue;
+      const Time start = env.now();
+      if (!co_await attempt(mend(name))) in_vain += env.now() - start;
+    }
   }
 }
 
@@ -242,6 +314,7 @@ Task<> Mender::scrub(Duration period) {
   co_await env.sleep(std::min<Duration>(period / 2, 10min));
   while (true) {
     const Time start = env.now();
+    co_await attempt(audit());
     // In random order, so that frequent restarts do not leave the same groups unread.
     std::vector<std::pair<uint64_t, GroupId>> order;
     for (const auto& [id, group] : store_.groups()) order.emplace_back(env.random(), id);

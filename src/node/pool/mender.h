@@ -9,14 +9,18 @@
 
 namespace millpond::poolstore {
 
+// Mends what only a start of the drive would read, and gives how much was bad.
+using Audit = std::function<Task<uint64_t>()>;
+
 class Mender {
  public:
-  Mender(Store& store, pool::Peers& peers, meta::Client meta);
+  Mender(Store& store, pool::Peers& peers, meta::Client meta, Audit audit_rest);
 
   // See pool::kCatchUp. The reply lacks the node's own boot id.
   Task<pb::CatchUpReply> catch_up(pb::CatchUpRequest request);
 
-  // Has the segment checked and mended soon, unless too many are waiting.
+  // Has the segment checked and mended soon. If that fails, it is tried again until it works, or no
+  // copy is left to try.
   void suspect(const Name& name);
 
   // Reads every copy about once a `period`, for ever.
@@ -28,7 +32,7 @@ class Mender {
   void count_guest_request(uint64_t count = 1) { guest_requests_ += count; }
 
  private:
-  enum class Outcome : uint8_t { kWhole, kRestored, kGone, kDamaged };
+  enum class Outcome : uint8_t { kWhole, kRestored, kGone, kDamaged, kUnreadable };
 
   struct Order {
     Name name;
@@ -37,18 +41,24 @@ class Mender {
     pool::Nodes sources;
     uint64_t fill_limit = UINT64_MAX;
     bool accept_damage = false;
+    bool awaits_unreadable = false;
   };
+  struct Haul;
   struct Slice;
 
   Task<std::vector<pool::StoredSegment>> list_all(const pb::CatchUpRequest& request, Slice& slice);
   Task<> catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment, Slice& slice);
   Task<Outcome> restore(Order order);
+  Task<> fetch(const Order& order, Haul& haul);
   Task<pool::SealedBlocks> read_own(const Name& name, uint32_t count);
+  Task<uint64_t> audit();
   Task<> pace(uint64_t bytes);
   Task<> mend_suspects();
+  Task<> retry_flaws();
   Task<> mend(Name name);
 
   Store& store_;
+  Audit audit_rest_;  // of the drive, beside the pool
   pool::Peers& peers_;
   pool::GroupRecords groups_;
   pool::CopyReader copies_;

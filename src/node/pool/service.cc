@@ -31,7 +31,7 @@ class Handlers {
         queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
-        mender_(store, peers_, meta),
+        mender_(store, peers_, meta, options.audit_rest),
         versions_(meta),
         reads_(env_, store, mender_, boot_, options.shards),
         reads_home_(options.reads, env_, reads_) {
@@ -233,9 +233,10 @@ pb::PoolReport Service::report() const {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
   std::vector<pool::StoredSegment> hollow;
-  for (const auto& [name, blocks] : store.hollow()) {
-    if (hollow.size() == kMostHollowReported) break;
-    hollow.push_back({name.segment, name.group, blocks});
+  for (const auto& [name, flaw] : store.flaws()) {
+    if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
+      hollow.push_back({name.segment, name.group, store.blocks_in(name)});
+    }
   }
   report.set_hollow(pool::encode_segments(hollow));
   return report;

@@ -27,6 +27,8 @@ struct Options {
   // The drive's log, which must be opened with pins(). Without one, every write is by value.
   Remote<logstore::Lender> lender = {};
   std::string log_path = {};
+  // Mends what only a start would read in the rest of the drive, and gives how much was bad.
+  std::function<Task<uint64_t>()> audit_rest = {};
 };
 
 class Service {

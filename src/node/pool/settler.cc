@@ -1,8 +1,12 @@
 #include "node/pool/settler.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/base/probe.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::poolstore {
 namespace {
@@ -15,15 +19,11 @@ constexpr Duration kLongestWait = 15min;
 constexpr Duration kWaitingRemembered = 2s;
 constexpr Duration kRound = 250ms;
 constexpr Duration kRetryAfter = 10s;
-constexpr Duration kStalledAfter = 3s;
+constexpr Duration kStalledAfter = 20s;
 constexpr uint64_t kQuietWindowBytes = 32 * kMiB;
 constexpr uint64_t kBusyWindowBytes = 2 * kMiB;
 
 }  // namespace
-
-Task<uint64_t> Settler::logged_bytes() {
-  return lender_.call(env_, [](logstore::Lender& lender) { return lender.stored_bytes(); });
-}
 
 Task<bool> Settler::log_is_quiet() {
   if (finishing_) co_return true;
@@ -44,7 +44,7 @@ std::vector<Name> Settler::due(bool quiet) {
   std::vector<std::pair<Time, Name>> by_age;
   for (const auto& [name, segment] : store_.unsettled()) {
     const bool is_ripe = finishing_ || now - segment.since >= (quiet ? kLeastAge : kLongestWait);
-    if (is_ripe && !put_off_.contains(name)) {
+    if (is_ripe && !put_off_.contains(name) && !store_.flaws().contains(name)) {
       by_age.emplace_back(segment.since, name);
     }
   }
@@ -65,6 +65,8 @@ Task<> Settler::settle(Name name) {
     probe("poolstore.settling_found_damage");
     co_return suspect_(name);
   }
+  ++storing_;
+  const absl::Cleanup stored = [this] { --storing_; };
   co_await store_.put({.name = name,
                        .group_version = store_.groups().at(name.group).version,
                        .blocks = std::move(*blocks),
@@ -74,18 +76,28 @@ Task<> Settler::settle(Name name) {
   probe("poolstore.settled");
 }
 
-// Only what the log takes from now on counts: the hosts may have stopped a moment ago.
+// Hosts send values from now on, so there is an end to it however busy they are.
 Task<> Settler::finish() {
   finishing_ = true;
+  co_await with_timeout(env_, kStalledAfter,
+                        lender_.call(env_, [](logstore::Lender& log) { log.stop_lending(); }));
+  const auto can_be_settled = [this](const auto& each) {
+    return !store_.flaws().contains(each.first);
+  };
   Time progressed = env_.now();
-  while (!store_.unsettled().empty() && env_.now() < progressed + kStalledAfter) {
+  while (store_.unsettled_bytes() > 0 && store_.failure().empty() &&
+         env_.now() < progressed + kStalledAfter) {
     const uint64_t settled = settled_;
-    const uint64_t logged = co_await with_timeout(env_, kStalledAfter, logged_bytes());
+    const uint64_t written = store_.bytes_written();
     co_await env_.sleep(kRound);
-    const uint64_t taken = co_await with_timeout(env_, kStalledAfter, logged_bytes()) - logged;
-    if (static_cast<double>(taken) >= kMostQuietIntake * in_seconds(kRound)) break;
-    if (settled_ != settled) progressed = env_.now();
+    if (settled_ != settled || (storing_ > 0 && store_.bytes_written() != written)) {
+      progressed = env_.now();
+    }
+    if (std::ranges::none_of(store_.unsettled(), can_be_settled)) break;
   }
+  if (store_.unsettled_bytes() == 0) co_return;
+  spdlog::warn("{} of the pool's data could not be settled, and is still in the log: keep the log",
+               human_size(store_.unsettled_bytes()));
 }
 
 Task<> Settler::run() {

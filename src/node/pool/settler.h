@@ -27,12 +27,11 @@ class Settler {
 
   // Until cancelled.
   Task<> run();
-  // For a node that is to stop: has `run` settle everything now. Returns once it has, or the log is
-  // busy, or settling has stalled.
+  // For a node that is to stop: has `run` settle everything now. Returns once it has, or settling
+  // has stalled.
   Task<> finish();
 
  private:
-  Task<uint64_t> logged_bytes();
   Task<bool> log_is_quiet();
   std::vector<Name> due(bool quiet);
   Task<> settle(Name name);
@@ -44,6 +43,7 @@ class Settler {
   admission::Flow intake_;
   std::map<Name, Time> put_off_;  // until then, after a failure
   uint64_t settled_ = 0;
+  int storing_ = 0;
   bool finishing_ = false;
 };
 

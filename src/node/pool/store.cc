@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
@@ -79,21 +80,19 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
     unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
     reserved_blocks_ += reserved;
   }
-  hollow_.erase(entry.name());
   feed_.note_added({entry.segment, entry.group, entry.blocks});
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
 // Empty if there is no such segment.
-Slots Store::take_from_catalog(const Name& name) {
+Store::Taken Store::take_from_catalog(const Name& name) {
   auto taken = catalog_.extract(name);
   if (!taken) return {};
   groups_[name.group].bytes -= stored_blocks(index_[taken.mapped().front()].blocks) * kBlockBytes;
-  if (auto scattered = unsettled_.extract(name)) {
-    reserved_blocks_ -= scattered.mapped().reserved_blocks;
-    spare(scattered.mapped().pins);
-  }
-  return std::move(taken.mapped());
+  auto scattered = unsettled_.extract(name);
+  if (!scattered) return {std::move(taken.mapped())};
+  reserved_blocks_ -= scattered.mapped().reserved_blocks;
+  return {std::move(taken.mapped()), std::move(scattered.mapped().pins)};
 }
 
 void Store::spare(Pins& pins) {
@@ -139,8 +138,11 @@ Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint3
     }
     pool::SealedBlocks blocks(count);
     for (uint32_t i = 0; i < count; ++i) {
-      if (!intact && !is_intact(address + i, run.seal(i), run.block(i))) continue;
-      blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
+      if (intact || is_intact(address + i, run.seal(i), run.block(i))) {
+        blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
+      } else {
+        blocks[i].seal = is_hollow(name) ? pool::kUnreadableSeal : run.seal(i);
+      }
     }
     co_return blocks;
   }
@@ -182,6 +184,7 @@ Task<> Store::put(NewSegment segment) {
 Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
+    if (segment.has_holes()) co_await mark_flaw(segment.name);
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
     co_await device_.write(runs, segment.image(), segment.is_upkeep);
   } catch (const Error& error) {
@@ -218,6 +221,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
   std::optional<drive::Waits::Timing> timing;
   if (!segment.is_upkeep) timing.emplace(file_->segments());
   const auto count = static_cast<uint16_t>(segment.count());
+  const bool has_holes = segment.has_holes();
   try {
     Slots slots = co_await write_data(segment, runs);
     const uint64_t serial = index_.next_serial();
@@ -235,24 +239,26 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       if (count == 1) entry.set_only_seal(segment.blocks.front().seal);
       index_.set(slots[part], entry);
     }
-    if (taker_ && !is_scattered(segment.form()) && !device_.log_is_busy()) {
+    if (taker_ && !has_holes && !is_scattered(segment.form()) && !device_.log_is_busy()) {
       taker_(segment.name.address(), segment.blocks);
     }
     segment.blocks.clear();
     co_await barrier();
-    Slots replaced = take_from_catalog(segment.name);
-    if (segment.replace && replaced.empty()) {
+    Taken replaced = take_from_catalog(segment.name);
+    if (segment.replace && replaced.slots.empty()) {
       probe("poolstore.erased_while_replaced");
-      remove({std::move(slots)});
+      remove({Taken{std::move(slots)}});
     } else {
-      if (!replaced.empty()) remove({std::move(replaced)});
+      if (!replaced.slots.empty()) remove({std::move(replaced)});
       add_to_catalog(std::move(slots), std::exchange(segment.pins, {}));
+      if (!has_holes) forget_flaw(segment.name);
     }
     done.set();
   } catch (const Error& error) {
     spare(segment.pins);
     done.fail(error);
   }
+  if (!catalog_.contains(segment.name)) forget_flaw(segment.name);
   if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
   if (segment.is_awaited) --awaited_;
   reserved_blocks_ -= stored_blocks(count) - blocks_of(runs);
@@ -275,49 +281,58 @@ Task<> Store::erase(std::vector<Name> names) {
       co_await attempt(found->second.get());
     }
   }
-  std::vector<Slots> segments;
   for (const Name& name : names) {
-    hollow_.erase(name);
-    const uint32_t blocks = blocks_in(name);
-    if (blocks == 0) continue;
-    feed_.note_erased({name.segment, name.group, blocks});
-    segments.push_back(take_from_catalog(name));
+    if (const uint32_t blocks = blocks_in(name)) {
+      feed_.note_erased({name.segment, name.group, blocks});
+    }
   }
-  if (!segments.empty()) co_await remove(segments).get();
+  co_await erase_now(names);
 }
 
 Task<> Store::drop(GroupId group, uint32_t version) {
   while (groups_[group].bytes > 0 && groups_[group].version <= version) {
     check_writable();
-    std::vector<Slots> segments;
+    std::vector<Name> names;
     for (const pool::StoredSegment& segment : list({group}, kDropBatch)) {
-      segments.push_back(take_from_catalog({group, segment.id}));
+      names.push_back({group, segment.id});
     }
-    co_await remove(segments).get();
+    co_await erase_now(names);
   }
 }
 
-// Frees the slots and the space of segments that have left the catalog.
-Promise<> Store::remove(const std::vector<Slots>& segments) {
-  Slots all_slots;
-  Runs all_runs;
-  for (const Slots& slots : segments) {
-    std::ranges::copy(location_of(slots).runs, std::back_inserter(all_runs));
-    std::ranges::copy(slots, std::back_inserter(all_slots));
+Task<> Store::erase_now(const std::vector<Name>& names) {
+  std::vector<Taken> segments;
+  for (const Name& name : names) {
+    if (!catalog_.contains(name)) continue;
+    segments.push_back(take_from_catalog(name));
+    forget_flaw(name);
   }
-  for (const Slot slot : all_slots) index_.clear(slot);
+  if (!segments.empty()) co_await remove(segments).get();
+}
+
+// Frees the slots, the space and the pins of segments that have left the catalog.
+Promise<> Store::remove(const std::vector<Taken>& segments) {
+  Taken all;
+  Runs all_runs;
+  for (const auto& [slots, pins] : segments) {
+    std::ranges::copy(location_of(slots).runs, std::back_inserter(all_runs));
+    std::ranges::copy(slots, std::back_inserter(all.slots));
+    std::ranges::copy(pins, std::back_inserter(all.pins));
+  }
+  for (const Slot slot : all.slots) index_.clear(slot);
   Promise<> done;
-  tasks_.spawn(release_when_durable(std::move(all_slots), std::move(all_runs), done));
+  tasks_.spawn(release_when_durable(std::move(all), std::move(all_runs), done));
   return done;
 }
 
-Task<> Store::release_when_durable(Slots slots, Runs runs, Promise<> done) {
+Task<> Store::release_when_durable(Taken all, Runs runs, Promise<> done) {
   if (const Result<> synced = co_await attempt(barrier()); !synced) {
     done.fail(synced.error());
     co_return;
   }
-  for (const Slot slot : slots) index_.release(slot);
+  for (const Slot slot : all.slots) index_.release(slot);
   for (const Run& run : runs) space_.warm.add(run);
+  spare(all.pins);
   space_freed_.notify_all();
   done.set();
 }
@@ -336,10 +351,12 @@ Task<> Store::sync_when_wanted() {
   try {
     while (true) {
       while (syncs_done_ == syncs_wanted_) co_await sync_wanted_.wait();
+      Semaphore::Permit alone = co_await index_at_rest_.acquire();
       const Time start = env_.now();
       ++syncs_begun_;
       co_await index_.write_changes();
       co_await device_.sync();
+      alone = {};
       ++syncs_done_;
       sync_done_.notify_all();
       while (co_await sync_wanted_.wait_until(start + device_.sync_interval(awaited_ > 0))) {

@@ -6,7 +6,10 @@
 // write to the index, or if a part of the index could not be read, the store only reads.
 //
 // A scattered segment counts as the size that it will have once it is settled, so there is always
-// room for that. Its pins are let go only when its blocks are durable elsewhere, or it is erased.
+// room for that. Its pins are let go only when its entries are durably free.
+//
+// A segment that cannot be read whole stays like any other, with a flaw, until it is replaced or
+// erased. Its blocks may yet come back, with the log or once errors pass.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +43,13 @@ class Store {
     Time since;
   };
 
+  // What is known of a segment that has a bad block.
+  struct Flaw {
+    std::optional<Slot> mark = {};  // the entry by which the next start knows
+    bool is_hollow = false;         // the log did not have all its blocks at the start
+    bool is_hopeless = false;       // every copy has been read, and some block is wrong in all
+  };
+
   // Throws as open_or_format does.
   static Task<std::unique_ptr<Store>> open(Env& env, std::string path, uint64_t size_if_new,
                                            Pace pace = {}, IdSource id_if_new = {});
@@ -54,7 +64,8 @@ class Store {
   void offer_segments_to(SegmentTaker taker) { taker_ = std::move(taker); }
   // Null if there is no such segment.
   std::shared_ptr<const Location> locate(const Name& name) const;
-  // Nothing if there is no such segment, or it is shorter. A damaged block comes back empty.
+  // Nothing if there is no such segment, or it is shorter. A bad block comes back empty, and
+  // under pool::kUnreadableSeal if it may yet be read.
   Task<std::optional<pool::SealedBlocks>> read(pool::Address address, uint32_t count);
   // Returns once the deletions are durable.
   Task<> erase(std::vector<Name> names);
@@ -79,13 +90,21 @@ class Store {
   uint64_t unsettled_bytes() const { return reserved_blocks_ * kBlockBytes; }
   // Of all of them.
   Pins pins() const;
-  // Drops those with one of these pins, whose blocks the log no longer has. Returns how many.
-  size_t drop_hollow(const Pins& missing);
-  // Those that it has dropped, with their lengths, until they are stored again or erased.
-  const std::map<Name, uint32_t>& hollow() const { return hollow_; }
-  void forget_hollow(GroupId group);
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
+
+  const std::map<Name, Flaw>& flaws() const { return flaws_; }
+  // Gives a flaw to the segments with one of these pins, which the log lacks. Returns how many.
+  size_t note_hollow(const Pins& missing);
+  bool is_hollow(const Name& name) const;
+  // Returns once it is durable, if the pool takes writes.
+  Task<> note_flaw(Name name);
+  void set_hopeless(const Name& name, bool is_hopeless);
+  void forget_flaw(const Name& name);
+
+  // Reads what only a start would: the superblocks and the index. Writes again from memory what is
+  // bad, and returns how much was. Throws kIo.
+  Task<uint64_t> audit();
 
   uint64_t used_bytes() const;
   // Shrinks to what the file has already, while its file system is full.
@@ -96,23 +115,33 @@ class Store {
   const std::string& failure() const { return failure_; }
 
  private:
+  // What a segment held until it left the catalog.
+  struct Taken {
+    Slots slots;
+    Pins pins = {};
+  };
+
   Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
         Pace pace);
 
   Task<> recover();
   bool adopt(const Slots& slots);
+  bool adopt_mark(Slot slot);
+  Task<uint64_t> audit_pages(uint64_t& first);
+  Task<> mark_flaw(Name name);
   Task<> load_pins(Name name, Slots& abandoned);
   void fail(std::string_view why);
   Location location_of(const Slots& slots) const;
   void add_to_catalog(Slots slots, Pins pins = {});
   void spare(Pins& pins);
-  Slots take_from_catalog(const Name& name);
+  Taken take_from_catalog(const Name& name);
+  Task<> erase_now(const std::vector<Name>& names);
 
   Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
   Task<Slots> write_data(const NewSegment& segment, const Runs& runs);
   Task<> write_again(Runs runs, std::vector<Bytes> image);
-  Promise<> remove(const std::vector<Slots>& segments);
-  Task<> release_when_durable(Slots slots, Runs runs, Promise<> done);
+  Promise<> remove(const std::vector<Taken>& segments);
+  Task<> release_when_durable(Taken all, Runs runs, Promise<> done);
 
   void check_writable() const;
   // Makes durable every write and every change to the index so far.
@@ -138,7 +167,7 @@ class Store {
 
   std::map<Name, Unsettled> unsettled_;
   uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written
-  std::map<Name, uint32_t> hollow_;
+  std::map<Name, Flaw> flaws_;
   Pins spare_pins_;
   Condition pins_spared_;
 
@@ -146,6 +175,7 @@ class Store {
   uint64_t queued_bytes_ = 0;
   uint64_t awaited_ = 0;  // of the segments that are being written
 
+  Semaphore index_at_rest_;  // held from a write of the index to its sync, and by an audit
   uint64_t syncs_wanted_ = 0;
   uint64_t syncs_begun_ = 0;
   uint64_t syncs_done_ = 0;

@@ -1,7 +1,5 @@
 // Opening a store: its catalog and its free space are both rebuilt from the index, and its pins
 // from the tables of its scattered segments.
-#include <absl/container/flat_hash_set.h>
-
 #include "node/pool/store.h"
 #include "node/pool/superblock.h"
 #include "runtime/base/probe.h"
@@ -55,11 +53,12 @@ Task<> Store::recover() {
   free.add({superblock_.blocks - data_blocks(), data_blocks()});
 
   std::vector<Slot> in_use;
+  std::vector<Slot> marks;
   for (Slot slot = 0; slot < index_.size(); ++slot) {
     if (index_[slot].blocks == 0) {
       index_.release(slot);
     } else {
-      in_use.push_back(slot);
+      (static_cast<Form>(index_[slot].form) == Form::kMark ? marks : in_use).push_back(slot);
     }
   }
   // Newest first: if damage has brought back an entry that was deleted, its successor wins.
@@ -78,6 +77,9 @@ Task<> Store::recover() {
   tables.reserve(unsettled_.size());
   for (const auto& [name, segment] : unsettled_) tables.push_back(load_pins(name, abandoned));
   co_await run_all(env_, std::move(tables), kTablesAtOnce);
+  for (const Slot slot : marks) {
+    if (!adopt_mark(slot)) abandoned.push_back(slot);
+  }
   if (!failure_.empty()) co_return;
 
   for (const Slot slot : abandoned) {
@@ -91,7 +93,7 @@ Task<> Store::recover() {
   tasks_.spawn(return_idle_space());
 }
 
-// Without its pins a scattered segment is hollow, and must not count as a copy.
+// Without its pins a scattered segment is of no use, and must not count as a copy.
 Task<> Store::load_pins(Name name, Slots& abandoned) {
   const std::shared_ptr<const Location> location = locate(name);
   const Result<Bytes> table =
@@ -105,7 +107,7 @@ Task<> Store::load_pins(Name name, Slots& abandoned) {
     co_return;
   }
   probe("poolstore.table_damaged");
-  std::ranges::copy(take_from_catalog(name), std::back_inserter(abandoned));
+  std::ranges::copy(take_from_catalog(name).slots, std::back_inserter(abandoned));
   for (const Run& run : location->runs) space_.warm.add(run);
 }
 
@@ -115,29 +117,6 @@ Pins Store::pins() const {
     all.insert(all.end(), segment.pins.begin(), segment.pins.end());
   }
   return all;
-}
-
-// It need not be durable, since the next start would miss the same pins.
-size_t Store::drop_hollow(const Pins& missing) {
-  const absl::flat_hash_set<uint64_t> gone(missing.begin(), missing.end());
-  std::vector<Name> hollow;
-  for (const auto& [name, segment] : unsettled_) {
-    if (std::ranges::any_of(segment.pins, [&](uint64_t pin) { return gone.contains(pin); })) {
-      hollow.push_back(name);
-    }
-  }
-  std::vector<Slots> segments;
-  segments.reserve(hollow.size());
-  for (const Name& name : hollow) {
-    hollow_[name] = blocks_in(name);
-    segments.push_back(take_from_catalog(name));
-  }
-  if (failure_.empty() && !segments.empty()) remove(segments);
-  return hollow.size();
-}
-
-void Store::forget_hollow(GroupId group) {
-  std::erase_if(hollow_, [group](const auto& each) { return each.first.group == group; });
 }
 
 // False if the entries are not a whole segment, or a newer one has its name or its space.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/drive/twins.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/blank.h"
@@ -16,15 +17,18 @@ constexpr uint64_t kSmallPoolBlocks = 4 * kGiB / kBlockBytes;
 
 uint32_t checksum_of(Superblock superblock) {
   superblock.checksum = 0;
-  return checksum(bytes_of(superblock));
+  return checksum(
+      bytes_of(superblock)
+          .first(superblock.salt == 0 ? offsetof(Superblock, salt) : sizeof superblock));
 }
 
-Task<> write_copy(File& file, uint64_t home, Superblock superblock) {
+Bytes image_of(Superblock superblock) {
   superblock.checksum = checksum_of(superblock);
-  Bytes block = Bytes::allocate_aligned(kBlockBytes);
-  std::memset(block.mutable_data(), 0, kBlockBytes);
-  std::ranges::copy(bytes_of(superblock), block.mutable_data());
-  co_await file.write(home * kBlockBytes, std::move(block), File::Durability::kOnReturn);
+  return drive::block_of(bytes_of(superblock));
+}
+
+Task<> write_copy(File& file, uint64_t home, const Superblock& superblock) {
+  return file.write(home * kBlockBytes, image_of(superblock), File::Durability::kOnReturn);
 }
 
 // Throws kNotFound if the block has no trace of a superblock.
@@ -47,6 +51,7 @@ Task<bool> may_format(File& file) {
 Superblock design(Env& env, uint64_t bytes, NodeId node) {
   Superblock superblock{.blocks = std::min(bytes / kBlockBytes, kMaxPoolBlocks - kEntriesPerPage)};
   superblock.node = node;
+  if (node != 0) superblock.salt = env.random() | 1;
   while (superblock.node == 0) superblock.node = env.random();
   const uint64_t slots =
       std::max(std::min(superblock.blocks, kSmallPoolBlocks), superblock.blocks / kRunsPerEntry);
@@ -58,6 +63,12 @@ Superblock design(Env& env, uint64_t bytes, NodeId node) {
 
 Task<> write_superblock(File& file, Superblock superblock) {
   for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
+}
+
+Task<uint64_t> audit_superblock(File& file, const Superblock& superblock) {
+  return drive::mend_twins(file,
+                           {kSuperblockHomes[0] * kBlockBytes, kSuperblockHomes[1] * kBlockBytes},
+                           image_of(superblock));
 }
 
 Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new) {

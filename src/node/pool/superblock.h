@@ -17,5 +17,7 @@ using IdSource = std::function<Task<NodeId>()>;
 Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new);
 
 Task<> write_superblock(File& file, Superblock superblock);
+// Writes the copies that differ from it, and returns how many did.
+Task<uint64_t> audit_superblock(File& file, const Superblock& superblock);
 
 }  // namespace millpond::poolstore

@@ -63,6 +63,7 @@ struct NewSegment {
     if (places.empty()) return Form::kAligned;
     return second_places.empty() ? Form::kScattered : Form::kPaired;
   }
+  bool has_holes() const { return places.empty() && !is_complete(blocks); }
   // The size of its image.
   uint64_t stored() const;
   // What goes to the device, a block in each piece.

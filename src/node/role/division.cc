@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/drive/twins.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/wording.h"
 #include "runtime/io/blank.h"
@@ -92,14 +93,15 @@ Task<Division> divide(File& device, std::string path, uint64_t log_bytes) {
     throw Error(Code::kInvalid, "{} is a drive of format {}: run a newer millpond", path,
                 label.version);
   }
-  Bytes block = zeroed(kBlockBytes);
-  std::ranges::copy(bytes_of(label), block.mutable_data());
-  for (const uint64_t home : kLabelHomes) {
-    if (head.slice(home, kBlockBytes) == block) continue;
-    co_await device.write(home, block, File::Durability::kOnReturn);
-  }
   const auto [log, pool] = label.parts();
-  co_return Division{path_of_part(path, log), path_of_part(path, pool), log.size};
+  const Division division{path_of_part(path, log), path_of_part(path, pool), log.size,
+                          drive::block_of(bytes_of(label))};
+  co_await audit_label(device, division.label);
+  co_return division;
+}
+
+Task<uint64_t> audit_label(File& device, Bytes label) {
+  return drive::mend_twins(device, kLabelHomes, std::move(label));
 }
 
 }  // namespace millpond::node

@@ -16,10 +16,14 @@ struct Division {
   std::string log_path;
   std::string pool_path;
   uint64_t log_bytes;
+  Bytes label;
 };
 
 // Reads the device's label, or writes one if it is blank. A `log_bytes` of zero stands for the
 // usual size. Throws kInvalid if the device holds something else.
 Task<Division> divide(File& device, std::string path, uint64_t log_bytes);
+
+// Writes the copies of the label that are bad, and returns how many were.
+Task<uint64_t> audit_label(File& device, Bytes label);
 
 }  // namespace millpond::node

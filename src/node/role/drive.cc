@@ -19,6 +19,14 @@ BootId draw_boot(Env& env) {
   return boot;
 }
 
+// A drive that is one device, on the main thread.
+struct Divided {
+  Task<uint64_t> audit() const { return audit_label(*device, label); }
+
+  std::unique_ptr<File> device;
+  Bytes label;
+};
+
 }  // namespace
 
 struct OpenLog {
@@ -39,6 +47,13 @@ struct Drive::Plan {
     return listen_in_run(env, first_port, kMaxShards + 2 * number + which);
   }
 
+  Task<uint64_t> audit_log_and_label(Env& env) const {
+    const uint64_t in_log =
+        co_await log.call(env, [](OpenLog& open) { return open.service.audit(); });
+    if (!divided) co_return in_log;
+    co_return in_log + co_await divided->call(env, [](Divided& whole) { return whole.audit(); });
+  }
+
   DriveOptions options;
   uint32_t number;
   BootId boot;
@@ -49,6 +64,7 @@ struct Drive::Plan {
   Remote<OpenPool> pool;
   admission::ByteCount small_records{};
   Remote<logstore::Lender> lender{};
+  std::optional<Remote<Divided>> divided{};
   logstore::Pins pins{};  // known once the pool is open
 };
 
@@ -96,7 +112,8 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
        .cache = std::bind_front(&shard::Shards::offer, plan.shards),
        .reads = reads,
        .lender = plan.lender,
-       .log_path = plan.options.log_path},
+       .log_path = plan.options.log_path,
+       .audit_rest = [&] { return plan.audit_log_and_label(env); }},
       plan.boot);
   const shard::Shards::Attachment attachment(plan.shards, {.node = service->id(),
                                                            .boot = plan.boot,
@@ -118,10 +135,14 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
             .shards = surroundings_.shards,
             .log = log_,
             .pool = pool_};
-  std::unique_ptr<File> whole;
+  Divided whole;
+  std::optional<Remote<Divided>::Home> home;
   if (options_.log_path == options_.pool_path) {
-    whole = co_await env_.open(options_.pool_path, options_.log_bytes + options_.pool_bytes);
-    const Division division = co_await divide(*whole, options_.pool_path, options_.log_bytes);
+    whole.device = co_await env_.open(options_.pool_path, options_.log_bytes + options_.pool_bytes);
+    const Division division =
+        co_await divide(*whole.device, options_.pool_path, options_.log_bytes);
+    whole.label = division.label;
+    home.emplace(plan.divided.emplace(), env_, whole);
     plan.options.log_path = division.log_path;
     plan.options.pool_path = division.pool_path;
     options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/log/device.h"
+#include "protocol/pool/blank_member.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -16,7 +17,7 @@ namespace {
 constexpr Duration kPingTimeout = 1s;
 constexpr Duration kRetryPause = 500ms;
 
-enum class Verdict : uint8_t { kInherits, kWaits, kIsNew };
+enum class Verdict : uint8_t { kInherits, kWaits, kAsksAgain, kIsNew };
 
 Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& serving) {
   pb::PoolPingRequest ping;
@@ -24,6 +25,20 @@ Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& s
   if (co_await attempt(network.peer(node.pool_address()).call(pool::kPing, ping, kPingTimeout))) {
     serving.insert(node.id());
   }
+}
+
+// False if a group has changed since it was read.
+Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id) {
+  for (auto& [group, revision] : groups) {
+    if (std::ranges::count(group.nodes(), id) == 0 || pool::is_blank_member(group, id)) continue;
+    pool::set_boot_of(group, id, pool::kBlankBoot);
+    group.set_version(group.version() + 1);
+    meta::Transaction transaction(meta);
+    transaction.expect(meta::groups() / group.id(), revision);
+    transaction.put(meta::groups() / group.id(), group);
+    if (!co_await transaction.commit()) co_return false;
+  }
+  co_return true;
 }
 
 Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id) {
@@ -46,9 +61,15 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
     const auto has_one_of = [&members = group.nodes()](const std::set<NodeId>& nodes) {
       return std::ranges::any_of(members, [&](NodeId member) { return nodes.contains(member); });
     };
-    if (!has_one_of({id}) || has_one_of(serving)) continue;
+    const auto can_fill = [&serving, &record = group](NodeId member) {
+      return serving.contains(member) && !pool::is_blank_member(record, member);
+    };
+    if (!has_one_of({id}) || std::ranges::any_of(group.nodes(), can_fill)) continue;
     if (!has_one_of(others)) co_return Verdict::kIsNew;
     verdict = Verdict::kWaits;
+  }
+  if (verdict == Verdict::kInherits && !co_await own_up(meta, groups, id)) {
+    co_return Verdict::kAsksAgain;
   }
   co_return verdict;
 }
@@ -64,11 +85,11 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
         (co_await attempt(ask_partners(network, meta, options.name, id))).value_or(Verdict::kWaits);
     if (verdict == Verdict::kIsNew) co_return 0;
     if (verdict == Verdict::kInherits) break;
-    if (std::exchange(told, true)) continue;
+    if (verdict == Verdict::kAsksAgain || std::exchange(told, true)) continue;
     probe("node.waited_for_partners");
     spdlog::warn(
-        "{} is blank, and the nodes with its other copies do not answer: start them, or put the "
-        "pool back. If they are lost too, wipe {}",
+        "{} is blank, and the nodes with its other copies do not answer or are blank too: start "
+        "them, or put the pool back. If they are lost too, wipe {}",
         options.pool_path, options.log_path);
   }
   probe("node.pool_replaced");

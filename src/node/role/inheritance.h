@@ -12,7 +12,8 @@ namespace millpond::node {
 
 // The id for a blank pool, or zero if it is to be a new node's. Waits until each of the node's
 // groups has another member with a pool: two blank ones would agree that the group is empty, though
-// their devices might only have failed to mount.
+// their devices might only have failed to mount. So it also records in each group that this one is
+// blank, which holds until it has been filled.
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options);
 
 }  // namespace millpond::node

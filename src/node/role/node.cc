@@ -15,8 +15,6 @@ namespace {
 
 // A thread that answers later is heard in the next heartbeat.
 constexpr Duration kPollPatience = 50ms;
-// systemd kills a service 90 s after telling it to stop.
-constexpr Duration kLongestSettling = 60s;
 
 Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::string& first_port,
                    Workplace place) {
@@ -59,7 +57,7 @@ class Process final : public Controls {
     for (const auto& [number, bay] : bays_) {
       if (!bay.has_failed()) drives.push_back(attempt(bay.drive()->finish_settling()));
     }
-    co_await attempt(with_timeout(env_, kLongestSettling, gather(env_, std::move(drives))));
+    co_await gather(env_, std::move(drives));
   }
 
   std::vector<pb::Node> records() const override {

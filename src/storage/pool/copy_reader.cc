@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/cluster/ailment.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::pool {
@@ -40,6 +42,7 @@ struct CopyReader::Round {
 Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpose) {
   SealedBlocks blocks;
   if (groups_.find(address.group) == nullptr) co_await groups_.refresh(address.group);
+  Time unreadable_since = kNever;
   for (Backoff backoff(10ms, 250ms);;) {
     const pb::GroupView* view = groups_.find(address.group);
     if (view == nullptr) throw Error(Code::kDamaged, "there is no group {}", address.group);
@@ -67,12 +70,33 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       probe("pool.group_moved");
       continue;
     }
+    if (!answers.proved_absent && !answers.unreadable.empty()) {
+      give_up_if_lasting(answers.unreadable, unreadable_since, address, purpose);
+      co_await peers_.extras().before_retry(backoff);
+      continue;
+    }
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
       throw Error(Code::kStale, "{} is no longer in the pool", describe(address.segment));
     }
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));
   }
+}
+
+// A drive that gives nothing at all counts as down, and is waited for like any node that is.
+void CopyReader::give_up_if_lasting(const Nodes& unreadable, Time& since, Address address,
+                                    Purpose purpose) {
+  probe("pool.copy_unreadable");
+  const Time now = peers_.env().now();
+  const auto works = [&](NodeId id) {
+    const pb::NodeView* node = peers_.directory().node(id);
+    return node != nullptr && cluster::is_readable(*node);
+  };
+  since = std::ranges::all_of(unreadable, works) ? std::min(since, now) : now;
+  if (now < since + kReadErrorsPass) return;
+  // Only a guest may take this for damage, since it writes nothing down.
+  throw Error(purpose == Purpose::kGuest ? Code::kDamaged : Code::kIo,
+              "no good copy of {} can be read", describe(address.segment));
 }
 
 Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t count,
@@ -172,14 +196,17 @@ void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
   }
   SealedBlocks received = decode_blocks(answer, round.count);
   bool complete = true;
+  bool unreadable = false;
   for (size_t i = 0; i < received.size(); ++i) {
     if (!round.blocks[i].data.empty()) continue;
     if (is_intact(round.address + i, received[i])) {
       round.blocks[i] = std::move(received[i]);
     } else {
       complete = false;
+      unreadable |= is_unreadable(received[i].seal);
     }
   }
+  if (unreadable) round.answers.unreadable.push_back(node);
   round.complete = complete;
   if (!complete) {
     probe("pool.copy_damaged");

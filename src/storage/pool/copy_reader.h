@@ -17,6 +17,7 @@ class CopyReader {
     SealedRun whole;  // set instead of the blocks, if one copy gave them all
     Nodes missing;    // they do not have the segment
     Nodes damaged;
+    Nodes unreadable;  // those of the damaged that could not read a block, and so may have it
     bool all_answered = false;
     bool proved_absent = false;  // it is missing from a node that has every committed segment
   };
@@ -41,6 +42,7 @@ class CopyReader {
   // If `blocks` has no elements, it is given them only once some copy proves to be damaged.
   Task<Answers> ask(Nodes nodes, Address address, uint32_t count, SealedBlocks& blocks,
                     Purpose purpose);
+  void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
   void rank(Nodes& nodes, Address address);
   Duration extra_patience(const Round& round) const;
   Task<> ask_one(Round& round, NodeId node);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::pool {
@@ -16,7 +17,9 @@ constexpr size_t kSlabsTriedForFavoured = 256;
 // After this many cachefuls, what has never been read again gives way to anything.
 constexpr uint64_t kCachefulsOfGrace = 16;
 
-bool is_blank(const Seal& seal) { return seal.tag() == 0 && seal.checksum == 0; }
+bool is_blank(const Seal& seal) {
+  return (seal.tag() == 0 && seal.checksum == 0) || is_unreadable(seal);
+}
 
 }  // namespace
 

@@ -138,7 +138,8 @@ void reload_nodes(const std::vector<Process>& processes) {
 
 void stop(const std::vector<Process>& processes) {
   stop_together(processes, {"host"}, 10s);
-  stop_together(processes, {"node", "manager"}, 10s);
+  // A node settles first, and gives up by itself if that stalls.
+  stop_together(processes, {"node", "manager"}, 10min);
   // A leader of etcd lingers to hand over to members that are stopping too. Its data is durable.
   stop_together(processes, {"etcd"}, 1s);
 }

@@ -60,10 +60,24 @@ class Scattered : public Site {
     world.run_for(10s);
   }
 
+  void remove_clone() {
+    clone.reset();
+    world.run_for(1s);
+    pb::RemoveRequest request;
+    request.add_names("c@written");
+    admin::require_success(command(admin::kRemoveSnapshots, request));
+    request.set_names(0, "c");
+    admin::require_success(command(admin::kRemoveDisks, request));
+  }
+  bool reports_a_loss() {
+    return std::ranges::count(command(admin::kStatus, {}).problems(),
+                              "some of the pool's data has no copy left", &pb::Problem::what) > 0;
+  }
+
   std::unique_ptr<Client> clone;
   const ProbeCount scattered{"poolstore.scattered"};
   const ProbeCount settled{"poolstore.settled"};
-  const ProbeCount hollow{"poolstore.hollow_dropped"};
+  const ProbeCount hollow{"poolstore.hollow_found"};
   TaskGroup load{stage.env};
 };
 
@@ -192,33 +206,100 @@ TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
   EXPECT_EQ(hollow(), 0);
 }
 
-TEST_P(Scattered, AStuckPoolDoesNotHoldUpAStop) {
+TEST_P(Scattered, AStuckPoolDoesNotHoldUpAStopForLong) {
   write_clone();
   destage();
   delay_destage(1min);
-  EXPECT_LT(prepare_to_stop(*first), 4s);
+  EXPECT_LT(prepare_to_stop(*first), 21s);
   EXPECT_EQ(settled(), 0);
 }
 
-TEST_P(Scattered, ABusyNodeStopsAtOnce) {
+TEST_P(Scattered, ANodeWithASlowPoolSettlesBeforeItStops) {
+  write_clone();
+  destage();
+  delay_writes(first->pool(), 2s);
+  prepare_to_stop(*first);
+  replace_both_logs();
+  expect_written(1);
+}
+
+TEST_P(Scattered, ABusyNodeSettlesBeforeItStops) {
   write_clone();
   destage();
   load.spawn(keep_logs_busy());
   delay_writes(first->pool(), 500ms);
-  EXPECT_LT(prepare_to_stop(*first), 300ms);
+  EXPECT_LT(prepare_to_stop(*first), 10s);
+  load.cancel();
+  delay_writes(first->pool(), 1ms);
+  replace_both_logs();
+  expect_written(1);
 }
 
-TEST_P(Scattered, TheLossOfEveryLogShowsUntilACheckHasNamedIt) {
+TEST_P(Scattered, TheLossOfEveryLogShowsUntilNoDiskNeedsTheData) {
   write_clone();
   destage();
   replace_both_logs();
-  const auto says_so = [&] {
-    return std::ranges::count(command(admin::kStatus, {}).problems(),
-                              "some of the pool's data has no copy left", &pb::Problem::what) > 0;
-  };
-  EXPECT_TRUE(says_so());
+  EXPECT_TRUE(reports_a_loss());
   EXPECT_FALSE(command(admin::kCheck, {}).faults().empty());
-  EXPECT_FALSE(says_so());
+  EXPECT_TRUE(reports_a_loss());
+  restart(*first);
+  world.run_for(2min);
+  EXPECT_TRUE(reports_a_loss());
+  remove_clone();
+  world.run(stage.process, sim::await_health(stage));
+}
+
+TEST_P(Scattered, LogsThatAreMountedLateBringTheirDataBack) {
+  write_clone();
+  destage();
+  std::vector<sim::Drive::Image> unmounted;
+  for (sim::Member* node : nodes()) {
+    restart(*node, [&] {
+      unmounted.push_back(node->log().save());
+      node->log().wipe();
+    });
+  }
+  world.run_for(2min);
+  for (size_t i = 0; i < unmounted.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(unmounted[i]); });
+  }
+  expect_a_whole_copy_on(*first);
+}
+
+TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
+  write_clone();
+  destage();
+  const uint64_t reads = first->log().counts().reads;
+  wipe(*second);
+  restart(*first);
+  first->damaged = true;  // so it may stop, and be started again
+  // The superblock is let through.
+  world.run_until([&] { return first->log().counts().reads > reads + 3; });
+  first->log().read_error_rate = 1;
+  world.run_for(GetParam() == 1 ? 15s : 1s);
+  first->log().read_error_rate = 0;
+  load.spawn(keep_logs_busy());
+  world.run_for(10s);
+  wrap_logs();
+  expect_written(1);
+  EXPECT_EQ(hollow(), 0);
+}
+
+TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
+  write_clone();
+  destage();
+  const std::array old{first->pool().save(), second->pool().save()};
+  remove_clone();
+  load.spawn(keep_logs_busy());
+  world.run_for(20s);
+  load.cancel();
+  world.run_for(20s);
+  for (size_t i = 0; i < old.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->pool().restore(old[i]); });
+    world.run_for(5s);
+    EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+  }
+  EXPECT_EQ(hollow(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Scattered, kSeeds);

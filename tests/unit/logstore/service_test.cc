@@ -207,7 +207,7 @@ TEST_F(ServiceTest, ARottenRecordIsWithheldAndNeverLooksAbsent) {
 TEST_F(ServiceTest, AReadErrorDoesNotCostTheRecord) {
   append({});
   drive().read_error_rate = 1;
-  EXPECT_THAT(fetch(1, {Name{}}), IsEmpty());
+  EXPECT_THROW(fetch(1, {Name{}}), Error);
   drive().read_error_rate = 0;
   EXPECT_THAT(fetch(1, {Name{}}), ElementsAre(Name{}));
 }

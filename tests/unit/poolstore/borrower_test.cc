@@ -158,8 +158,21 @@ TEST_F(BorrowerTest, AChunkIsFreeOnceNeitherARecordNorATableNeedsIt) {
   world.run_for(1ms);
   EXPECT_NE(space.first_free(), 0U);
   run(store->erase({kName}));
+  world.run_for(1ms);
   EXPECT_EQ(space.first_free(), 0U);
   EXPECT_EQ(store->used_bytes(), 0);
+}
+
+// Or a start could find the table without its blocks, and report a loss.
+TEST_F(BorrowerTest, ErasingKeepsTheChunkUntilTheEntryIsDurablyFree) {
+  ASSERT_TRUE(put(message()));
+  index.release_all(7);
+  process.drive("pool").write_latency = {20ms, 20ms};
+  tasks.spawn(store->erase({kName}));
+  world.run_until([&] { return space.first_free() == 0U; });
+  process.cut_power();
+  process.restore_power();
+  EXPECT_EQ(run(Store::open(env, "pool", 16 * kMiB))->blocks_in(kName), 0);
 }
 
 TEST_F(BorrowerTest, SettlingKeepsTheChunkUntilTheCopyIsDurable) {

@@ -1,0 +1,89 @@
+// Damage in a store: what it remembers of segments that it does not hold whole, and the search for
+// it in what only a start reads.
+#include <absl/container/flat_hash_set.h>
+
+#include "node/pool/store.h"
+
+namespace millpond::poolstore {
+
+// It needs no mark: the next start misses the same pins, or has the right log again.
+size_t Store::note_hollow(const Pins& missing) {
+  const absl::flat_hash_set<uint64_t> gone(missing.begin(), missing.end());
+  size_t count = 0;
+  for (const auto& [name, segment] : unsettled_) {
+    if (std::ranges::none_of(segment.pins, [&](uint64_t pin) { return gone.contains(pin); })) {
+      continue;
+    }
+    flaws_[name].is_hollow = true;
+    ++count;
+  }
+  return count;
+}
+
+bool Store::is_hollow(const Name& name) const {
+  const auto found = flaws_.find(name);
+  return found != flaws_.end() && found->second.is_hollow;
+}
+
+Task<> Store::note_flaw(Name name) {
+  if (!catalog_.contains(name) || flaws_.contains(name)) co_return;
+  // A pool that cannot write the mark still tells the managers, which rebuild it elsewhere.
+  if (co_await attempt(mark_flaw(name))) co_await attempt(barrier());
+}
+
+// The mark is durable after the next barrier.
+Task<> Store::mark_flaw(Name name) {
+  if (flaws_[name].mark) co_return;
+  check_writable();
+  const Slot slot = (co_await index_.take(1)).front();
+  const auto flaw = flaws_.find(name);
+  if (flaw == flaws_.end() || flaw->second.mark) co_return index_.release(slot);
+  flaw->second.mark = slot;
+  index_.set(slot, {.group = name.group,
+                    .segment = name.segment,
+                    .serial = index_.next_serial(),
+                    .blocks = 1,
+                    .form = static_cast<uint16_t>(Form::kMark)});
+}
+
+void Store::set_hopeless(const Name& name, bool is_hopeless) {
+  if (const auto flaw = flaws_.find(name); flaw != flaws_.end()) {
+    flaw->second.is_hopeless = is_hopeless;
+  }
+}
+
+void Store::forget_flaw(const Name& name) {
+  const auto flaw = flaws_.extract(name);
+  if (flaw && flaw.mapped().mark && failure_.empty()) remove({Taken{{*flaw.mapped().mark}}});
+}
+
+// At a start, once the catalog is known. False if the mark is not needed.
+bool Store::adopt_mark(Slot slot) {
+  const Name name = index_[slot].name();
+  return catalog_.contains(name) && flaws_.try_emplace(name, Flaw{.mark = slot}).second;
+}
+
+Task<uint64_t> Store::audit_pages(uint64_t& first) {
+  Semaphore::Permit alone = co_await index_at_rest_.acquire();
+  check_writable();
+  const uint64_t bad = co_await index_.audit(first);
+  alone = {};
+  if (bad > 0) co_await barrier();
+  co_return bad;
+}
+
+Task<uint64_t> Store::audit() {
+  check_writable();
+  uint64_t mended = co_await audit_superblock(*file_, superblock_);
+  for (uint64_t next = 0; next * kEntriesPerPage < index_.size();) {
+    // Once for each side, and once to see that it has worked.
+    const uint64_t first = next;
+    for (int round = 0; const uint64_t bad = co_await audit_pages(next = first); ++round) {
+      if (round == 2) throw Error(Code::kIo, "a part of the index in {} stays bad", path_);
+      if (round == 0) mended += bad;
+    }
+  }
+  co_return mended;
+}
+
+}  // namespace millpond::poolstore
