@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/meta/lineage.h"
+
 namespace millpond::appender {
 namespace {
 
@@ -29,6 +31,18 @@ Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testi
   return useless >= copies ? Proof::kImpossible : Proof::kProved;
 }
 
+// Restored metadata may be from before a destage, which had the logs release the disk's records.
+bool may_be_released(const pb::Epoch& epoch, int copies, const Testimonies& testimonies) {
+  const auto cannot_vouch = [&](const pb::Member& member) {
+    const auto found = testimonies.find(member.node());
+    if (found == testimonies.end()) return true;
+    const Testimony& testimony = found->second;
+    return testimony.damaged || !testimony.unbroken ||
+           (testimony.boot == member.boot() && testimony.headers.empty());
+  };
+  return std::ranges::count_if(epoch.members(), cannot_vouch) >= copies;
+}
+
 History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
   History history{.mark = disk.destaged()};
   for (const pb::Epoch& epoch : disk.epochs()) history.mark = std::max(history.mark, epoch.end());
@@ -52,6 +66,10 @@ History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
 
 }  // namespace
 
+bool is_restored(const pb::Disk& disk, log::EpochId epoch) {
+  return meta::is_leap_between(log::term_of(epoch), disk.term());
+}
+
 std::set<NodeId> members_of(const pb::Disk& disk) {
   std::set<NodeId> nodes;
   for (const pb::Epoch& epoch : disk.epochs()) {
@@ -62,20 +80,26 @@ std::set<NodeId> members_of(const pb::Disk& disk) {
 
 std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies) {
   bool provable = true;
+  bool released = false;
   for (const pb::Epoch& epoch : disk.epochs()) {
     if (epoch.has_end()) continue;
     const Proof proof = prove_absence(epoch, copies, testimonies);
     if (proof == Proof::kWaiting) return std::nullopt;
     provable &= proof == Proof::kProved;
+    released |= is_restored(disk, epoch.id()) && may_be_released(epoch, copies, testimonies);
   }
   History history = longest_sequence(disk, testimonies);
   const Seq last = disk.destaged() + history.records.size();
+  const auto has_testified = [&](NodeId node) { return testimonies.contains(node); };
+  if ((last < history.mark || released) && !std::ranges::all_of(members_of(disk), has_testified)) {
+    return std::nullopt;
+  }
   if (last < history.mark) {
-    const auto has_testified = [&](NodeId node) { return testimonies.contains(node); };
-    if (!std::ranges::all_of(members_of(disk), has_testified)) return std::nullopt;
     history.loss = fmt::format("no node has acknowledged write {} of {}", last + 1, history.mark);
   } else if (!provable) {
     history.loss = "every log that may have held its last writes is damaged or gone";
+  } else if (released) {
+    history.loss = "it was attached when the metadata was backed up, and the logs have been reused";
   }
   return history;
 }

@@ -17,6 +17,7 @@ struct Testimony {
   bool gone = false;  // wiped or removed, and so will never answer
   BootId boot;
   bool damaged = false;
+  bool unbroken = false;  // see SurveyReply
   std::vector<log::RecordHeader> headers;
 };
 using Testimonies = std::map<NodeId, Testimony>;
@@ -34,6 +35,9 @@ struct History {
 inline bool counts(const pb::Epoch& epoch, Seq seq) {
   return !epoch.has_end() || seq <= epoch.end();
 }
+
+// Whether the metadata has gone back in time since the epoch began.
+bool is_restored(const pb::Disk& disk, log::EpochId epoch);
 
 // The members of all the disk's epochs.
 std::set<NodeId> members_of(const pb::Disk& disk);

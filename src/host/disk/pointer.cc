@@ -31,6 +31,10 @@ log::Record make_pointer(uint64_t offset, pool::Address segment, const std::vect
           Bytes::copy(bytes_of(pointer))};
 }
 
+LayerId layer_of_pointer(const log::Record& pointer) {
+  return load<StoredPointer>(pointer.data).segment.layer;
+}
+
 map::Extents follow_pointer(const log::Record& pointer) {
   const auto found = load<StoredPointer>(pointer.data);
   if (found.version != StoredPointer::kVersion) {

@@ -12,6 +12,8 @@ log::Record make_pointer(uint64_t offset, pool::Address segment, const std::vect
 // An extent for every block of its range. Throws kDamaged.
 map::Extents follow_pointer(const log::Record& pointer);
 
+LayerId layer_of_pointer(const log::Record& pointer);
+
 // Copies a piece of a pointer's write out of the pool.
 Task<> read_pointed(pool::Client& pool, const TailRecord& record, Piece piece, uint8_t* to);
 

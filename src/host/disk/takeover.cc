@@ -5,6 +5,7 @@
 #include "host/appender/appender.h"
 #include "host/appender/fetch.h"
 #include "host/appender/survey.h"
+#include "host/disk/pointer.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
@@ -34,6 +35,28 @@ Task<> require_destaged_parent(Context& context, meta::Reader& reader, const pb:
   co_await context.chains.load(reader, top.parent());
   if (context.destaged.size() == kMostRemembered) context.destaged.clear();
   context.destaged.insert(top.parent());
+}
+
+// An epoch that was open when the metadata was backed up went on afterwards. Its writes are kept up
+// to the first that needs what the backup lacks: a greater size, or a later layer.
+void end_at_backup(const pb::Disk& disk, Recovered& recovered) {
+  Seq known = 0;
+  for (const pb::Cut& cut : disk.cuts()) known = std::max(known, cut.through());
+  const auto is_later = [&](const log::Record& record) {
+    const log::RecordHeader& header = record.header;
+    if (header.seq <= known || !appender::is_restored(disk, header.epoch)) return false;
+    const auto epoch = std::ranges::find(disk.epochs(), header.epoch, &pb::Epoch::id);
+    if (epoch->has_end()) return false;
+    if (header.offset + header.length > disk.size()) return true;
+    if (header.kind != log::Kind::kPointer) return false;
+    const LayerId layer = layer_of_pointer(record);
+    return layer != disk.layer() && std::ranges::count(disk.cuts(), layer, &pb::Cut::layer) == 0;
+  };
+  const auto first = std::ranges::find_if(recovered.records, is_later);
+  if (first == recovered.records.end()) return;
+  probe("takeover.ended_at_backup");
+  recovered.mark = std::min(recovered.mark, first->header.seq - 1);
+  recovered.records.erase(first, recovered.records.end());
 }
 
 struct Settled {
@@ -66,6 +89,7 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
+      end_at_backup(disk, recovered);
       co_return {std::move(recovered), history.loss};
     }
     probe("takeover.source_lost");

@@ -1,9 +1,21 @@
 #include "manager/etcd/attendance.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 namespace millpond::etcd {
 namespace {
 
 constexpr Duration kWaitForAbsentee = 250ms;
+// A member's metrics are long.
+constexpr Duration kLinksGoodFor = 2s;
+
+uint64_t id_after(absl::string_view line, absl::string_view label) {
+  const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(line, label);
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi(parts.second.substr(0, parts.second.find('"')), &id) ? id : 0;
+}
 
 }  // namespace
 
@@ -14,11 +26,45 @@ Attendance::Attendance(Env& env, const Options& options)
   }
 }
 
+Task<> Attendance::Attendee::ask_for_links() {
+  id = 0;
+  links.clear();
+  if (!up) co_return;
+  const std::string url = fmt::format("https://{}/metrics", address);
+  const Http::Response response = co_await http.get(url, 1s);
+  if (response.status != 200) co_return;
+  for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
+    if (absl::StartsWith(line, "etcd_server_id{")) id = id_after(line, "server_id=\"");
+    if (absl::StartsWith(line, "etcd_network_active_peers{") && !absl::EndsWith(line, " 0")) {
+      links.insert(id_after(line, "Remote=\""));
+    }
+  }
+}
+
+// Two followers that cannot reach each other are both in a quorum, until their leader stops.
 Task<std::vector<meta::Store::Member>> Attendance::call_all() {
   std::vector<Task<meta::Store::Member>> calls;
   calls.reserve(attendees_.size());
   for (Attendee& attendee : attendees_) calls.push_back(call(attendee));
-  return gather(env_, std::move(calls));
+  std::vector<meta::Store::Member> members = co_await gather(env_, std::move(calls));
+  if (members.size() == 1 || env_.now() < links_good_until_) co_return members;
+
+  std::vector<Task<>> questions;
+  questions.reserve(attendees_.size());
+  for (Attendee& attendee : attendees_) questions.push_back(attendee.ask_for_links());
+  co_await run_all(env_, std::move(questions));
+  links_good_until_ = env_.now() + kLinksGoodFor;
+  for (size_t i = 0; i < members.size(); ++i) {
+    const Attendee& one = attendees_[i];
+    for (const Attendee& other : attendees_) {
+      if (one.id == 0 || other.id == 0 || other.id == one.id || one.links.contains(other.id)) {
+        continue;
+      }
+      members[i].unreached.push_back(other.address);
+      links_good_until_ = Time::min();
+    }
+  }
+  co_return members;
 }
 
 Task<meta::Store::Member> Attendance::call(Attendee& attendee) {

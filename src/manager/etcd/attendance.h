@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "manager/etcd/membership.h"
 #include "protocol/meta/store.h"
@@ -19,14 +20,21 @@ class Attendance {
  private:
   struct Attendee {
     Attendee(Env& env, const std::string& endpoint, const Credentials& credentials)
-        : address(endpoint), membership(env, endpoint, credentials), search(env) {}
+        : address(endpoint),
+          membership(env, endpoint, credentials),
+          http(env, credentials, {}),
+          search(env) {}
 
     Task<> ask() { up = (co_await attempt(membership.list())).has_value(); }
+    Task<> ask_for_links();
 
     std::string address;
     Membership membership;
-    bool up = true;    // when it was last asked
-    TaskGroup search;  // the one question to it while it is down
+    Http http;
+    uint64_t id = 0;           // zero unless its links are known
+    std::set<uint64_t> links;  // the members that it is connected to
+    bool up = true;            // when it was last asked
+    TaskGroup search;          // the one question to it while it is down
   };
 
   Task<std::vector<meta::Store::Member>> call_all();
@@ -34,6 +42,7 @@ class Attendance {
 
   Env& env_;
   std::deque<Attendee> attendees_;
+  Time links_good_until_ = Time::min();
   // Questions at once would each need a connection, whose handshake takes this thread milliseconds.
   Shuttle<std::vector<meta::Store::Member>> rounds_;
 };

@@ -138,10 +138,15 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
 void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members) {
   const size_t up = std::ranges::count(members, true, &meta::Store::Member::up);
   const bool one_to_spare = up > members.size() / 2 + 1;
-  for (const auto& [address, is_up] : members) {
+  for (const auto& [address, is_up, unreached] : members) {
     pb::EtcdMemberStatus& member = *status.add_etcd_members();
     member.set_address(address);
     member.set_up(is_up);
+    for (const std::string& other : unreached) {
+      add(status, Problem::DEGRADED,
+          fmt::format("the member of etcd at {} has no link to the one at {}", address, other),
+          "etcd may stop if any other member does", "mend the network between them");
+    }
     if (is_up) continue;
     add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
         fmt::format("the member of etcd at {} is down{}", address,
@@ -237,6 +242,10 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());
     judge_hollow(status, view, context_.liveness.last_pool_reports());
+  }
+  if (status.deletion_stopped() && store_.went_back_unasked()) {
+    add(status, Problem::UNAVAILABLE, "no disk can be opened or changed",
+        std::string(kWentBackUnasked), std::string(kRemedyForGoingBack));
   }
   if (status.deletion_stopped()) {
     add(status, Problem::DEGRADED, "nothing is being deleted from the pool",

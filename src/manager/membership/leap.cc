@@ -9,36 +9,61 @@
 namespace millpond::manager {
 namespace {
 
-constexpr uint32_t kLeastLeap = 1 << 20;
-constexpr uint32_t kLeapSpread = 1 << 23;
+// Releases before 0.4.0 leapt by up to this, and kept no record of it.
+constexpr uint32_t kUnrecordedLeap = 9;
+constexpr uint32_t kLeapSpread = 8;
 constexpr size_t kRecordsPerCommit = 100;
 constexpr size_t kParallelLeaps = 8;
 
-void leap(pb::Disk& disk, uint32_t by) { disk.set_term(disk.term() + by); }
-void leap(pb::Group& group, uint32_t by) { group.set_version(group.version() + by); }
-void leap(pb::Layer& layer, uint32_t by) {
-  layer.set_term(layer.term() + by);
+uint64_t count_of(const pb::Disk& disk) { return disk.term(); }
+uint64_t count_of(const pb::Group& group) { return group.version(); }
+uint64_t count_of(const pb::Layer& layer) { return layer.term(); }
+
+void leap(pb::Disk& disk, uint32_t to) { disk.set_term(to); }
+void leap(pb::Group& group, uint32_t to) { group.set_version(to); }
+void leap(pb::Layer& layer, uint32_t to) {
+  layer.set_term(to);
   meta::next_term(layer);
 }
 
+struct Leap {
+  uint32_t to = 0;
+  Revision recorded = 0;
+};
+
 template <class Record>
-Task<> leap_some(meta::Client meta, std::vector<meta::Key<Record>> keys, uint32_t by) {
+Task<> leap_some(meta::Client meta, std::vector<meta::Key<Record>> keys, Leap plan) {
   for (;;) {
     meta::Reader reader(meta);
     auto records = co_await reader.get_all(keys);
+    const auto lineage = co_await reader.get(meta::lineage_key());
+    if (!lineage || lineage->revision != plan.recorded) {
+      throw Error(Code::kUnavailable, "another manager has moved the counters");
+    }
     meta::Transaction transaction(meta);
+    bool any = false;
     for (size_t i = 0; i < keys.size(); ++i) {
-      if (!records[i]) continue;
-      leap(records[i]->record, by);
+      if (!records[i] || count_of(records[i]->record) >= plan.to) continue;
+      leap(records[i]->record, plan.to);
       transaction.expect(keys[i], records[i]->revision);
       transaction.put(keys[i], records[i]->record);
+      any = true;
     }
-    if (co_await transaction.commit()) co_return;
+    transaction.expect(meta::lineage_key(), plan.recorded);
+    if (!any || co_await transaction.commit()) co_return;
   }
 }
 
 template <class Record>
-Task<> leap_all(meta::Client meta, meta::Prefix<Record> prefix, uint32_t by) {
+Task<uint32_t> last_leap_of(meta::Reader& reader, meta::Prefix<Record> prefix) {
+  uint64_t most = 0;
+  co_await reader.scan<Record>(prefix,
+                               [&](const Record& each) { most = std::max(most, count_of(each)); });
+  co_return static_cast<uint32_t>(most >> meta::kLeapShift);
+}
+
+template <class Record>
+Task<> leap_all(meta::Client meta, meta::Prefix<Record> prefix, Leap plan) {
   std::vector<std::vector<meta::Key<Record>>> batches;
   meta::Reader reader(meta);
   co_await reader.scan<Record>(prefix, [&](const Record& record) {
@@ -47,17 +72,25 @@ Task<> leap_all(meta::Client meta, meta::Prefix<Record> prefix, uint32_t by) {
   });
   std::vector<Task<>> commits;
   commits.reserve(batches.size());
-  for (auto& keys : batches) commits.push_back(leap_some(meta, std::move(keys), by));
+  for (auto& keys : batches) commits.push_back(leap_some(meta, std::move(keys), plan));
   co_await run_all(meta.env, std::move(commits), kParallelLeaps);
 }
 
 }  // namespace
 
-Task<> leap_counters(meta::Client meta) {
-  const uint32_t by = kLeastLeap + static_cast<uint32_t>(meta.env.random() % kLeapSpread);
-  co_await leap_all(meta, meta::disks(), by);
-  co_await leap_all(meta, meta::layers(), by);
-  co_await leap_all(meta, meta::groups(), by);
+Task<uint32_t> choose_leap(meta::Client meta, uint32_t earlier) {
+  meta::Reader reader(meta);
+  uint32_t last = std::max(earlier, co_await last_leap_of(reader, meta::disks()));
+  last = std::max(last, co_await last_leap_of(reader, meta::layers()));
+  last = std::max(last, co_await last_leap_of(reader, meta::groups()));
+  co_return std::max(last, kUnrecordedLeap) + 2 + meta.env.random() % kLeapSpread;
+}
+
+Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
+  const Leap plan{meta::first_count(lineage.record.leap()), lineage.revision};
+  co_await leap_all(meta, meta::disks(), plan);
+  co_await leap_all(meta, meta::layers(), plan);
+  co_await leap_all(meta, meta::groups(), plan);
 }
 
 }  // namespace millpond::manager

@@ -237,7 +237,7 @@ void Overview::publish(pb::ClusterView next) {
   next.set_revision(revision_);
   // The directory ignores a view from before a restore's, and so may have missed those groups.
   const bool same_groups = own_groups_tag_ == groups_tag_;
-  if (revision_ >= directory_.view().revision()) own_groups_tag_ = groups_tag_;
+  if (!directory_.is_ahead_of(next)) own_groups_tag_ = groups_tag_;
   if (!same_groups) *next.mutable_groups() = groups_.groups();
   using Groups = cluster::Directory::Groups;
   directory_.update(std::move(next), informed_, same_groups ? Groups::kChanged : Groups::kAll);
@@ -252,13 +252,14 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
   if (roster_.records().edition != records_edition_ && tag_of_nodes(next) != nodes_tag_)
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
-         next.level() != head_.level() ||
+         next.level() != head_.level() || next.leap() != head_.leap() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
 pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
+  view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
   for (const pb::Node& record : roster_.records().nodes) {
     pb::NodeView& node = *view.add_nodes();

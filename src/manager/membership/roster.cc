@@ -89,6 +89,7 @@ Task<> Roster::follow() {
 
 Task<> Roster::load() {
   const uint64_t number = ++loads_begun_;
+  const uint32_t leap = store_.leap();
   meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) throw Error(Code::kUnavailable, "the cluster's record is missing");
@@ -103,6 +104,7 @@ Task<> Roster::load() {
     cluster_revision_ = cluster->revision;
   }
   records_.revision = reader.revision();
+  records_.leap = leap;
   last_loaded_ = number;
   changed_.notify_all();
 }

@@ -17,6 +17,7 @@ class Roster {
  public:
   struct Records {
     Revision revision = 0;  // at which they were read; zero before the first time
+    uint32_t leap = 0;      // that this revision follows
     uint64_t edition = 0;   // rises when any of them may have changed
     pb::Cluster cluster;
     std::vector<pb::Node> nodes;  // by name

@@ -39,9 +39,14 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   if (!trusted_) throw Error(Code::kUnavailable, "etcd: {}", last_failure_);
   Keys keys(request.erases().begin(), request.erases().end());
   for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
+  const auto is_disk = [](const std::string& key) { return key.starts_with(meta::disks().text); };
+  if (went_back_unasked() && std::ranges::any_of(keys, is_disk)) co_await refuse_while_unasked();
+  // Only a node that refutes it sends this.
+  const bool refutes = std::ranges::count(keys, meta::lineage_key().text) != 0;
   const bool changes_roster = std::ranges::any_of(keys, in_roster);
   const uint64_t history = ledger_.history();
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
+  if (reply && reply->applied() && refutes) distrust();
   if (reply) {
     highest_ = std::max(highest_, reply->revision());
     ledger_.note(history, std::move(keys), *reply);
@@ -67,9 +72,20 @@ Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuer
   co_return std::nullopt;
 }
 
-void WatchedStore::hear_of(Revision revision) {
-  // Processes from before a restore would keep proving it.
-  if (!cluster_.deletion_stopped()) highest_ = std::max(highest_, revision);
+Task<> WatchedStore::refuse_while_unasked() {
+  meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (cluster && !cluster->record.deletion_stopped()) co_return;
+  throw Error(Code::kDamaged, "{}: {}", kWentBackUnasked, kRemedyForGoingBack);
+}
+
+// What a process saw before the last leap would keep proving what has been dealt with.
+void WatchedStore::hear_of(uint32_t leap, Revision revision) {
+  if (std::pair(leap, revision) > std::pair(heard_.leap(), heard_.revision())) {
+    heard_.set_leap(leap);
+    heard_.set_revision(revision);
+  }
+  if (trusted_ && leap == seen_.leap()) highest_ = std::max(highest_, revision);
 }
 
 std::optional<std::string> WatchedStore::outage() const {
@@ -79,6 +95,7 @@ std::optional<std::string> WatchedStore::outage() const {
 
 Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
   const Revision floor = request.revision() == 0 ? highest_ : 0;
+  const uint32_t leap_then = leap();
   pb::ReadReply reply = co_await store_.read(std::move(request));
   last_read_ = env_.now();
   if (reply.revision() < floor) {
@@ -86,20 +103,28 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
       probe("manager.stale_read");
       throw Error(Code::kUnavailable, "etcd answered from an old revision");
     }
-    suspect("its revision has fallen");
+    suspect("its revision has fallen", leap_then);
     highest_ = 0;
   }
-  if (reply.went_back() && !std::exchange(store_noticed_, true)) suspect("its client says so");
-  if (cluster_.id() != 0 && reply.store_id() != cluster_.store_id()) suspect("it has a new id");
+  if (reply.went_back() && !std::exchange(store_noticed_, true)) {
+    suspect("its client says so", leap_then);
+  }
+  if (cluster_.id() != 0 && reply.store_id() != cluster_.store_id()) {
+    suspect("it has a new id", leap_then);
+  }
   highest_ = std::max(highest_, reply.revision());
   co_return reply;
 }
 
-void WatchedStore::suspect(std::string_view evidence) {
+void WatchedStore::distrust() {
   trusted_.reset();
   ledger_.set_history(0);
   mirror_.clear();
-  if (std::exchange(went_back_, true)) return;
+}
+
+void WatchedStore::suspect(std::string_view evidence, uint32_t leap) {
+  distrust();
+  if (std::exchange(to_pass_, std::max(to_pass_.value_or(0), leap))) return;
   probe("manager.metadata_went_back");
   spdlog::error("etcd has gone back in time ({}): stopping all deletion", evidence);
 }
@@ -115,43 +140,121 @@ Task<> WatchedStore::inspect() {
   unwrap(result);
 }
 
+Task<WatchedStore::Found> WatchedStore::find() {
+  pb::ReadRequest request;
+  request.set_urgent(true);
+  request.add_ranges()->set_begin(meta::cluster_key().text);
+  request.add_ranges()->set_begin(meta::lineage_key().text);
+  const pb::ReadReply reply = co_await read_and_compare(request);
+  Found found{.store_id = reply.store_id(), .revision = reply.revision()};
+  for (const pb::Entry& entry : reply.results(0).entries()) {
+    meta::decode_value(entry, found.cluster.record);
+    found.cluster.revision = entry.revision();
+    found.history = meta::history_of(entry);
+  }
+  for (const pb::Entry& entry : reply.results(1).entries()) {
+    meta::decode_value(entry, found.lineage.record);
+    found.lineage.revision = entry.revision();
+  }
+  co_return found;
+}
+
+// `sights` are from before `found` was read.
+Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
+  const pb::Lineage& lineage = found.lineage.record;
+  if (found.cluster.revision == 0 && cluster_.id() != 0) suspect("it is empty", leap());
+  if (lineage.has_refuted()) {
+    suspect("a node has seen a later state", std::max(lineage.leap(), lineage.refuted()));
+  }
+  // A leap that is under way is one for this restore, or else nodes will refute it.
+  if (found.cluster.revision != 0 && found.cluster.record.store_id() != found.store_id &&
+      !lineage.leaping()) {
+    suspect("it was restored from a backup", lineage.leap());
+  }
+  for (const pb::Sight& sight : sights) {
+    if (to_pass_ >= sight.leap() || !meta::contradicts(found.lineage, found.revision, sight)) {
+      continue;
+    }
+    // The read may have been a stale one.
+    meta::Reader reader = meta::Reader::certain({env_, store_, 0s}, meta::Urgency::kUrgent);
+    const auto now = co_await reader.get(meta::lineage_key());
+    if (!meta::contradicts(now.value_or(meta::Versioned<pb::Lineage>{}), reader.revision(),
+                           sight)) {
+      throw Error(Code::kUnavailable, "etcd answered from an old revision");
+    }
+    suspect("a process has seen a later state", sight.leap());
+  }
+}
+
+Task<> WatchedStore::plan_leap(Found found) {
+  const pb::Cluster& cluster = found.cluster.record;
+  pb::Lineage lineage;
+  lineage.set_leaping(true);
+  lineage.set_unasked(found.cluster.revision != 0 && cluster.store_id() == found.store_id &&
+                      (found.lineage.record.unasked() || !cluster.deletion_stopped()));
+  lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
+  meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
+  transaction.expect(meta::lineage_key(), found.lineage.revision);
+  transaction.put(meta::lineage_key(), lineage);
+  co_await transaction.commit();
+}
+
+// Also ends a leap, so the cluster's flag says that the counters have leapt.
+Task<> WatchedStore::record_start(Found found) {
+  const bool leapt = found.lineage.record.leaping();
+  pb::Cluster& cluster = found.cluster.record;
+  meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
+  transaction.expect(meta::cluster_key(), found.cluster.revision);
+  transaction.expect(meta::lineage_key(), found.lineage.revision);
+  if (found.cluster.revision == 0) {
+    cluster.set_id(meta::new_id(env_));
+    cluster.set_copies(copies_);
+  }
+  if (found.cluster.revision == 0 || leapt) {
+    cluster.set_deletion_stopped(leapt);
+    cluster.set_store_id(found.store_id);
+    transaction.put(meta::cluster_key(), cluster);
+  }
+  pb::Lineage lineage = meta::with_start(std::move(found.lineage), meta::new_id(env_));
+  lineage.set_cluster(cluster.id());
+  lineage.clear_leaping();
+  transaction.put(meta::lineage_key(), lineage);
+  const std::optional<Revision> revision = co_await transaction.commit();
+  started_ |= revision.has_value();
+  on_roster_change(revision.value_or(0));
+}
+
+void WatchedStore::trust(Found found) {
+  const pb::Cluster& cluster = found.cluster.record;
+  if (!trusted_) {
+    trusted_ = cluster.deletion_stopped() ? found.cluster.revision : 0;
+    highest_ = found.revision;
+  }
+  if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
+  ledger_.set_history(found.history);
+  to_pass_.reset();
+  unasked_ = found.lineage.record.unasked();
+  seen_ = meta::sight_of(found.lineage.record, found.revision);
+  cluster_ = std::move(found.cluster.record);
+}
+
 Task<> WatchedStore::settle_cluster() {
   for (;;) {
-    pb::ReadRequest request;
-    request.set_urgent(true);
-    request.add_ranges()->set_begin(meta::cluster_key().text);
-    const pb::ReadReply reply = co_await read_and_compare(request);
-    pb::Cluster cluster;
-    Revision revision = 0;
-    for (const pb::Entry& entry : reply.results(0).entries()) {
-      meta::decode_value(entry, cluster);
-      revision = entry.revision();
+    std::vector sights{seen_, heard_};
+    Found found = co_await find();
+    co_await weigh(found, std::move(sights));
+    const pb::Lineage& lineage = found.lineage.record;
+    if (lineage.leaping() || lineage.leap() != leap()) distrust();
+    if (to_pass_ >= lineage.leap()) {
+      co_await plan_leap(std::move(found));
+    } else if (lineage.leaping()) {
+      co_await leap_counters({env_, store_}, found.lineage);
+      co_await record_start(std::move(found));
+    } else if (found.cluster.revision == 0 || !started_) {
+      co_await record_start(std::move(found));
+    } else {
+      co_return trust(std::move(found));
     }
-    const bool same_store = cluster.store_id() == reply.store_id();
-    if (revision == 0 && cluster_.id() != 0) suspect("it is empty");
-    if (revision != 0 && !same_store) suspect("it was restored from a backup");
-    if (revision != 0 && same_store && (cluster.deletion_stopped() || !went_back_)) {
-      if (!trusted_) trusted_ = cluster.deletion_stopped() ? revision : 0;
-      if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
-      ledger_.set_history(meta::history_of(reply.results(0).entries(0)));
-      went_back_ = false;
-      cluster_ = std::move(cluster);
-      co_return;
-    }
-
-    const meta::Client direct{env_, store_, 0s};
-    if (revision == 0) {
-      cluster.set_id(meta::new_id(env_));
-      cluster.set_copies(copies_);
-    }
-    // The flag goes last, so it also says that the counters have leapt.
-    cluster.set_deletion_stopped(went_back_);
-    cluster.set_store_id(reply.store_id());
-    if (went_back_) co_await leap_counters({env_, store_});
-    meta::Transaction transaction(direct, meta::Urgency::kUrgent);
-    transaction.expect(meta::cluster_key(), revision);
-    transaction.put(meta::cluster_key(), cluster);
-    on_roster_change((co_await transaction.commit()).value_or(0));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "manager/membership/ledger.h"
+#include "protocol/meta/lineage.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
 #include "protocol/meta/store.h"
@@ -17,7 +18,8 @@ namespace millpond::manager {
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
 // change, and whether the store has gone back in time. If it has, no request gets through until
 // its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
-// with the other records is safe.
+// with the other records is safe. If nobody restored it, no disk can be opened or changed until
+// deletion is resumed, since guests would be given older bytes than they wrote.
 class WatchedStore : public meta::Store {
  public:
   WatchedStore(Env& env, meta::Store& store, uint32_t copies)
@@ -31,8 +33,11 @@ class WatchedStore : public meta::Store {
   // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
   // other request is served before the first that succeeds.
   Task<> inspect();
-  // Another process has seen the store at this revision.
-  void hear_of(Revision revision);
+  // Another process has seen the store at this revision, after that leap.
+  void hear_of(uint32_t leap, Revision revision);
+  // These two are as of the last inspection.
+  uint32_t leap() const { return seen_.leap(); }
+  bool went_back_unasked() const { return unasked_ && cluster_.deletion_stopped(); }
 
   // Emptied whenever the store turns out to have gone back.
   meta::Mirror& mirror() { return mirror_; }
@@ -50,9 +55,26 @@ class WatchedStore : public meta::Store {
   std::function<Duration()> ledger_grace;
 
  private:
+  // What an inspection reads.
+  struct Found {
+    meta::Versioned<pb::Cluster> cluster;
+    meta::Versioned<pb::Lineage> lineage;
+    uint64_t history = 0;
+    uint64_t store_id = 0;
+    Revision revision = 0;
+  };
+
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
   Task<> settle_cluster();
-  void suspect(std::string_view evidence);
+  Task<Found> find();
+  Task<> weigh(const Found& found, std::vector<pb::Sight> sights);
+  Task<> plan_leap(Found found);
+  Task<> record_start(Found found);
+  void trust(Found found);
+  void distrust();
+  // The store needs a leap past `leap`.
+  void suspect(std::string_view evidence, uint32_t leap);
+  Task<> refuse_while_unasked();
 
   Env& env_;
   meta::Store& store_;
@@ -60,13 +82,24 @@ class WatchedStore : public meta::Store {
   meta::Mirror mirror_;
   Ledger ledger_;
 
-  pb::Cluster cluster_;              // as last inspected
+  pb::Cluster cluster_;  // as last inspected
+  pb::Sight seen_;       // then
+  pb::Sight heard_;      // the latest that another process has told of
+  bool unasked_ = false;
+  bool started_ = false;             // the lineage has this manager's start
   Revision highest_ = 0;             // that the store is known to have reached
-  bool went_back_ = false;           // and the record does not say so yet
+  std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this
   bool store_noticed_ = false;       // ReadReply.went_back, which stays set, has been acted on
   std::optional<Revision> trusted_;  // reads from here on see the flag if it is due
   Time last_read_ = Time::min();     // with success
   std::string last_failure_ = "it has not answered yet";
 };
+
+inline constexpr std::string_view kWentBackUnasked =
+    "etcd has gone back in time though no backup was restored, so disks would lack their last "
+    "writes";
+inline constexpr std::string_view kRemedyForGoingBack =
+    "stop every role and put etcd's newest data back, if it still exists. Then, or to accept the "
+    "older disks, run `millpond resume-deletion`";
 
 }  // namespace millpond::manager

@@ -11,6 +11,7 @@
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/membership/strays.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
 #include "protocol/admin/methods.h"
@@ -155,6 +156,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
   tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
+  tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
@@ -213,7 +215,11 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
   liveness_.hear(std::move(*pulse.mutable_heartbeat()));
-  store_.hear_of(pulse.revision());
+  store_.hear_of(pulse.leap(), pulse.revision());
+  // Otherwise a process that has outlived a restore would never be given a view again.
+  if (pulse.leap() < store_.leap() && pulse.revision() > roster_.records().revision) {
+    pulse.clear_revision();
+  }
   if (pulse.changed() != 0) roster_.want(pulse.changed());
   pb::PulseReply reply = overview_.answer(pulse, session);
   if (from_peer) {

@@ -17,8 +17,12 @@ const pb::Sighting* Directory::sighting(NodeId id) const {
   return found == sightings_.end() ? nullptr : &found->second;
 }
 
+bool Directory::is_ahead_of(const pb::ClusterView& view) const {
+  return std::pair(view.leap(), view.revision()) < std::pair(view_.leap(), view_.revision());
+}
+
 void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
-  if (view.revision() < view_.revision()) return;
+  if (is_ahead_of(view)) return;
   for (pb::NodeView& next : *view.mutable_nodes()) {
     const pb::NodeView* known = node(next.node().id());
     if (known == nullptr || next.up()) continue;

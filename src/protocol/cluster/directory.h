@@ -24,6 +24,7 @@ class Directory {
   const pb::NodeView* node(NodeId id) const;
   const pb::GroupView* group(GroupId id) const;
 
+  bool is_ahead_of(const pb::ClusterView& view) const;
   // Ignores a view whose records are older than the present one's. A manager that is not
   // `informed` may itself be cut off, so its view takes no node down.
   void update(pb::ClusterView view, bool informed = true, Groups groups = Groups::kAll);

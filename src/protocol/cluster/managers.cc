@@ -104,6 +104,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_want_view(&manager == chosen_);
   pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
+  pulse.set_leap(directory_.view().leap());
   pulse.set_groups_tag(groups_tag_);
   pulse.set_takes_changed_groups(true);
   pulse.set_takes_changed_nodes(true);
@@ -158,7 +159,12 @@ bool Managers::has_wrong_key() const {
 }
 
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
-  if (reply.view().revision() < directory_.view().revision()) return;
+  if (directory_.is_ahead_of(reply.view())) return;
+  // Revisions from before a leap mean something else.
+  if (reply.view().leap() != directory_.view().leap() &&
+      wanted_revision_ <= directory_.view().revision()) {
+    wanted_revision_ = 0;
+  }
   const bool partial = reply.changed_groups_only() || reply.groups_tag() == sent.groups_tag();
   if (partial && groups_tag_ != sent.groups_tag()) return;
   if (reply.changed_nodes_only() &&

@@ -35,7 +35,8 @@ class Store {
 
   struct Member {
     std::string address;
-    bool up = false;  // it votes, in a quorum
+    bool up = false;                          // it votes, in a quorum
+    std::vector<std::string> unreached = {};  // the others that are up, and that it has no link to
   };
   // Asks each of the servers behind the store, if it knows them. Throws nothing.
   virtual Task<std::vector<Member>> members() { co_return {}; }

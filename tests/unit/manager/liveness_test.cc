@@ -334,6 +334,41 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
   EXPECT_FALSE(deletion_stopped());
 }
 
+TEST_F(Restore, LeapsEachCounterOnceHoweverManyManagersSeeIt) {
+  start(3, 3, 0);
+  desktops(500);
+  world.shut_down();
+  ++store_id;
+  std::map<std::string, int> leaps;
+  store.on_commit = [&](const pb::CommitRequest& commit) {
+    for (const pb::Entry& put : commit.puts()) {
+      if (put.key().starts_with(meta::disks().text)) ++leaps[put.key()];
+    }
+  };
+  for (const char* name : {"m0", "m1", "m2"}) start_manager(name);
+  world.run_for(10s);
+  store.on_commit = nullptr;
+  EXPECT_EQ(leaps.size(), 501);
+  for (const auto& [key, times] : leaps) ASSERT_EQ(times, 1);
+}
+
+TEST_F(Restore, IsNotFoundAgainBecauseOfAProcessThatOutlivedIt) {
+  const ProbeCount reached("manager.metadata_went_back");
+  start(1, 3, 1);
+  cluster::Directory& directory = hosts["h0"].uplink->directory();
+  pb::ClusterView from_the_future = directory.view();
+  from_the_future.set_revision(store.revision() + 1000);
+  directory.update(from_the_future);
+  ++store_id;
+  world.run_for(3s);
+  EXPECT_TRUE(deletion_stopped());
+  ask(admin::kResumeDeletion);
+  world.run_for(10s);
+  EXPECT_FALSE(deletion_stopped());
+  EXPECT_EQ(reached(), 1);
+  EXPECT_LE(directory.view().revision(), store.revision());
+}
+
 TEST_F(Restore, IsNotSuspectedForAStaleRead) {
   start(1, 3, 1);
   const Revision old = store.revision();
@@ -357,6 +392,11 @@ TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
   world.run_for(3s);
   EXPECT_TRUE(deletion_stopped());
   EXPECT_GT(reached(), 0);
+  // Nobody chose the older disks.
+  EXPECT_EQ(ask(admin::kStatus).health(), "unavailable");
+  EXPECT_THROW(create("a"), Error);
+  ask(admin::kResumeDeletion);
+  create("a");
 }
 
 }  // namespace

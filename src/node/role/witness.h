@@ -1,0 +1,58 @@
+// What a drive remembers of the metadata store, so that a store which has been put back is noticed
+// even if every process has restarted since. See protocol/meta/lineage.h.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "node/drive/watched_file.h"
+#include "protocol/meta/lineage.h"
+#include "runtime/io/sync.h"
+
+namespace millpond::node {
+
+// Belongs to the pool's thread.
+class Witness {
+ public:
+  // Set once the store has been compared with what the drive remembered. Any thread may read it.
+  using Cleared = std::shared_ptr<std::atomic<bool>>;
+
+  Witness(drive::WatchedFile& pool, meta::Client meta, Cleared cleared)
+      : pool_(pool), meta_(meta), cleared_(std::move(cleared)) {}
+
+  // Until cancelled.
+  Task<> run();
+  Task<> until_cleared();
+  // Remembers the store as it is now, or else refutes it.
+  Task<> look();
+
+ private:
+  Task<bool> is_continued(meta::Reader& reader, meta::Versioned<pb::Lineage>& lineage);
+  void clear();
+
+  drive::WatchedFile& pool_;
+  meta::Client meta_;
+  Cleared cleared_;
+  Condition changed_;
+  Semaphore looking_{1};
+  std::optional<pb::Sight> sight_;  // once it has been read
+  bool is_kept_ = true;
+};
+
+// The store for all else that a drive does, which deletes what the store does not name.
+class ClearedStore final : public meta::Store {
+ public:
+  ClearedStore(meta::Store& store, Witness::Cleared cleared)
+      : store_(store), cleared_(std::move(cleared)) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override;
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    return store_.commit(std::move(request));
+  }
+
+ private:
+  meta::Store& store_;
+  Witness::Cleared cleared_;
+};
+
+}  // namespace millpond::node

@@ -1,0 +1,33 @@
+// Telling whether the store is a continuation of what somebody once saw.
+//
+// A revision alone cannot show it: a store that was put back soon counts past it again. So each
+// manager records its start, and a Sight names the last start as well as a revision. A store that
+// continues a Sight has that start, and no later one at or before that revision.
+//
+// Once a store is known to have gone back its counters leap, and Sights from before prove nothing.
+#pragma once
+
+#include "protocol/meta/client.h"
+#include "protocol/meta/lineage.pb.h"
+
+namespace millpond::meta {
+
+inline Key<pb::Lineage> lineage_key() { return {"lineage"}; }
+inline Prefix<pb::Compared> compared() { return {"compared/"}; }  // by node
+
+// A leap moves the terms of disks and layers, and the versions of groups, to this. Each leap is
+// more than one past the last, so no count gets from one to the next by itself.
+inline constexpr int kLeapShift = 20;
+constexpr uint32_t first_count(uint32_t leap) { return leap << kLeapShift; }
+constexpr bool is_leap_between(uint32_t term, uint32_t later) {
+  return later > term && later - term >= first_count(1);
+}
+
+// Of a store that had `lineage` at `revision`.
+pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);
+// Whether that store has lost something that it had at `sight`. It must have been read afterwards.
+bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
+// For a commit that expects the record's revision.
+pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id);
+
+}  // namespace millpond::meta
