@@ -84,13 +84,17 @@ bool Links::note_ailments() {
   for (auto at = ailing_.begin(); at != ailing_.end();) {
     Ailing& ailing = at->second;
     const pb::NodeView* view = directory().node(at->first);
-    const bool ails = view != nullptr && view->ailment() != pb::SOUND;
+    // It answers renewals, which are small, or it would not be in the set.
+    const pb::Sighting* own = directory().sighting(at->first);
+    const bool is_choked = own != nullptr && own->ailment() == pb::UNREACHABLE;
+    const bool ails = is_choked || (view != nullptr && view->ailment() != pb::SOUND);
     if (ails) ailing.until = now + kAilingRememberedFor;
-    const bool is_link = ails && view->ailment() <= pb::SLOW_LINK;
+    const bool is_link = ails && !is_choked && view->ailment() <= pb::SLOW_LINK;
     if (is_link && shared_.window.is_crowded()) ailing.since = now;
     const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;
-    const bool believed =
-        ailing.is_believed ? now < ailing.until : ails && now - ailing.since >= patience;
+    const bool believed = ailing.is_believed
+                              ? now < ailing.until
+                              : is_choked || (ails && now - ailing.since >= patience);
     changed |= std::exchange(ailing.is_believed, believed) != believed;
     at = ails || believed ? std::next(at) : ailing_.erase(at);
   }

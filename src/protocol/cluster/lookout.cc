@@ -20,6 +20,9 @@ constexpr int kLongEchoLane = 14;
 
 constexpr Duration kEchoTimeout = 1s;
 constexpr Duration kOutOfReachAfter = 2500ms;
+// A path with the wrong MTU passes only small packets, so now and then a call fills a jumbo frame.
+constexpr size_t kFullFrameBytes = 10 * kKiB;
+constexpr Duration kFullFrameInterval = 4s;
 
 constexpr Duration kLookBack = 10s;
 constexpr size_t kAnswersNeeded = 5;
@@ -163,15 +166,18 @@ void Lookout::judge() {
 }
 
 Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
+  Time full_frame_due = env_.now();
   while (const pb::NodeView* node = directory_.node(id)) {
     const Time asked = env_.now();
+    const size_t padding = asked >= full_frame_due ? kFullFrameBytes : 0;
     std::vector<Task<>> calls;
-    calls.push_back(call(node->node().log_address()));
-    calls.push_back(call(node->node().pool_address()));
+    calls.push_back(call(node->node().log_address(), padding));
+    calls.push_back(call(node->node().pool_address(), padding));
     const Result<> answered = co_await attempt(run_all(env_, std::move(calls)));
     const Time now = env_.now();
     watch.failures = answered ? 0 : watch.failures + 1;
     watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
+    if (answered && padding != 0) full_frame_due = now + kFullFrameInterval;
     if (answered) watch.answers.push_back({now, now - asked});
     if (answered && now - asked >= kLateAnswer) watch.hurried_until = now + kLookBack;
     co_await env_.sleep_until(
@@ -214,7 +220,8 @@ Task<Duration> Lookout::time_for_padding(NodeId id) {
 Task<> Lookout::call(std::string address, size_t padding) {
   pb::Echo message;
   message.mutable_padding()->resize(padding);
-  rpc::Caller& peer = network_.peer(address, padding == 0 ? kEchoLane : kLongEchoLane);
+  rpc::Caller& peer =
+      network_.peer(address, padding <= kFullFrameBytes ? kEchoLane : kLongEchoLane);
   const Result<pb::Echo> reply = co_await attempt(peer.call(kEcho, message, kEchoTimeout));
   // To say that it knows no such call is an answer too.
   if (!reply && reply.error().code() != Code::kInvalid) throw Error(reply.error());

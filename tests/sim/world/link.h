@@ -13,12 +13,14 @@ class Link {
   // The true time by which `bytes` have passed, if they join the queue at `time`.
   Duration carry(Duration time, uint64_t bytes) {
     carried_ += bytes;
+    if (bytes > most_packet_bytes) return time + 24h;
     if (speed == 0) return time;
     return busy_until_ = std::max(busy_until_, time) + Duration(bytes * (1s / 1ns) / speed);
   }
   uint64_t carried() const { return carried_; }
 
-  uint64_t speed = 0;  // in bytes a second, or zero for any
+  uint64_t speed = 0;                     // in bytes a second, or zero for any
+  uint64_t most_packet_bytes = SIZE_MAX;  // a larger one holds its connection up for good
   // Each connection has one packet in the queue at most, and the rest waits at its sender.
   bool is_shallow = false;
 

@@ -1,6 +1,7 @@
 // What `status` says of nodes that run and are of no use, or of little. No guest is busy.
 #include <gmock/gmock.h>
 
+#include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
@@ -110,6 +111,28 @@ TEST_P(Health, IsNotOkWhileOneHostMissesOneNode) {
                                                 spare->name())));
   wires.heal_all();
   expect_recovery(10s);
+}
+
+TEST_P(Health, IsNotOkWhileOnlySmallPacketsReachANode) {
+  spare->process.downlink.most_packet_bytes = 1500;
+  world.run_for(10s);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(problems(), HasSubstr(is(spare, "unreachable")));
+  spare->process.downlink.most_packet_bytes = SIZE_MAX;
+  expect_recovery(10s);
+}
+
+TEST_P(Health, WritesLeaveLogsThatOnlySmallPacketsReach) {
+  add_node();
+  add_node();
+  world.run_for(10s);
+  const std::vector<pb::Node> records = cluster.store().records(meta::nodes());
+  const pb::Epoch epoch = *record().epochs().rbegin();
+  for (int i = 0; i < 2; ++i) {
+    const auto node = std::ranges::find(records, epoch.members(i).node(), &pb::Node::id);
+    world.process(node->name()).downlink.most_packet_bytes = 1500;
+  }
+  EXPECT_TRUE(client->succeeds(client->send_write(0, 1)));
 }
 
 TEST_P(Health, IsSteadyWhenNodesHaveRestartedOnFullFileSystems) {
