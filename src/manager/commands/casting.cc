@@ -27,6 +27,7 @@ Task<Receipts> read_receipts(meta::Reader& reader, const Casting& casting) {
 Task<bool> commit_piece(meta::Client client, const Casting& casting, const pb::Layer* parent,
                         const Piece& piece, const meta::Transaction& guard) {
   std::vector<meta::Key<pb::FormerClients>> keys;
+  keys.reserve(piece.names.size());
   for (const std::string& name : piece.names) keys.push_back(meta::former_clients() / name);
   meta::Reader reader(client);
   const auto formers = co_await reader.get_all(std::move(keys));
