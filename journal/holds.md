@@ -44,10 +44,10 @@ identity, since `socat` forks for each connection and its exit would pass for th
 
 ### Opening in an outage
 
-An attached disk can be opened with etcd down, which a durable hold forbids. We kept it, since a VM may well be
-restarted during an outage. The hold is committed when it can be. If the host dies first, nothing names the client, so the
-old bar on the machine stays for that case, and for hosts of the last release. It now stops only processes that are
-older than the host's last such open, or than the host's own start. So a VM that is started afresh needs no `disk attach`.
+In 0.3.0 an attached disk could be opened with etcd down, which a durable hold forbids. The hold was committed when it could be, and if
+the host died first, nothing named the client. Now only a holder is served from memory: see
+[the bug](bugs/a-vm-that-opened-in-an-outage-writes-into-a-reset-disk.md). The old bar on the machine stays, for the clients of older
+releases. It stops only processes that are older than the host's own start. So a VM that is started afresh needs no `disk attach`.
 
 ### A writer that never wrote
 
@@ -78,6 +78,23 @@ idle QEMU, which reconnects only at its next request and which promise 3c protec
 first fault on this page for every remote VM. Asking the client's machine was not built: a firewall makes a live one silent,
 and one that has rebooted answers.
 
+## Seven rules, after 0.3.0
+
+Independent tests, by models, found some twenty ways round the holds. They were mended together, by rules and not one by one. Each has a file in
+[bugs](bugs/).
+
+| Rule | Where |
+|---|---|
+| A proxy's connection is not its client. Its end ends no hold, and a new one ousts the old | `Holds::Use` |
+| Nobody is served whom the record cannot name: for want of an identity, or of etcd | `check_identifiable`, `opens_from_memory` |
+| A name keeps its meaning while a client may reconnect | `try_rename`, `Exports::find_snapshot` |
+| A token is one client on all hosts | `find_lost_token`, `pardon_moved_tokens` |
+| Force is for the holds that it saw, in any term | `take_for` |
+| A visit follows the record, and its leave is for one attempt, on one clock | `Visit::follow_record`, `give_leave`, `keep_timing_leaves` |
+| The writer is whoever wrote | `may_have_written`, `promote_lone_reader`, `take_seat` |
+
+Where a host cannot know, it keeps the hold: a wrong refusal costs a `--force`, and a wrong release costs a disk.
+
 ## The mechanisms against late commands
 
 | Mechanism | Now | Why |
@@ -87,7 +104,7 @@ and one that has rebooted answers.
 | Force is for the term that the command saw | Stays for connections and takeovers. For absent clients it is for the holds that the command saw | A takeover asks nobody, so it has only the term to go by |
 | Eras | Stay | A late `disk rm` of a disk that has since become idle meets no hold |
 | Withdrawals | Stay | A late request can no longer cost a client its disk. It can still detach an idle one, against promise 7a, or have a source give way to a destination that has left |
-| The time limit on a snapshot's cut; doubted names | Stay | Neither is about clients. The second guards opens that cannot read a hold |
+| The time limit on a snapshot's cut; doubted names | Stay | Neither is about clients. The second is now needed only under a manager of 0.3.0, which renames disks that are held |
 
 The attachment had two promises, three counters and three flags for its state, and now has one state. `awaits_client`,
 `giving_way`, `arrived_by` and `broken_clients` went.

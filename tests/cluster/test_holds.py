@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import json
 import os
+import struct
 import subprocess
 from pathlib import Path
+from socket import AF_UNIX, socket as Socket
 from subprocess import PIPE, STDOUT
 from typing import Callable, Iterator
 
@@ -20,10 +22,10 @@ PROMPT = b"qemu-io> "
 class Vm:
     """It waits two seconds for a lost connection, and then fails the request."""
 
-    def __init__(self, socket: object, export: str) -> None:
+    def __init__(self, socket: object, export: str, delay: int = 2) -> None:
         options = f"driver=nbd,server.type=unix,server.path={socket},export={export}"
         self.process = subprocess.Popen(
-            ["qemu-io", "--image-opts", f"{options},reconnect-delay=2"],
+            ["qemu-io", "--image-opts", f"{options},reconnect-delay={delay}"],
             stdin=PIPE,
             stdout=PIPE,
             stderr=STDOUT,
@@ -37,11 +39,14 @@ class Vm:
             said += more
         return said.decode()
 
-    def does(self, request: str) -> bool:
+    def tell(self, command: str) -> str:
         assert self.process.stdin
-        self.process.stdin.write(f"{request} 0 4k\n".encode())
+        self.process.stdin.write(f"{command}\n".encode())
         self.process.stdin.flush()
-        said = self._listen()
+        return self._listen()
+
+    def does(self, request: str) -> bool:
+        said = self.tell(f"{request} 0 4k")
         return "ops/sec" in said and "failed" not in said
 
     def kill(self) -> None:
@@ -60,8 +65,10 @@ def start(cluster: Cluster) -> Iterator[Start]:
     cluster.cli("clone", "golden@v1", "d")
     started: list[Vm] = []
 
-    def start_one(host: str = "host0", export: str = "d", socket: Path | None = None) -> Vm:
-        started.append(Vm(socket or cluster.socket(host), export))
+    def start_one(
+        host: str = "host0", export: str = "d", socket: Path | None = None, delay: int = 2
+    ) -> Vm:
+        started.append(Vm(socket or cluster.socket(host), export, delay))
         return started[-1]
 
     yield start_one
@@ -134,6 +141,8 @@ def test_vms_behind_a_proxy_are_told_apart_by_their_tokens(cluster: Cluster, sta
             wait_until(socket.exists, "the proxy")
             old = start(export=with_token(), socket=socket)
             assert old.does("write -P 1")
+            run("nbdinfo", "--can", "multi-conn", f"nbd+unix:///{with_token()}?socket={socket}",
+                status=2)
             assert not start(export=with_token(), socket=socket).does("write -P 2")
             cluster.cli("disk", "reset", "d", "--force")
             assert not old.does("write -P 2")
@@ -142,6 +151,64 @@ def test_vms_behind_a_proxy_are_told_apart_by_their_tokens(cluster: Cluster, sta
             assert start(export=with_token(), socket=socket).does("read -P 0")
         finally:
             proxy.kill()
+
+
+UNSEEN = pytest.mark.xfail(strict=True, reason="a host cannot tell this client from an idle VM")
+
+
+@pytest.mark.parametrize("delay", [20, pytest.param(0, marks=UNSEEN)])
+def test_a_vm_that_closes_its_disk_after_a_restart_lets_go(
+    cluster: Cluster, start: Start, delay: int
+) -> None:
+    vm = start(delay=delay)
+    assert vm.does("write -P 1")
+    cluster.kill("host0")
+    cluster.start("host0")
+    cluster.wait_for_member("host0", up=True)
+    vm.tell("close")
+    cluster.cli("disk", "rm", "d")
+
+
+@UNSEEN
+def test_a_client_with_a_token_that_exits_unseen_lets_go(cluster: Cluster) -> None:
+    cluster.create("d", "1M")
+    export = cluster.json("disk", "attach", "d", "--host", "host0", "--token")[0]["export"]
+    client = cluster.open(export)
+    client.pwrite(bytes(512), 0)
+    cluster.kill("host0")
+    del client
+    cluster.start("host0")
+    cluster.wait_for_member("host0", up=True)
+    cluster.cli("disk", "rm", "d")
+
+
+def test_a_bitmap_is_never_of_another_snapshot(shared_cluster: Cluster) -> None:
+    def counted(text: bytes) -> bytes:
+        return struct.pack(">I", len(text)) + text
+
+    def is_granted(option: int, payload: bytes = b"") -> bool:
+        wire.sendall(b"IHAVEOPT" + struct.pack(">I", option) + counted(payload))
+        while True:
+            kind, length = struct.unpack(">12xII", replies.read(20))
+            replies.read(length)
+            if kind == 1 or kind >> 31:
+                return bool(kind == 1)
+
+    go, structured_replies, set_context = 7, 8, 10
+    name = counted(b"remade@now")
+    choice = name + struct.pack(">I", 1) + counted(b"qemu:dirty-bitmap:base")
+    shared_cluster.create("remade", "1M")
+    for snapshot in ("remade@base", "remade@now"):
+        shared_cluster.cli("snapshot", "create", snapshot)
+    with Socket(AF_UNIX) as wire, wire.makefile("rb") as replies:
+        wire.connect(shared_cluster.socket())
+        replies.read(18)
+        wire.sendall(struct.pack(">I", 3))
+        assert is_granted(structured_replies) and is_granted(set_context, choice)
+        for verb in ("rm", "create"):
+            shared_cluster.cli("snapshot", verb, "remade@now")
+        assert not is_granted(go, name + bytes(2))
+        assert is_granted(set_context, choice) and is_granted(go, name + bytes(2))
 
 
 def test_a_client_with_many_connections_is_one_writer(

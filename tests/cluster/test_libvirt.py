@@ -217,6 +217,15 @@ def test_a_start_after_a_crash_and_a_second_start(
         next_one.wait_for_work()
 
 
+def test_an_offline_migration_lets_no_second_start_in(
+    machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+    assert "host0" in b.virsh("start", "vm", status=1)
+    a.wait_for_work()
+
+
 def test_a_migration_that_fails_leaves_the_vm_working(
     machines: tuple[Machine, Machine], vm: str
 ) -> None:

@@ -123,6 +123,19 @@ def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> N
     assert port.open(port.uri("e")).pread(512, 0) == b"a" * 512
 
 
+@pytest.mark.xfail(strict=True, reason="with no token, a remote client is known only by its address")
+def test_remote_vms_of_one_machine_are_told_apart_with_no_token(
+    cluster: Cluster, port: Port
+) -> None:
+    idle = port.open(port.uri("d"))
+    idle.pwrite(b"a" * 512, 0)
+    cluster.kill("host0")
+    cluster.start("host0")
+    second = port.open(port.uri("d"))
+    with pytest.raises(nbd.Error):
+        second.pwrite(b"b" * 512, 0)
+
+
 def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     make_cluster: Callable[..., Cluster]
 ) -> None:

@@ -180,7 +180,10 @@ class Desk(threading.Thread):
         self._pond.command("disk", "resize", self._disk, "--size", str(sectors * SECTOR))
 
     def _rename(self) -> None:
+        """Under live guests it is refused, unless their host is silent."""
         old, new = self._disk, f"{self._disk.partition('.')[0]}.r{next(self._renames)}"
+        if self._rng.random() < 0.7:
+            self._kill_guests()
         if self._site.unmake("disk", "rename", old, new):
             self._disk = new
             for names in (self._site.disks, self._site.snapshots, self._snapshots, self._unread):
@@ -189,6 +192,8 @@ class Desk(threading.Thread):
                     names.append(new + name.removeprefix(old))
             for guest in self.guests:
                 guest.disk = new
+        if self._disk == new or not self.guests:
+            self._boot(self._host())
 
     def _limit(self) -> None:
         self._pond.command("disk", "limit", self._disk, "--weight", str(self._rng.randint(1, 9)),

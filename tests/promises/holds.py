@@ -10,7 +10,7 @@ from .outages import ROLL_CALL
 from .record import DONE, ENDING, HOLD, IN_USE, Command, Connection
 
 WHERE = re.compile(rf"{IN_USE} on (\w+)")
-VERBS = ("attach", "detach", "rm", "reset", "rollback")
+VERBS = ("attach", "detach", "rm", "rename", "reset", "rollback")
 LETTING_GO = 3.0  # With no fault, a host has recorded by then that a client has closed its disk.
 
 

@@ -13,8 +13,7 @@ from .record import DONE, UNANSWERED, Nap
 from .site import Site
 
 PROMPT = b"qemu-io> "
-# A host that waits a second for the metadata serves a client whose hold is not yet durable.
-SURELY_HELD = 0.9
+OPENING = 5.0
 
 
 class Qemu:
@@ -63,7 +62,7 @@ class Sleeper(threading.Thread):
                 continue
             vm = Qemu(self._sockets[host], disk)
             try:
-                if vm.listen(SURELY_HELD) is not None and vm.writes():
+                if vm.listen(OPENING) is not None and vm.writes():
                     self._site.calm.wait(self._rng.uniform(0, 8))
                     self._disturb(vm, disk, host)
             finally:

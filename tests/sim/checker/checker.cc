@@ -120,7 +120,10 @@ class Checker {
         if (back.host != zombie.host || !writes_same_disk(back, taker) || back.dialled < taken) {
           continue;
         }
-        if (back.client != zombie.client && clients_.had_exited(zombie, back.opened)) continue;
+        // A token tells the two apart.
+        const bool is_no_threat = clients_.had_exited(zombie, back.opened) ||
+                                  clients_.is_proxied(zombie) || clients_.is_proxied(back);
+        if (back.client != zombie.client && is_no_threat) continue;
         const auto lets_back = [&](const History::Attach& attach) {
           return !attach.refused && attach.disk == back.disk &&
                  attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&

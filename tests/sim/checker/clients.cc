@@ -8,9 +8,6 @@ namespace {
 
 using Session = History::Session;
 
-// A host waits a second for the metadata, and then serves a client whose hold is not yet durable.
-constexpr Tick kSurelyRecorded = 900'000'000;
-
 bool is_acknowledged_write(const History::Access& access) {
   return access.kind == History::Kind::kWrite && access.outcome == History::Outcome::kDone;
 }
@@ -19,8 +16,7 @@ bool is_acknowledged_write(const History::Access& access) {
 
 Clients::Clients(const History& history) : history_(history) {
   for (const Session& session : history.sessions) {
-    if (session.client && !session.snapshot && history.clients[*session.client].steady &&
-        session.opened - session.dialled < kSurelyRecorded) {
+    if (session.client && !session.snapshot && history.clients[*session.client].steady) {
       held_since_.try_emplace(*session.client, session.opened);
     }
   }
@@ -41,6 +37,10 @@ Clients::Clients(const History& history) : history_(history) {
   }
 }
 
+bool Clients::is_proxied(const Session& session) const {
+  return session.client && history_.clients[*session.client].proxied;
+}
+
 bool Clients::had_exited(const Session& session, Tick by) const {
   return session.client && history_.clients[*session.client].life.end < by;
 }
@@ -52,7 +52,7 @@ bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
     return access.kind == History::Kind::kWrite && access.time.start < by &&
            other.disk == session.disk && other.host == session.host &&
            other.client != session.client &&
-           !had_exited(other, history_.clients[*session.client].life.start);
+           (is_proxied(other) || !had_exited(other, history_.clients[*session.client].life.start));
   });
 }
 

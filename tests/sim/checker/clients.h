@@ -12,6 +12,7 @@ class Clients {
  public:
   explicit Clients(const History& history);
 
+  bool is_proxied(const History::Session& session) const;
   bool had_exited(const History::Session& session, Tick by) const;
   // Whether another client has sent a write to the disk on the same host, in this one's life and by
   // then.

@@ -58,7 +58,8 @@ struct History {
   // A process that opens one disk.
   struct Client {
     Interval life;
-    bool steady = true;  // it closes no connection of its own accord before it exits
+    bool steady = true;    // it closes no connection of its own accord before it exits
+    bool proxied = false;  // it has a token, and its host cannot see it exit
   };
 
   // An NBD connection whose handshake succeeded.

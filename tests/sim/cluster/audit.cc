@@ -100,8 +100,12 @@ Task<> remove_all(Stage& stage) {
   const pb::DiskList list = co_await stage.admin.call(admin::kListDisks, {});
   pb::RemoveRequest disks;
   pb::RemoveRequest snapshots;
+  pb::DetachRequest behind_proxies;
+  behind_proxies.set_force(true);
+  const auto has_token = [](const pb::ClientInfo& one) { return one.hold().client().token() != 0; };
   for (const pb::DiskInfo& disk : list.disks()) {
     disks.add_names(disk.name());
+    if (std::ranges::any_of(disk.clients(), has_token)) behind_proxies.add_names(disk.name());
     pb::DiskInfoRequest query;
     query.set_name(disk.name());
     const pb::SnapshotList taken = co_await stage.admin.call(admin::kListSnapshots, query);
@@ -109,6 +113,7 @@ Task<> remove_all(Stage& stage) {
       snapshots.add_names(disk.name() + "@" + snapshot.name());
     }
   }
+  admin::require_success(co_await stage.admin.call(admin::kDetach, behind_proxies));
   admin::require_success(co_await stage.admin.call(admin::kRemoveSnapshots, snapshots));
   admin::require_success(co_await stage.admin.call(admin::kRemoveDisks, disks));
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/holds.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::sim {
@@ -22,14 +24,42 @@ Guest::Guest(Stage& stage, Target target)
   if (target_.machine) {
     stage.history.clients[target_.machine->index()].steady = false;
   } else {
-    target_.machine = std::make_shared<Machine>(stage);
+    target_.machine = std::make_shared<Machine>(stage, target_.proxied);
   }
   tasks_.spawn(stay_connected());
 }
 
 Guest::~Guest() {
   tasks_.cancel();
+  if (target_.proxied && client_ && stage_.random.chance(0.8)) {
+    client_->send({.command = nbd::kCmdDisconnect}, {});
+  }
   hang_up();
+}
+
+std::string Guest::export_name() {
+  if (target_.proxied && token_ == 0) {
+    for (const pb::Disk& disk : stage_.cluster.store().records(meta::disks())) {
+      if (disk.name() == name_) token_ = meta::make_token(disk, target_.machine->index() + 1);
+    }
+  }
+  return token_ == 0 ? name_ : meta::with_token(name_, token_);
+}
+
+void Guest::abandon_tunnel() {
+  dead_tunnel_ = {std::move(*client_), ++stage_.last_stamp};
+  stage_.history.accesses.push_back({.kind = History::Kind::kWrite,
+                                     .session = session_,
+                                     .count = 1,
+                                     .time = {.start = stage_.tick()},
+                                     .stamp = dead_tunnel_->stamp});
+  throw Error(Code::kUnavailable, "its tunnel has given the connection up");
+}
+
+void Guest::deliver_late() {
+  probe("sim.tunnel_delivered_late");
+  dead_tunnel_->connection.send({.command = nbd::kCmdWrite, .length = kSectorBytes},
+                                stamped_sectors(std::exchange(dead_tunnel_->stamp, kZeros), 0, 1));
 }
 
 Task<std::optional<uint64_t>> Guest::connected(Time deadline) {
@@ -68,7 +98,7 @@ Task<> Guest::converse() {
   std::unique_ptr<Stream> stream = co_await stage_.world.wires().connect(
       stage_.process, Cluster::socket_of(Cluster::host_name(target_.host)),
       target_.machine->name());
-  client_ = co_await NbdClient::open(std::move(stream), name_, stage_.random.chance(0.7));
+  client_ = co_await NbdClient::open(std::move(stream), export_name(), stage_.random.chance(0.7));
   if (std::exchange(was_served_, true) && lazy_) probe("sim.guest_reconnected_lazily");
   session_ = stage_.history.sessions.size();
   stage_.history.sessions.push_back({target_.disk, target_.snapshot, target_.host, dialled,
@@ -82,6 +112,13 @@ Task<> Guest::converse() {
     changed_.notify_all();
     const NbdClient::Reply reply = co_await client_->receive();
     record(pending_.extract(reply.cookie).mapped(), reply);
+    if (!target_.proxied || !stage_.random.chance(0.1)) continue;
+    if (dead_tunnel_ && dead_tunnel_->stamp != kZeros) {
+      deliver_late();
+    } else if (pending_.empty()) {
+      changed_.notify_all();
+      abandon_tunnel();
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // A virtual machine's disk driver, which behaves as QEMU's does: one connection to one host, and
 // after a break it reconnects and sends every unanswered request again. Half of them reconnect only
-// once they have a request. It records all that it does in the history.
+// once they have a request. Some are behind a tunnel, which may give a connection up and deliver
+// one of its writes late. It records all that it does in the history.
 #pragma once
 
 #include <map>
@@ -14,9 +15,11 @@ namespace millpond::sim {
 // The process of a virtual machine, which exits when this is destroyed.
 class Machine {
  public:
-  explicit Machine(Stage& stage)
-      : stage_(stage), program_(stage.world.wires()), index_(stage.history.clients.size()) {
-    stage.history.clients.push_back({.life = {.start = stage.tick()}});
+  explicit Machine(Stage& stage, bool proxied = false)
+      : stage_(stage),
+        program_(stage.world.wires(), {.program = proxied ? "socat" : "guest"}),
+        index_(stage.history.clients.size()) {
+    stage.history.clients.push_back({.life = {.start = stage.tick()}, .proxied = proxied});
   }
   ~Machine() { stage_.history.clients[index_].life.end = stage_.tick(); }
 
@@ -34,6 +37,7 @@ struct Target {
   std::optional<size_t> snapshot;  // to read, instead of the disk
   size_t host = 0;
   std::shared_ptr<Machine> machine = nullptr;  // to share with another guest
+  bool proxied = false;
 };
 
 struct Request {
@@ -45,7 +49,8 @@ struct Request {
 class Guest {
  public:
   Guest(Stage& stage, Target target);
-  // Closes the connection at once, as if the virtual machine were killed.
+  // Closes the connection at once, as if the virtual machine were killed. Behind a proxy that would
+  // keep the disk held, so there it mostly says goodbye.
   ~Guest();
 
   // Waits for the first connection, and gives the export's size; or gives nothing at `deadline`.
@@ -63,6 +68,15 @@ class Guest {
     History::Access* access = nullptr;  // of its latest sending
   };
 
+  // A connection that only the near end of its tunnel has closed.
+  struct DeadTunnel {
+    NbdClient connection;
+    Stamp stamp = kZeros;  // of the write to the first sector that is held up in it
+  };
+
+  std::string export_name();
+  void abandon_tunnel();
+  void deliver_late();
   Task<> stay_connected();
   Task<> converse();
   void hang_up();
@@ -78,6 +92,8 @@ class Guest {
   bool was_served_ = false;
   Condition submitted_;
   std::optional<NbdClient> client_;
+  std::optional<DeadTunnel> dead_tunnel_;
+  uint64_t token_ = 0;
   size_t session_ = 0;
   std::string refusal_;
   std::map<uint64_t, Pending> pending_;

@@ -58,6 +58,7 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
   const size_t depth = random.one_of({1, 4, 16});
   const bool naps = random.chance(0.2);
 
+  target.proxied = !target.snapshot && !target.machine && random.chance(0.15);
   Guest guest(stage, std::move(target));
   std::optional<uint64_t> size;
   while (!size) {

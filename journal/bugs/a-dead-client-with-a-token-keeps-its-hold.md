@@ -1,0 +1,20 @@
+# A client with a token that exits while its host is down keeps its hold
+
+**Found by.** The project's own list of known limits. An independent test, by a model, showed it on real processes.
+
+**How it showed.** 85 s later its disk could not be opened on another host.
+
+**Cause.** A token has no process whose exit the host could see.
+
+**Fix, in part.** A token's hold records the QEMU that last used it, if that is on the host's machine, and is suspended
+once that has exited. For the rest no host can know. A remote VM that died unseen and one that is idle both send
+nothing, for any time, and the idle one must keep its disk. Another local program may be a proxy that we do not know,
+whose processes end with their connections. The refusal names `disk detach --force`.
+
+**Cost.** One optional field in a hold, and a commit when another QEMU takes the token up.
+
+**Test.** `tests/unit/host/tokens_test.cc`: `ALocalQemuThatExitsUnseenLetsGo`. What is left:
+`tests/cluster/test_holds.py`, `test_a_client_with_a_token_that_exits_unseen_lets_go`, expected to fail.
+
+**Rejected.** A time limit, or asking the client's machine: see
+[holds.md](../holds.md#remote-clients-that-vanish-while-their-host-restarts).

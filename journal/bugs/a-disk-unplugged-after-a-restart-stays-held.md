@@ -1,0 +1,20 @@
+# A disk that is unplugged after its host restarted stays held
+
+**Found by.** An independent test of VMs and their clients, by a model.
+
+**How it showed.** Under libvirt 9.0, `disk detach` refused it, and its next client on that machine got EPERM.
+
+**Cause.** Without `reconnect-delay`, QEMU closes its dead socket and says nothing to the new host process.
+
+**Not fixed.** The host has the same evidence for this QEMU as for an idle one: a live process and no connection.
+Releasing one would release the other, and let `disk rm` destroy a running VM's disk. The EPERM's text now names `disk
+detach --force`, as the commands' refusal did, and so do vms.md and libvirt.md. With libvirt 9.2 or later the printed
+XML has a delay, and QEMU reconnects to close.
+
+**Test.** `tests/cluster/test_holds.py`: `test_a_vm_that_closes_its_disk_after_a_restart_lets_go`, whose case with no
+delay is expected to fail.
+
+**Rejected.** Looking whether QEMU's old socket still exists: one that has tried to reconnect and failed need have none
+either, and it wants its disk. libvirt does know, so the service that resumes VMs could release the hold at
+`device-removed`. That would give a service that runs as root, and has no network today, the power to end holds, and
+would miss events while it is down. It was not built, and is the fix that is left to try.
