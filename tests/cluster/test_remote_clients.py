@@ -123,7 +123,7 @@ def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> N
     assert port.open(port.uri("e")).pread(512, 0) == b"a" * 512
 
 
-@pytest.mark.xfail(strict=True, reason="with no token, a remote client is known only by its address")
+@pytest.mark.xfail(strict=True, reason="with no token, a remote client is only an address")
 def test_remote_vms_of_one_machine_are_told_apart_with_no_token(
     cluster: Cluster, port: Port
 ) -> None:
