@@ -1,6 +1,7 @@
 #include "manager/commands/lost_groups.h"
 
 #include "manager/repair/check.h"
+#include "manager/repair/picture.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -11,10 +12,9 @@ constexpr Duration kLeastWalkPause = 10s;
 constexpr Duration kMostWalkPause = 1h;
 
 bool has_lost_group(const cluster::Directory& directory) {
-  return std::ranges::any_of(directory.view().groups(), [&](const pb::GroupView& each) {
-    return std::ranges::none_of(each.group().nodes(),
-                                [&](NodeId node) { return directory.node(node) != nullptr; });
-  });
+  const repair::Picture picture(directory.view(), {});
+  return std::ranges::any_of(picture.groups,
+                             [&](const auto& group) { return picture.is_orphaned(group); });
 }
 
 Task<> reuse_if_unnamed(Context& context) {

@@ -91,7 +91,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
         (group.bytes > 0 || !group.measured)) {
       assessment.available = false;
     }
-    if (picture.registered_members(group) == 0) {
+    if (picture.is_orphaned(group)) {
       bytes_by_trouble
           ["were all on nodes that have been wiped or removed: bring one back with its "
            "pool, or delete the disks that `millpond check` names and run it again"] +=

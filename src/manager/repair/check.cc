@@ -4,6 +4,7 @@
 
 #include "manager/repair/picture.h"
 #include "manager/repair/settle.h"
+#include "protocol/pool/blank_member.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::repair {
@@ -112,7 +113,14 @@ Task<std::string> fault_of(rpc::Network& network, cluster::Directory& directory,
 Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {
   const Picture picture(view, {});
   for (const GroupState& group : picture.groups) {
-    if (picture.registered_members(group) > 0) continue;
+    if (!picture.is_orphaned(group)) continue;
+    if (picture.registered_members(group) > 0) {
+      // What the blank pools have been given is all that is needed, so they count as old copies.
+      pb::Group record = group.record;
+      for (const NodeId id : group.record.nodes()) pool::set_boot_of(record, id, "");
+      co_await change_group(meta, record, group.revision);
+      continue;
+    }
     pb::Group record;
     record.set_id(group.record.id());
     record.set_version(group.record.version());

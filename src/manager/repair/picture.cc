@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/blank_member.h"
 #include "protocol/pool/space.h"
 #include "storage/pool/peers.h"
 
@@ -115,6 +116,12 @@ int Picture::registered_members(const GroupState& group) const {
                                                 [this](NodeId id) { return nodes.contains(id); }));
 }
 
+bool Picture::is_orphaned(const GroupState& group) const {
+  return std::ranges::all_of(group.record.nodes(), [&](NodeId id) {
+    return !nodes.contains(id) || pool::is_blank_member(group.record, id);
+  });
+}
+
 bool Picture::is_verified(const GroupState& group, NodeId member) const {
   return nodes.contains(member) && pool::is_verified(group.record, member, node(member).boot);
 }
@@ -124,7 +131,7 @@ bool Picture::has_source(const GroupState& group) const {
   bool all = true;
   for (const NodeId id : group.record.nodes()) {
     if (node(id).readable && is_verified(group, id)) return true;
-    some |= node(id).readable;
+    some |= node(id).readable && !pool::is_blank_member(group.record, id);
     all &= node(id).readable || node(id).presence == Presence::kGone;
   }
   return some && all;

@@ -65,6 +65,8 @@ class Picture {
   const NodeState& node(NodeId id) const;
 
   int registered_members(const GroupState& group) const;
+  // Whether every member is gone, or came back with a blank pool that has not been filled since.
+  bool is_orphaned(const GroupState& group) const;
   // Whether the member is known to hold every committed segment, in its present boot.
   bool is_verified(const GroupState& group, NodeId member) const;
   // Whether the members that can be read are sure to have all that is left of the group.

@@ -131,6 +131,7 @@ class Store {
   Task<> mark_flaw(Name name);
   Task<> load_pins(Name name, Slots& abandoned);
   void fail(std::string_view why);
+  Task<std::optional<pool::SealedBlocks>> read_once(pool::Address address, uint32_t count);
   Location location_of(const Slots& slots) const;
   void add_to_catalog(Slots slots, Pins pins = {});
   void spare(Pins& pins);

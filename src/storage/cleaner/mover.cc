@@ -59,10 +59,13 @@ Task<std::vector<pool::Address>> Mover::find_in_map(pool::Address first, uint32_
   co_return live;
 }
 
-// False if a block is damaged on every copy.
+// False if no copy gives some block.
 Task<bool> Mover::try_keep_live(pool::Address first, uint32_t count) {
   Result<std::vector<pool::Block>> blocks = co_await attempt(tools_.pool.read_blocks(first, count));
-  if (!blocks && blocks.error().code() == Code::kDamaged) co_return false;
+  if (!blocks &&
+      (blocks.error().code() == Code::kDamaged || blocks.error().code() == Code::kUnavailable)) {
+    co_return false;
+  }
   co_await keep_live(first, unwrap(std::move(blocks)));
   co_return true;
 }

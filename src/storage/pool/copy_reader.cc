@@ -93,9 +93,9 @@ void CopyReader::give_up_if_lasting(const Nodes& unreadable, Time& since, Addres
     return node != nullptr && cluster::is_readable(*node);
   };
   since = std::ranges::all_of(unreadable, works) ? std::min(since, now) : now;
-  if (now < since + kReadErrorsPass) return;
+  if (now < since + (purpose == Purpose::kUpkeep ? kUpkeepPatience : kReadErrorsPass)) return;
   // Only a guest may take this for damage, since it writes nothing down.
-  throw Error(purpose == Purpose::kGuest ? Code::kDamaged : Code::kIo,
+  throw Error(purpose == Purpose::kGuest ? Code::kDamaged : Code::kUnavailable,
               "no good copy of {} can be read", describe(address.segment));
 }
 

@@ -36,6 +36,8 @@ Task<> Nemesis::run() {
                               &Nemesis::restore_old_copy,
                               &Nemesis::rot,
                               &Nemesis::io_errors,
+                              &Nemesis::read_errors_in_rebuild,
+                              &Nemesis::mount_late,
                               &Nemesis::fill_file_system,
                               &Nemesis::replace_node,
                               &Nemesis::add_node,

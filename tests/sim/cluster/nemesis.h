@@ -48,6 +48,8 @@ class Nemesis {
   Task<> restore_old_copy();
   Task<> rot();
   Task<> io_errors();
+  Task<> read_errors_in_rebuild();
+  Task<> mount_late();
   Task<> fill_file_system();
   Task<> replace_node();
   Task<> add_node();

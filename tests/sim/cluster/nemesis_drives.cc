@@ -133,6 +133,66 @@ Task<> Nemesis::io_errors() {
   co_await await_recovery(*node);
 }
 
+// The errors touch no stored byte, so they are no second loss.
+Task<> Nemesis::read_errors_in_rebuild() {
+  Member* lost = victim();
+  if (lost == nullptr) co_return;
+  Member* partner = idle_member(Role::kNode);
+  if (partner->damaged) partner = nullptr;
+  if (partner != nullptr) partner->damaged = true;
+  co_await outage({lost, idle_member(Role::kHost)}, random_.chance(0.5), [&] {
+    spdlog::warn("fault: an empty drive ...");
+    for (Drive* drive : some_drives(*lost)) drive->wipe();
+  });
+  if (partner != nullptr) {
+    spdlog::warn("fault: reads fail ...");
+    const std::vector<Drive*> drives = some_drives(*partner);
+    for (Drive* drive : drives) drive->read_error_rate = random_.one_of({0.3, 1.0});
+    if (random_.chance(0.5) && !partner->struck) co_await outage({partner}, false);
+    co_await hold();
+    spdlog::warn("fault over: the drives of {} work again", partner->name());
+    for (Drive* drive : drives) drive->read_error_rate = 0;
+    // A pool that could not read its index at a start takes no writes until the next.
+    while (partner->struck) co_await stage_.env.sleep(kPollInterval);
+    co_await outage({partner}, false);
+    partner->damaged = false;
+  }
+  co_await await_recovery(*lost);
+}
+
+// After a power cut every node starts once without its logs, or without its pools. The hosts stay
+// off meanwhile, since what they wrote to those files would be hidden by the mount.
+Task<> Nemesis::mount_late() {
+  const std::vector<Member*> members = cluster_.members();
+  if (victims_ > 0 || std::ranges::any_of(members, &Member::struck)) co_return;
+  victims_ += stage_.plan.copies - 1;
+  const bool logs = random_.chance(0.7);
+  spdlog::warn("fault: the power fails, and the {} are mounted late", logs ? "logs" : "pools");
+  const std::vector<Member*> nodes = cluster_.members(Role::kNode);
+  std::vector<Member*> struck = cluster_.members(Role::kHost);
+  struck.insert(struck.end(), nodes.begin(), nodes.end());
+  for (Member* member : struck) {
+    member->struck = true;
+    member->process.cut_power();
+  }
+  std::vector<std::pair<Drive*, Drive::Image>> unmounted;
+  for (Member* node : nodes) {
+    for (size_t i = 0; i < node->drives.size(); ++i) {
+      Drive& drive = logs ? node->log(i) : node->pool(i);
+      unmounted.emplace_back(&drive, drive.save());
+      drive.wipe();
+    }
+    cluster_.start(*node);
+  }
+  co_await hold();
+  probe("sim.mounted_late");
+  co_await outage(struck, true, [&] {
+    for (auto& [drive, image] : unmounted) drive->restore(std::move(image));
+  });
+  co_await await_recovery(*nodes.front());
+  victims_ -= stage_.plan.copies - 2;
+}
+
 Task<> Nemesis::fill_file_system() {
   Member* node = victim();
   if (node == nullptr) co_return;

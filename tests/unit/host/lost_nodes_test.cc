@@ -4,6 +4,7 @@
 #include "protocol/pool/protocol.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -120,6 +121,41 @@ TEST_P(LostNodes, BlankPoolsDoNotVouchForEachOther) {
   }
   await_health();
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(LostNodes, NorDoesOneThatIsStillBeingFilled) {
+  for (const bool log_too : {false, true}) {
+    client = open(0);
+    write_and_detach();
+    const ProbeCount formatted("node.pool_replaced");
+    wipe_pool(*first);
+    ASSERT_TRUE(eventually([&] { return formatted() == 1; }));
+    second->process.kill();
+    const std::array unmounted{second->pool().save(), second->log().save()};
+    world.run_for(1s);
+    restart(*second, [&] {
+      second->pool().wipe();
+      if (log_too) second->log().wipe();
+    });
+    world.run_for(1min);
+    EXPECT_NE(command(admin::kStatus, {}).health(), "ok");
+    restart(*second, [&] {
+      second->pool().restore(unmounted[0]);
+      second->log().restore(unmounted[1]);
+    });
+    await_health();
+    EXPECT_EQ(open(0)->read(0), 1);
+  }
+}
+
+TEST_P(LostNodes, CheckMendsTheSuperblocksOfALog) {
+  write_and_detach();
+  for (const uint64_t block : {0, 3}) {
+    first->log().flip_bit(block * kBlockBytes + 30);
+    EXPECT_EQ(command(admin::kCheck, {}).mended(), 1U);
+  }
+  restart(*first);
+  await_health();
 }
 
 TEST_P(LostNodes, GroupsThatLostEveryNodeAreReusedOnceNoMapNamesThem) {

@@ -302,6 +302,25 @@ TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
   EXPECT_EQ(hollow(), 2);
 }
 
+TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
+  write_clone();
+  destage();
+  cluster.add(sim::Role::kNode);
+  const std::array unsettled{first->pool().save(), second->pool().save()};
+  for (size_t i = 0; i < unsettled.size(); ++i) {
+    sim::Member& node = *nodes()[i];
+    restart(node, [&] {
+      world.run_for(2min);
+      node.log().wipe();
+      node.pool().restore(unsettled[i]);
+    });
+    world.run_for(5s);
+    world.run(stage.process, sim::await_health(stage));
+  }
+  EXPECT_EQ(hollow(), 2);
+  expect_written(1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Scattered, kSeeds);
 
 }  // namespace

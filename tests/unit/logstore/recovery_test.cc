@@ -165,6 +165,18 @@ TEST_F(DamageTest, ABadLastBatchIsATornTail) {
   EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{.seq = 1}, Name{.seq = 2}));
 }
 
+TEST_F(DamageTest, ButNotOnceTheLogHasBeenQuiet) {
+  for (const bool restarts_first : {false, true}) {
+    const Name last{.disk = restarts_first ? 2U : 1U};
+    ASSERT_EQ(append(last), Verdict::kDurable);
+    if (restarts_first) restart();
+    world.run_for(150ms);
+    drive().flip_bit(position_of(last) + 1000);
+    restart();
+    EXPECT_TRUE(survey(last.disk).damaged());
+  }
+}
+
 TEST_F(DamageTest, BadDataBeforeAGoodBatchIsDamageToThatDiskAlone) {
   append_through(3);
   drive().flip_bit(position_of({.seq = 2}) + 1000);

@@ -104,6 +104,25 @@ TEST(Store, RefusesWhatIsNotItsOwn) {
   EXPECT_THAT(Machine(1, kMiB).refusal(), testing::HasSubstr("too small"));
 }
 
+TEST_F(StoreTest, ANewPoolWithTheOldIdBelievesNoOldEntry) {
+  for (uint32_t number = 1; number <= 2100; ++number) ASSERT_TRUE(put(number, 1));
+  const NodeId id = store->id();
+  close();
+  sim::Drive::Image image = drive.save();
+  absl::erase_if(image.blocks, [&](const auto& block) {
+    return block.first * kBlockBytes < 256 * kKiB ||
+           block.first * kBlockBytes >= bytes - 256 * kKiB;
+  });
+  drive.restore(std::move(image));
+  const auto inherit = [](NodeId old) -> Task<NodeId> { co_return old; };
+  store = run(Store::open(process.env(), "pool", bytes, {}, std::bind_front(inherit, id)));
+  EXPECT_EQ(store->used_bytes(), 0);
+  ASSERT_TRUE(put(1, 5));
+  open();
+  EXPECT_EQ(store->id(), id);
+  EXPECT_TRUE(holds(1, 5));
+}
+
 TEST_F(StoreTest, RefusesAnotherCluster) {
   run(store->join_cluster(5));
   open();

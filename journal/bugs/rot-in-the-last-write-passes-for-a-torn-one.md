@@ -1,0 +1,19 @@
+# Rot in a log's last write passed for a torn write
+
+**Found by.** A model's reading of the project's own notes, then shown on real processes.
+
+**How it showed.** One bit flipped in the last record, and the partner was lost with the host. The disk opened with the write
+before.
+
+**Cause.** Only a later batch says that an earlier one was durable, and a quiet log wrote none.
+
+**Fix.** After 50 to 100 ms with no batch, and after a start, the log writes an empty one. The record is then known to be lost,
+and the disk stays down until `accept-loss`.
+
+**Cost.** One block of the log for each pause, at most twenty a second. A write that arrives just then waits for it, 0.4 ms at
+most. Damage to what was written in the last 100 ms before a crash still passes.
+
+**Test.** `tests/unit/logstore/recovery_test.cc`: `ButNotOnceTheLogHasBeenQuiet`.
+
+**Tried or rejected.** Calling a last batch with a good header and bad data lost. A power cut tears batches in just that way, so
+with one node lost as well a disk would stay down with nothing missing.

@@ -1,0 +1,31 @@
+# Flaws: segments that a pool does not hold whole
+
+A pool used to know three things about bad data, each in its own way. A *hollow* segment, whose log was missing, was erased and
+put on a list in memory. A *suspect* was tried once. A segment that was rebuilt with holes was not known at all. Between them they
+made eight bugs: data erased for a mount that was late, damage forgotten, alarms that ended too soon, and alarms that never ended.
+
+Now there is one state. A segment with a bad block stays in the catalog like any other, and has a *flaw*.
+
+| Question | Answer |
+|---|---|
+| Who deletes it? | The cleaner, when no map names it, and the node, when it leaves the group. Neither has to know of flaws |
+| Who mends it? | The node, every second or so, and the comparison after a restart |
+| How does it outlast a restart? | By a *mark*, an entry of the index with no runs. A hollow one needs none, since its pins are missing again |
+| What do others see? | Its good blocks. The rest are damaged, or *unreadable* if a read failed or the log is missing |
+| What does `status` say? | `degraded`, with its bytes |
+| And if every copy was read, and the block is wrong in all? | The flaw is *hopeless*, and is neither tried again nor counted. The block may be garbage, which only the maps can tell: `check` asks them |
+
+## What was considered
+
+- **Keeping hollow tables outside the catalog.** Then something must decide when they are garbage. A partner's word is not enough
+  after a power cut, when none is verified. The cleaner already decides that for everything in an inventory.
+- **A bit in the segment's own entry.** An entry changes only with a new serial, which all its parts must share. Parts may lie in
+  two pages, so a torn write would lose the segment.
+- **Marking after a copy with holes is stored.** A crash between the two leaves holes that nothing knows of. The mark goes out
+  with the data, and a start frees a mark that has no segment.
+
+## What is left
+
+One bad block on the last member that is up still stops its group's move while another member is only away, even if the block is
+garbage. Every other segment is copied meanwhile, and `status` names the node. Finishing would let the absent member delete what may
+be the only good copy, so it needs the maps' word on single blocks. `node remove` ends it.
