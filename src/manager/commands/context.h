@@ -1,6 +1,7 @@
 // What operators' commands work with. All of it belongs to the manager's thread, and outlives them.
 #pragma once
 
+#include "manager/commands/askers.h"
 #include "manager/membership/hosts.h"
 #include "manager/membership/overview.h"
 #include "protocol/admin/admin.pb.h"
@@ -18,6 +19,7 @@ struct Attempt {
   Time cut_by = kNever;  // see manager/commands/orders.h
   // An order went unanswered. Nothing may be concluded until the client has ended the era.
   bool in_doubt = false;
+  const Askers::Watch* asker = nullptr;
 };
 
 struct Context {

@@ -85,6 +85,7 @@ Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
   if (!present || present->record.removed()) co_return true;
+  if (present->record.name() != seen.name()) throw meta::no_such_disk(seen.name());
   require_made_by(present->record, seen.name(), made_by);
   co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta),
                                     discarding);

@@ -19,10 +19,11 @@ Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
 }
 
 Task<pb::CommitReply> EraStore::commit(pb::CommitRequest request) {
+  co_await asker_.confirm();
   pb::Compare& compare = *request.add_compares();
   compare.set_key(key_);
   compare.set_revision(revision_);
-  return store_.commit(std::move(request));
+  co_return co_await store_.commit(std::move(request));
 }
 
 }  // namespace millpond::manager

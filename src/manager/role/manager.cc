@@ -52,15 +52,20 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
 }
 
 template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Task<Reply> (*command)(Context&, Request), Request request) {
+Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Context&, Request),
+                      Request request) {
   if constexpr (requires { request.intent(); }) {
-    EraStore store(shared.meta.store, request.intent().era());
+    Askers::Watch asker(askers, request.intent());
+    EraStore store(shared.meta.store, request.intent().era(), asker);
     Context context{
         shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
         shared.roster,   shared.liveness,
         shared.overview, shared.hosts,
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
-    co_return co_await command(context, std::move(request));
+    context.attempt.asker = &asker;
+    Result<Reply> reply = co_await attempt(command(context, std::move(request)));
+    if (context.attempt.in_doubt) asker.outlast_attempt();
+    co_return unwrap(std::move(reply));
   } else {
     co_return co_await command(shared, std::move(request));
   }
@@ -79,7 +84,8 @@ class Manager {
   }
   template <class Request, class Reply>
   void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
-    router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_), command));
+    router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_),
+                                       std::ref(askers_), command));
   }
   void add_routes();
 
@@ -107,6 +113,7 @@ class Manager {
   Failover failover_;
   cleaner::Cleaner cleaner_;
   Context context_;
+  Askers askers_{context_.meta};
   Status status_;
   Chronicle chronicle_;
   rpc::Router router_;
@@ -159,11 +166,13 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
-  tasks_.spawn(repair::maintain(network, overview_.directory(), meta_,
-                                {.delay = options.repair_delay,
-                                 .reports = [this] { return liveness_.last_pool_reports(); },
-                                 .leads = [this] { return leads(kRepairWork); },
-                                 .promise = std::bind_front(&Overview::promise, &overview_)}));
+  tasks_.spawn(repair::maintain(
+      network, overview_.directory(), meta_,
+      {.delay = options.repair_delay,
+       .reports = [this] { return liveness_.last_pool_reports(); },
+       .leads = [this] { return leads(kRepairWork); },
+       .promise = std::bind_front(&Overview::promise, &overview_),
+       .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));
 }
 
 void Manager::add_routes() {
@@ -225,6 +234,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   if (from_peer) {
     reply.set_informed(reply.informed() && !peers_.outheard());
     reply.set_level(cluster::kOwnLevel);
+    reply.set_repair_trouble(peers_.self().repair_trouble);
     reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
     for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);
   }
@@ -266,6 +276,7 @@ Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
 }
 
 Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
+  askers_.hear(request.asker(), request.clock_ns());
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
@@ -273,8 +284,8 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
     const uint32_t calendar = split ? (request.intent() >> 1) % meta::kCalendars : 0;
     reply.set_era(co_await meta::current_era(reader, calendar));
     reply.set_revision(reader.revision());
-    reply.set_clock_ns(env_.now().time_since_epoch().count());
   }
+  reply.set_clock_ns(env_.now().time_since_epoch().count());
   if (env_.now() >= gaps_good_until_) {
     gaps_ = overview_.gaps();
     gaps_good_until_ = env_.now() + kGapsGoodForEachHost * std::ssize(roster_.records().hosts);

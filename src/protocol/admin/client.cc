@@ -40,10 +40,14 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
   poll.changed.notify_all();
 }
 
-Task<> watch(rpc::Network& network, std::string manager, Promise<Bytes> answer) {
-  do {
+Task<> watch(rpc::Network& network, std::string manager, pb::HelloRequest ping,
+             Promise<Bytes> answer) {
+  for (;;) {
     co_await network.env().sleep(kPingInterval);
-  } while (co_await attempt(network.peer(manager).call(kHello, {}, kPingTimeout)));
+    const auto reply = co_await attempt(network.peer(manager).call(kHello, ping, kPingTimeout));
+    if (!reply) break;
+    ping.set_clock_ns(reply->clock_ns());
+  }
   answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
 }
 
@@ -58,6 +62,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   Env& env = network_.env();
   pb::Intent intent;
   intent.set_id(env.random() | 1);
+  if (changes) intent.set_asker(intent.id());
   std::optional<Time> give_up;
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
@@ -83,7 +88,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();
       sent = changes;
-      co_return Answer{co_await call_while_alive(manager, method, encode(intent)), begun};
+      co_return Answer{co_await call_while_alive(manager, method, encode(intent), intent), begun};
     } catch (const Error& error) {
       const Code code = error.code();
       // The intent's revision has been compacted, so this attempt did nothing.
@@ -166,12 +171,16 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
   co_return Contact{manager, reply};
 }
 
-Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request) {
+Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request,
+                                     pb::Intent intent) {
+  pb::HelloRequest ping;
+  ping.set_asker(intent.asker());
+  ping.set_clock_ns(intent.clock_ns());
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());
   rpc::Caller& caller = network_.peer(manager);
   tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
-  tasks.spawn(watch(network_, manager, answer));
+  tasks.spawn(watch(network_, manager, ping, answer));
   co_return co_await answer.get();
 }
 

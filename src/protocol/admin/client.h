@@ -66,7 +66,8 @@ class Client {
   Task<pb::HelloReply> start_era(std::string manager, int64_t after);
   Task<> end_era(int64_t era);
   Task<Contact> find_manager(bool want_revision, uint64_t intent = 0);
-  Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request);
+  Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request,
+                               pb::Intent intent = {});
 
   rpc::Network& network_;
   std::vector<std::string> managers_;
