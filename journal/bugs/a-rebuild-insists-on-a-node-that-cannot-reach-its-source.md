@@ -13,4 +13,4 @@ takes at most one of a node's four places for moves. Rebalancing does not use su
 **Not chosen.** Giving up on any error. A move that waits because one segment is damaged has nearly a whole second copy, which giving up would delete.
 Remembering failures for each group: every group would have paid the 10 s.
 
-**Test.** `RepairTest.ARebuildGoesRoundALinkThatIsCut`.
+**Tests.** `RepairTest.ARebuildGoesRoundALinkThatIsCut`. Where there is no other node, `status` gives the error: `Health.SaysWhyARebuildMakesNoProgress`.

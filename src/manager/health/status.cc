@@ -43,13 +43,15 @@ std::string disks_text(const Census::Tally& tally) {
 void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
   // The drives of one process stop together, and have the same shards.
   std::set<std::string_view> processes;
-  std::map<std::string, std::set<std::string_view>> domains;
+  std::set<std::string_view> all_domains;
+  std::map<std::string, std::set<std::string_view>> domains;  // but for what is draining
   for (const pb::NodeView& each : view.nodes()) {
     if (!cluster::is_usable(each)) continue;
     const pb::Node& node = each.node();
     const std::string& process =
         node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
     processes.insert(process);
+    all_domains.insert(node.domain());
     if (!node.draining()) domains[node.domain()].insert(process);
   }
   const size_t up = processes.size();
@@ -62,6 +64,11 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
                     up == 1 ? "1 is" : fmt::format("{} are", up),
                     any_useless ? " and working" : ""),
         any_useless ? "mend the nodes named below" : "start nodes with `millpond node`");
+  } else if (all_domains.size() < view.copies()) {
+    add(status, Problem::UNAVAILABLE, "writes are waiting",
+        fmt::format("every write needs {} failure domains, and the nodes that work span {}",
+                    view.copies(), all_domains.size()),
+        "bring back the nodes named below, or add one in another failure domain");
   } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
     add(status, Problem::DEGRADED, "no further node may stop",
         fmt::format("{} copies need as many failure domains, and the nodes that take writes and "
@@ -344,6 +351,10 @@ void Status::add_managers(pb::ClusterStatus& status) const {
   size_t suspects = failover_.held_back().size();
   for (const Peers::Peer& peer : peers_.all()) {
     suspects += peer.held_back.size();
+    if (!peer.repair_trouble.empty()) {
+      add(status, Problem::WARNING, "copying between nodes makes no progress", peer.repair_trouble,
+          "mend that; nodes must reach each other's pools");
+    }
     status.set_cleaned_bytes(status.cleaned_bytes() + peer.cleaned_bytes);
     pb::ManagerStatus& manager = *status.add_managers();
     manager.set_address(peer.address);

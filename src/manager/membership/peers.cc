@@ -89,6 +89,7 @@ Task<> Peers::watch(Peer& peer) {
     const bool hears_more = peer.fit && reply->nodes_heard() > nodes_heard_();
     peer.hears_more_since =
         hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;
+    peer.repair_trouble = reply ? reply->repair_trouble() : "";
     peer.held_back.clear();
     if (reply) {
       peer.answered = network_.env().now();

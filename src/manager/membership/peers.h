@@ -1,6 +1,7 @@
 // The other managers, and the split of background work among those that are fit for it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
 #include <string>
@@ -26,6 +27,7 @@ class Peers {
     uint32_t level = 0;  // when it last answered
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
+    std::string repair_trouble;
     Time hears_more_since = kNever;  // nodes than this manager does
   };
 
@@ -33,6 +35,7 @@ class Peers {
         std::function<uint32_t()> nodes_heard);
 
   const std::vector<Peer>& all() const { return peers_; }
+  Peer& self() { return *std::ranges::find(peers_, self_, &Peer::address); }
   // Whether another has been hearing more nodes. This one's silences are then its own trouble, and
   // it has no share of the work.
   bool outheard() const;

@@ -135,6 +135,21 @@ TEST_P(Health, WritesLeaveLogsThatOnlySmallPacketsReach) {
   EXPECT_TRUE(client->succeeds(client->send_write(0, 1)));
 }
 
+TEST_P(Health, SaysWhyARebuildMakesNoProgress) {
+  for (uint8_t block = 0; block < 8; ++block) {
+    client->write(block, 1);
+    snapshot(fmt::format("d@{}", block));
+  }
+  world.run_for(5s);
+  wires.cut(second->process, spare->process);
+  first->process.kill();
+  world.run_for(plan.repair_delay + 1min);
+  EXPECT_THAT(problems(), HasSubstr("copying between nodes makes no progress"));
+  wires.heal_all();
+  world.run_for(1min);
+  EXPECT_THAT(problems(), Not(HasSubstr("no progress")));
+}
+
 TEST_P(Health, IsSteadyWhenNodesHaveRestartedOnFullFileSystems) {
   for (sim::Member* node : nodes()) {
     restart(*node, [node] { node->log().full = node->pool().full = true; });

@@ -69,7 +69,7 @@ Task<> Site::run_node(Node& node, std::string name) {
   record.set_level(cluster::kOwnLevel);
   record.set_id(node.id);
   record.set_boot(fmt::format("{:016x}", env.random()));
-  record.set_domain(name);
+  record.set_domain(domains.contains(name) ? domains[name] : name);
   record.set_log_address(node.process->name() + ":1");
   record.set_pool_address(node.process->name() + ":2");
   const auto report = [&] {

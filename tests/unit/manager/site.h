@@ -87,8 +87,9 @@ class Site : public testing::Test {
   uint64_t store_id = 7;
   std::map<std::string, Node> nodes;  // by machine
   std::map<std::string, Host> hosts;
-  std::set<DiskId> in_use;  // a detach is refused
-  DiskId poison = 0;        // kills the host that takes it
+  std::map<std::string, std::string> domains;  // by name; otherwise each node is its own
+  std::set<DiskId> in_use;                     // a detach is refused
+  DiskId poison = 0;                           // kills the host that takes it
 
  private:
   class StoreLink;
