@@ -41,6 +41,19 @@ ChunkHeader only_chunk(const Request& request, uint16_t type, size_t rest) {
           .length = static_cast<uint32_t>(sizeof(Chunk) - sizeof(ChunkHeader) + rest)};
 }
 
+// A client that asks for one run at a time would take longer to step over many short holes than to
+// read them. So where they abound, the first run of data takes in those that follow it.
+constexpr size_t kManyRuns = 32;
+Run data_through_short_holes(std::span<const Run> runs) {
+  constexpr uint64_t kShortHoleBytes = 64 * kKiB;
+  Run first = runs.front();
+  for (const Run& run : runs.subspan(1)) {
+    if (run.hole && run.length >= kShortHoleBytes) break;
+    first.length += run.length;
+  }
+  return first;
+}
+
 }  // namespace
 
 bool is_mutation(const Request& request) {
@@ -121,6 +134,11 @@ Bytes status_reply(const Request& request, uint32_t context, std::span<const Run
   const size_t most = (request.flags & kFlagOneExtent) != 0 ? 1 : kMaxDescriptors;
   const uint32_t of_hole = context == kBitmapContextId ? 0 : kStateHole | kStateZero;
   const uint32_t of_data = context == kBitmapContextId ? kStateDirty : 0;
+  Run first;
+  if (most == 1 && context == kAllocationContextId && runs.size() >= kManyRuns && !runs[0].hole) {
+    first = data_through_short_holes(runs);
+    runs = {&first, 1};
+  }
   std::vector<StatusDescriptor> descriptors;
   uint64_t covered = 0;
   for (const Run& run : runs) {
