@@ -1,6 +1,8 @@
 // What all the disks of one host share. Owned by the host's thread, and outlives its disks.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 #include <string>
 
@@ -22,6 +24,21 @@ struct TailMemory {
   uint64_t used = 0;
   uint64_t records = 0;
   uint64_t holders = 0;  // disks that use some
+};
+
+// The host's disks' calls to the metadata that are still unanswered.
+class MetadataCalls {
+ public:
+  template <class T>
+  Task<T> watch(Env& env, Task<T> call) {
+    const auto entry = began_.insert(env.now());
+    const absl::Cleanup answered = [&] { began_.erase(entry); };
+    co_return co_await std::move(call);
+  }
+  bool are_stuck(Time now) const { return !began_.empty() && now > *began_.begin() + 5s; }
+
+ private:
+  std::multiset<Time> began_;
 };
 
 struct Totals {
@@ -67,6 +84,7 @@ struct Context {
   std::set<LayerId> destaged;  // some layers whose whole chains are known to be in the pool
   cache::HostCache cache;
   TailMemory tails;
+  MetadataCalls metadata_calls;
   // All in bytes. No disk may hold any of them across a wait that has no end.
   Semaphore destaging;
   Semaphore cleaning;

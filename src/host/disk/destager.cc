@@ -19,6 +19,9 @@ namespace {
 constexpr size_t kBatchRecords = 8192;
 constexpr size_t kMostTailRecords = 4 * kBatchRecords;
 constexpr uint64_t kMostTailBytes = 512 * kMiB;
+// While nothing can be committed, guests go on and a takeover gets longer. One answer of a log must
+// still hold all the headers.
+constexpr double kTailsWithoutMetadata = 16;
 
 // Each destage is a commit, so a quiet disk waits one to two of these.
 constexpr Duration kLeastAge = 60s;
@@ -69,6 +72,13 @@ void Destager::on_record() {
   } else if (is_pressing()) {
     wake_.notify_all();
   }
+}
+
+bool Destager::tail_is_full() const {
+  if (tail_.has_too_many_records()) return true;
+  const double fill = tail_fill();
+  return fill >= 1 &&
+         (fill >= kTailsWithoutMetadata || !context_.metadata_calls.are_stuck(context_.env.now()));
 }
 
 double Destager::tail_fill() const {

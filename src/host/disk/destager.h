@@ -32,7 +32,7 @@ class Destager {
   void on_record();
   void on_cut() { wake_.notify_all(); }
   // The tail is as long as a takeover, or the host's memory, can afford: writes must wait.
-  bool tail_is_full() const { return tail_fill() >= 1 || tail_.has_too_many_records(); }
+  bool tail_is_full() const;
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 

@@ -102,7 +102,8 @@ Task<> Disk::await_number(Meter::Request& request) {
   while (!can_number()) {
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full();
-    co_await progress_.wait();
+    // The tail may grow once the metadata is found to be away.
+    co_await progress_.wait_until(backpressure ? context_.env.now() + 1s : kNever);
     if (backpressure) request.note_admitted();
   }
 }

@@ -29,7 +29,8 @@ Task<std::optional<Revision>> Tenure::commit(const Lock& lock, meta::Urgency urg
     drop_destaged_epochs(next);
     transaction.put(key, next);
 
-    const Result<std::optional<Revision>> outcome = co_await attempt(transaction.commit());
+    const Result<std::optional<Revision>> outcome =
+        co_await attempt(context_.metadata_calls.watch(context_.env, transaction.commit()));
     if (!outcome) {
       // The records in memory may be wrong now. Only a takeover can make sure of them again.
       probe("disk.commit_undecided");
@@ -50,8 +51,8 @@ Task<std::optional<Revision>> Tenure::commit(const Lock& lock, meta::Urgency urg
 Task<meta::Reader> Tenure::refresh(const Lock& /*lock*/) {
   check();
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  std::optional<meta::Versioned<pb::Disk>> found =
-      co_await reader.get(meta::disks() / record().id());
+  std::optional<meta::Versioned<pb::Disk>> found = co_await context_.metadata_calls.watch(
+      context_.env, reader.get(meta::disks() / record().id()));
   if (!found || found->record.term() != term_) {
     end_by_takeover();
   } else if (found->revision < disk_.revision) {
