@@ -90,6 +90,8 @@ class Process {
   Link downlink;
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
+  // Called with each buffer that it reads from a stream. A test may keep it, and spoil it later.
+  std::function<void(const Bytes&)> on_received;
   std::string stuck_thread;  // the name of one that runs nothing
   Duration clock_lead{};     // of its Unix time
   Duration network_delay{};  // added to all that it sends or receives

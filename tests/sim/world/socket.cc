@@ -58,6 +58,7 @@ class Socket::Handle final : public Stream {
   Bytes take(size_t size) override {
     socket_->wanted_ = 0;
     Bytes bytes = socket_->received_.pop(size);
+    if (socket_->process_.on_received) socket_->process_.on_received(bytes);
     if (const auto peer = socket_->peer_.lock()) {
       peer->unread_ -= size;
       peer->flush_soon();

@@ -142,7 +142,8 @@ class CachedReaderTest : public testing::Test {
     co_await process.env().sleep(1ms);
     ++finished_loads;
     if (failing) throw Error(Code::kStale, "gone");
-    co_return run_at(address, count);
+    if (address.slot == damaged_slot) throw Error(Code::kDamaged, "bad");
+    co_return last_load = run_at(address, count);
   }
 
   Task<> read(uint32_t slot, uint32_t count) {
@@ -160,6 +161,8 @@ class CachedReaderTest : public testing::Test {
   int finished_reads = 0;
   int failed_reads = 0;
   bool failing = false;
+  std::optional<uint32_t> damaged_slot;
+  SealedRun last_load;
 };
 
 TEST_F(CachedReaderTest, OverlappingMissesLoadEachBlockOnce) {
@@ -206,6 +209,26 @@ TEST_F(CachedReaderTest, ALongReadIsCachedOnceItIsRepeatedOrShared) {
   world.run(process, readers.join());
   world.run(process, read(64, 64));
   EXPECT_EQ(loads.size(), 3);
+}
+
+TEST_F(CachedReaderTest, DamageInAJoinedLoadFailsOnlyThoseWhoWantThatBlock) {
+  damaged_slot = 0;
+  TaskGroup readers(process.env());
+  readers.spawn(read(0, 8));
+  readers.spawn(read(0, 1));
+  readers.spawn(read(7, 1));
+  world.run(process, readers.join());
+  EXPECT_EQ(failed_reads, 2);
+  EXPECT_EQ(finished_reads, 1);
+}
+
+TEST_F(CachedReaderTest, AShortReadDoesNotKeepTheLongLoadThatItJoined) {
+  TaskGroup first(process.env());
+  first.spawn(read(0, 64));
+  const SealedRuns runs = world.run(process, cache.read(place_of(7), 1));
+  expect_blocks(runs, 7, 1);
+  ASSERT_EQ(loads.size(), 1);
+  EXPECT_FALSE(last_load.data.is_shared());
 }
 
 TEST_F(CachedReaderTest, AFailureReachesAllWhoWaitAndIsNotRemembered) {
