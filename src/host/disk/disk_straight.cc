@@ -1,4 +1,6 @@
 // How a Disk numbers a write that goes straight to the pool.
+#include <absl/cleanup/cleanup.h>
+
 #include "host/disk/disk.h"
 
 namespace millpond::disk {
@@ -23,7 +25,21 @@ Task<Seq> Disk::append_straight(uint64_t offset, Bytes data, Meter::Request& req
                                     position_within(position, data.size(), done, header.length));
     request.note_admitted();
   }
-  for (const std::shared_ptr<Straight::Draft>& draft : co_await straight_.store(offset, data)) {
+  const auto log_part = [&](uint64_t at) {
+    const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - at);
+    appender_->append({{.offset = offset + at, .length = length}, data.slice(at, length)});
+  };
+  // A client may say goodbye and close its socket with writes unanswered. In the log this one would
+  // have its numbers by now.
+  absl::Cleanup if_cancelled = [&] {
+    for (uint64_t at = 0; at < data.size() && !has_ended() && !leaving_ && can_number();
+         at += log::kMaxRecordBytes) {
+      log_part(at);
+    }
+  };
+  const Straight::Drafts drafts = co_await straight_.store(offset, data);
+  std::move(if_cancelled).Cancel();
+  for (const std::shared_ptr<Straight::Draft>& draft : drafts) {
     for (uint64_t done = 0; done < draft->data.size(); done += log::kMaxRecordBytes) {
       if (!can_number()) co_await await_number(request);
       check_staying(position.before + (draft->offset - offset) + done);
@@ -32,9 +48,7 @@ Task<Seq> Disk::append_straight(uint64_t offset, Bytes data, Meter::Request& req
         appender_->append(std::move(*pointer));
         break;
       }
-      const uint64_t length = std::min(log::kMaxRecordBytes, draft->data.size() - done);
-      appender_->append(
-          {{.offset = draft->offset + done, .length = length}, draft->data.slice(done, length)});
+      log_part(draft->offset - offset + done);
     }
   }
   co_return numbered();

@@ -65,6 +65,18 @@ TEST_P(StraightWrites, AStreamIsWrittenOnceForEachCopy) {
   EXPECT_EQ(client->read(kDiskBlocks - 1), 4);
 }
 
+TEST_P(StraightWrites, OneThatComesJustBeforeAGoodbyeIsKept) {
+  begin_stream();
+  write_straight(1);
+  delay_destage(20ms);
+  client->send_write(0, 2, kLarge);
+  TaskGroup closing(stage.env);
+  closing.spawn(after(5ms, [&] { wires.reset_connections(stage.process); }));
+  client->say_goodbye();
+  client.reset();
+  expect_to_last(2);
+}
+
 TEST_P(StraightWrites, LargeWritesThatComeOneByOneStayInTheLog) {
   const ProbeCount pointer("straight.pointer");
   for (int i = 0; i < 40; ++i) ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kLarge)));
