@@ -74,9 +74,12 @@ Task<> Disk::write(uint64_t offset, Bytes data, admission::Position position) {
   Seq last = goes_straight ? co_await append_straight(offset, data, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < data.size(); done += log::kMaxRecordBytes) {
     const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
-    last = co_await append({{.offset = offset + done, .length = length}, data.slice(done, length)},
-                           request,
-                           {position.before + done, data.size() - done - length + position.after});
+    const Result<Seq> seq = co_await attempt(
+        append({{.offset = offset + done, .length = length}, data.slice(done, length)}, request,
+               {position.before + done, data.size() - done - length + position.after}));
+    // Nothing of a write may take effect after its answer, even if that is a refusal.
+    if (!seq) co_await appender_->wait_for(last);
+    last = unwrap(seq);
   }
   co_await appender_->wait_for(last);
   request.finish(data.size());

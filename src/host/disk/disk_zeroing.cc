@@ -84,6 +84,8 @@ Task<> Disk::zero(uint64_t offset, uint64_t length) {
 Task<> Disk::zero_sparingly(Piece range, Meter::Request& request, admission::Position position) {
   Result<std::optional<Need>> need = Need::kNone;
   if (range.length < kLargeZeroing) {
+    // The range may be a hole only until a broken connection's write is acknowledged.
+    co_await appender_->wait_for(numbered());
     co_await appender_->wait_for_lease();
     need = co_await attempt(need_of(reading_, range));
   }
