@@ -264,8 +264,8 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
                           blocks);
   const auto is_missed = [](const Remains& base) { return base.lost != 0 || base.is_unread; };
   if (again && std::ranges::any_of(bases, is_missed)) {
-    co_await stack_.reload(nullptr);
-    if (stack_.view()->below != view->below) {
+    meta::Reader reader = meta::Reader::certain(context_.meta);
+    if (co_await context_.chains.load(reader, stack_.filling().record.parent()) != view->below) {
       probe("disk.base_moved_again");
       throw Error(Code::kStale, "the cleaner keeps moving the blocks under a write");
     }
