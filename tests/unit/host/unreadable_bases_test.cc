@@ -1,4 +1,4 @@
-// A guest writes a part of a block whose drives fail every read, for a while.
+// A guest writes a part of a block that cannot be read, for a while.
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -9,6 +9,7 @@ class UnreadableBases : public Site {
   UnreadableBases() {
     EXPECT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
     std::ranges::copy(ByteSpan(client->read_bytes(0)), std::back_inserter(model));
+    first_bytes.assign(model.begin(), model.begin() + 64);
     client.reset();
     detach();
     client = open(1);
@@ -32,37 +33,59 @@ class UnreadableBases : public Site {
   void fail_reads(bool failing) {
     for (sim::Member* node : nodes()) node->pool().read_error_rate = failing ? 1 : 0;
   }
+  // In every copy of the block. A node of 0.3.0 gives a read that has failed as such damage.
+  void toggle_damage() {
+    for (sim::Member* node : nodes()) {
+      for (const auto& [index, data] : node->pool().save().blocks) {
+        if (data.text().starts_with(first_bytes)) node->pool().flip_bit(index * kBlockBytes + 99);
+      }
+    }
+  }
   // Whether it is all destaged within a few minutes.
   bool destages() {
     snapshot(fmt::format("d@{}", ++snapshots));
     return eventually([&] { return record().cuts().empty(); }, 3min);
   }
   void expect_model() {
-    fail_reads(false);
     forget_everything();
     EXPECT_TRUE(client->read_bytes(0) == Bytes::copy(model));
   }
 
   std::vector<uint8_t> model;
+  std::string first_bytes;
   int snapshots = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreadableBases, kSeeds);
 
-TEST_P(UnreadableBases, KeepTheirOtherSectorsAndDoNotStopDestage) {
+TEST_P(UnreadableBases, KeepTheirOtherSectorsThroughFailingDrives) {
   forget_everything();
   fail_reads(true);
   write_sectors(1, 2, 7);
+  snapshot("d@during");
+  world.run_for(1min);
+  fail_reads(false);
   ASSERT_TRUE(destages());
+  expect_model();
+}
+
+TEST_P(UnreadableBases, KeepTheirOtherSectorsAndDoNotStopDestage) {
+  forget_everything();
+  toggle_damage();
+  ASSERT_FALSE(client->succeeds(client->send_read(0)));
+  write_sectors(1, 2, 7);
+  ASSERT_TRUE(destages());
+  toggle_damage();
   expect_model();
 }
 
 TEST_P(UnreadableBases, TakeOneWriteAfterAnother) {
   forget_everything();
-  fail_reads(true);
+  toggle_damage();
   write_sectors(1, 2, 7);
   ASSERT_TRUE(destages());
   write_sectors(2, 3, 0);
   ASSERT_TRUE(destages());
+  toggle_damage();
   expect_model();
   write_sectors(7, 1, 9);
   expect_model();
@@ -70,11 +93,12 @@ TEST_P(UnreadableBases, TakeOneWriteAfterAnother) {
 
 TEST_P(UnreadableBases, AreReplacedOnceEverySectorIsWritten) {
   forget_everything();
-  fail_reads(true);
+  toggle_damage();
   write_sectors(0, 3, 7);
   ASSERT_TRUE(destages());
   write_sectors(3, 5, 8);
   ASSERT_TRUE(destages());
+  toggle_damage();
   expect_model();
 }
 
