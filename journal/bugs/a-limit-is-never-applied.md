@@ -13,7 +13,7 @@ exit 3, and a repeat tells the owner again.
 
 **Cost.** They can fail while a running host is out of every manager's reach, where they used to exit 0.
 
-**Test.** `Limiting.ALimitThatIsLiftedDuringAShortCutIsLifted`.
+**Test.** `Limiting.SucceedsOnlyOnceTheHostHasHeard`. A first test, with a cut that healed during the command, passed without the fix.
 
 **Tried, or set aside.** Having hosts reread their disks' records on a timer would load etcd for a rare case, and the command
 would still return before its effect. Left open: a host that was silent, and comes back before any other has taken its disk, is

@@ -1,4 +1,9 @@
+#include <fmt/format.h>
 #include "runtime/base/wording.h"
+
+#include <set>
+
+#include "runtime/base/address.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/status_report.h"
 #include "tools/monitor/observer.h"
@@ -49,13 +54,28 @@ void add_listing(CLI::App& family, Context& context, const std::string& key,
   });
 }
 
+bool is_of_machine(const pb::NodeStatus& node, const std::string& machine) {
+  return node.name() == machine ||
+         (!node.drive().empty() && node.name().starts_with(machine + "."));
+}
+
 // Every drive of the machine `name`. A name that nothing has is left for the manager to refuse.
+//
+// "a.b.1" may also be a drive of the machine "a.b". Its domain then says so, unless it has a label.
 std::vector<std::string> drive_names(const pb::ClusterStatus& status, const std::string& name) {
   std::vector<std::string> drives;
+  std::set<std::pair<std::string, std::string>> places;
   for (const pb::NodeStatus& node : status.nodes()) {
-    if (node.name() == name || (!node.drive().empty() && node.name().starts_with(name + "."))) {
-      drives.push_back(node.name());
-    }
+    const bool of_another =
+        node.domain().size() > name.size() && is_of_machine(node, node.domain());
+    if (node.name() != name && (of_another || !is_of_machine(node, name))) continue;
+    drives.push_back(node.name());
+    places.emplace(node.domain(), host_of(node.log_address()));
+  }
+  if (places.size() > 1) {
+    if (std::ranges::count(drives, name) != 0) return {name};
+    throw Error(Code::kInvalid, "{} are on several machines: name each drive of {}",
+                fmt::join(drives, ", "), name);
   }
   return drives.empty() ? std::vector{name} : drives;
 }
@@ -94,9 +114,14 @@ void add_away_command(CLI::App& family, Context& context) {
     request.set_cancel(arguments.cancel);
     request.set_seconds(arguments.time.value_or(1h) / 1s);
     for (const std::string& name : arguments.names) {
-      for (const std::string& drive : drive_names(status, name)) {
-        request.set_name(drive);
-        context.call(admin::kExcuseNode, request);
+      try {
+        for (const std::string& drive : drive_names(status, name)) {
+          request.set_name(drive);
+          context.call(admin::kExcuseNode, request);
+        }
+      } catch (const Error& error) {
+        if (error.code() != Code::kNotFound && error.code() != Code::kInvalid) throw;
+        context.report_failure(name, error.what());
       }
     }
     if (!arguments.cancel && status.health() != "ok") {

@@ -208,6 +208,7 @@ void add_restores(CLI::App& family, Context& context) {
   reset
       .add_option("--to", *request.mutable_snapshot(),
                   "By default the snapshot that each was cloned from")
+      ->check([](const std::string& to) { return to.empty() ? "it names no snapshot" : ""; })
       ->type_name("NAME@SNAP");
   add_force(reset, request,
             "Even if that cuts off a client, wipes a disk that is no clone, or shrinks one");

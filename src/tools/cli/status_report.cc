@@ -26,17 +26,20 @@ std::string up_text(const Members& members) {
                      members.size());
 }
 
-std::string node_state(const pb::NodeStatus& node) {
+// While etcd is down, nobody knows which disks have writes in a log.
+bool knows_disks(const pb::ClusterStatus& status) { return status.has_exposed_disks(); }
+
+std::string node_state(const pb::ClusterStatus& status, const pb::NodeStatus& node) {
   std::string state = node.up() ? "up" : "down";
   if (!node.ailment().empty()) state += ", " + node.ailment();
   if (node.away_until() != 0) state += ", away";
   if (!node.draining()) return state;
-  return node.groups() == 0 && node.log_disks() == 0
+  return node.groups() == 0 && knows_disks(status) && node.log_disks() == 0
              ? state + ", drained"
              : fmt::format("{}, draining {}", state, count_text(node.groups(), "group"));
 }
 
-Json node_json(const pb::NodeStatus& node) {
+Json node_json(const pb::ClusterStatus& status, const pb::NodeStatus& node) {
   return {{"name", node.name()},
           {"up", node.up()},
           {"ailment", node.ailment().empty() ? Json() : Json(node.ailment())},
@@ -45,7 +48,7 @@ Json node_json(const pb::NodeStatus& node) {
           {"drive", node.drive()},
           {"draining", node.draining()},
           {"groups", node.groups()},
-          {"log_disks", node.log_disks()},
+          {"log_disks", knows_disks(status) ? Json(node.log_disks()) : Json()},
           {"log", space_json(node.log())},
           {"pool", space_json(node.pool())},
           {"log_device_written_bytes", node.log_device_written_bytes()},
@@ -135,7 +138,7 @@ void print_problems(std::FILE* to, const pb::ClusterStatus& status) {
 void print_nodes(const pb::ClusterStatus& status) {
   Table table({"NAME", "STATE", "DOMAIN", ">LOG", ">POOL", "ADDRESS", "DRIVE"});
   for (const pb::NodeStatus& node : status.nodes()) {
-    table.add({node.name(), node_state(node), node.domain(), space_text(node.log()),
+    table.add({node.name(), node_state(status, node), node.domain(), space_text(node.log()),
                space_text(node.pool()), node.log_address(), node.drive()});
   }
   table.print();
@@ -168,7 +171,8 @@ Json status_json(const pb::ClusterStatus& status) {
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
   json["pool"]["unsettled_bytes"] = status.unsettled_bytes();
-  for (const pb::NodeStatus& node : status.nodes()) json["nodes"].push_back(node_json(node));
+  for (const pb::NodeStatus& node : status.nodes())
+    json["nodes"].push_back(node_json(status, node));
   for (const pb::HostStatus& host : status.hosts()) {
     json["hosts"].push_back({{"name", host.name()},
                              {"up", host.up()},

@@ -1,4 +1,5 @@
 // A change to a disk's record reaches the host that serves it.
+#include "runtime/base/outcome.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -7,19 +8,20 @@ namespace {
 class Limiting : public Site {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Limiting, kSeeds);
 
-TEST_P(Limiting, ALimitThatIsLiftedDuringAShortCutIsLifted) {
+TEST_P(Limiting, SucceedsOnlyOnceTheHostHasHeard) {
   pb::LimitsRequest request;
+  request.set_operations_per_second(5);
   request.set_name("d");
-  request.set_operations_per_second(1);
-  command(admin::kSetLimits, request);
+  admin::Client impatient(stage.network, {manager().name() + ":1"});
   wires.cut(host(0), manager());
-  world.after(2500ms, [&] { wires.heal_all(); });
-  request.set_operations_per_second(0);
-  command(admin::kSetLimits, request);
+  const auto told = world.run(stage.process, attempt(impatient.call(admin::kSetLimits, request)));
+  ASSERT_TRUE(!told && is_left_open(told.error()));
+  wires.heal_all();
   world.run_for(5s);
+  command(admin::kSetLimits, request);
   const Duration start = world.now();
   for (int read = 0; read < 50; ++read) client->read(0);
-  EXPECT_LT(world.now() - start, 5s);
+  EXPECT_GT(world.now() - start, 5s);
 }
 
 }  // namespace
