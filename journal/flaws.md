@@ -26,6 +26,4 @@ Now there is one state. A segment with a bad block stays in the catalog like any
 
 ## What is left
 
-One bad block on the last member that is up still stops its group's move while another member is only away, even if the block is
-garbage. Every other segment is copied meanwhile, and `status` names the node. Finishing would let the absent member delete what may
-be the only good copy, so it needs the maps' word on single blocks. `node remove` ends it.
+A hopeless flaw on a live block does not show in `status`. Only `check` reports it.

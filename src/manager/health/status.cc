@@ -102,13 +102,18 @@ void judge_hollow(pb::ClusterStatus& status, const pb::ClusterView& view,
                   const repair::Reports& reports) {
   std::map<pool::StoredSegment, uint32_t> dropped;
   for (const auto& [node, report] : reports) {
-    for (const pool::StoredSegment& each : pool::decode_segments(report.hollow())) ++dropped[each];
+    for (const pool::StoredSegment& each : pool::decode_segments(report.hollow())) {
+      const auto group = std::ranges::find(
+          view.groups(), each.group, [](const pb::GroupView& one) { return one.group().id(); });
+      if (group != view.groups().end())
+        dropped[each] += std::ranges::count(group->group().nodes(), node);
+    }
   }
   const auto by_all = [&](const auto& each) { return each.second >= view.copies(); };
   if (std::ranges::none_of(dropped, by_all)) return;
   add(status, Problem::DEGRADED, "some of the pool's data has no copy left",
       "it was still in the logs, and all the logs that held it have been replaced or damaged",
-      "run `millpond check`, which names the disks that needed it");
+      "put one of those logs back, or run `millpond check`, which names the disks that need it");
 }
 
 void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,

@@ -1,1 +1,1 @@
-millpond_library(manager_repair storage_pool)
+millpond_library(manager_repair storage_cleaner storage_pool)

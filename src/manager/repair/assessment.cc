@@ -43,6 +43,13 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
                      : ", and are being rebuilt");
 }
 
+uint64_t flawed_bytes(const Reports& reports, NodeId node, const GroupState& group) {
+  const auto report = reports.find(node);
+  if (report == reports.end()) return 0;
+  const auto bytes = report->second.flawed_bytes().find(group.record.id());
+  return bytes == report->second.flawed_bytes().end() ? 0 : bytes->second;
+}
+
 // A copy may go to any failure domain but its partners'. So the copies that share partners must fit
 // outside those partners' domains, and all of them outside the node itself.
 std::map<NodeId, uint64_t> shortfalls_in(const Picture& picture) {
@@ -101,6 +108,12 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
     for (const NodeId id : members) {
       const std::string trouble = trouble_with(picture, group, id);
       if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
+      if (const uint64_t bytes = trouble.empty() ? flawed_bytes(reports, id, group) : 0) {
+        bytes_by_trouble[fmt::format(
+            "on {} have bad blocks, and are mended once a good copy can be read: see to the nodes "
+            "and drives that are down or give errors, and put back any log that is missing",
+            picture.node(id).name)] += bytes;
+      }
     }
   }
   for (const auto& [trouble, bytes] : bytes_by_trouble) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "manager/repair/garbage.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/unreadable.h"
@@ -70,36 +71,58 @@ void check_boot(const Registered& registered, NodeId node, const BootId& boot) {
   }
 }
 
-// Goes through the whole group, so that one bad segment does not leave the others uncopied. Returns
-// whether any block that is lacking could not be read.
-Task<bool> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
-                         const Registered& registered) {
+// What a node could not be given.
+struct Gaps {
+  std::set<pool::SegmentId> damaged;
   bool unreadable = false;
-  std::optional<pool::SegmentId> damaged;
+};
+
+// Goes through the whole group, so that one bad segment does not leave the others uncopied.
+Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
+                         const Registered& registered) {
+  Gaps gaps;
   for (bool more = true; more;) {
     const pb::CatchUpReply reply = co_await catch_up_some(peers, request);
     check_boot(registered, request.node(), reply.boot());
     for (const pb::Member& source : reply.sources()) {
       check_boot(registered, source.node(), source.boot());
     }
-    unreadable |= reply.unreadable();
-    if (!reply.damaged().empty()) damaged = pool::id_of(reply.damaged(0));
+    gaps.unreadable |= reply.unreadable();
+    for (const pb::SegmentName& name : reply.damaged()) gaps.damaged.insert(pool::id_of(name));
     more = reply.has_next();
   }
-  if (damaged && !request.accept_damage()) {
-    throw Error(Code::kDamaged, "{} is damaged, and a node that is down may have a good copy",
-                describe(*damaged));
+  co_return gaps;
+}
+
+// While a member is away, with what may be the only good copy, only damage to garbage is accepted.
+Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
+                               const Registered& registered, bool is_closed) {
+  Gaps gaps = co_await catch_up_once(peers, request, registered);
+  if (gaps.damaged.empty()) co_return;
+  const pool::Nodes sources(request.sources().begin(), request.sources().end());
+  if (is_closed &&
+      co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged)) {
+    request.set_accept_damage(true);
+    gaps = co_await catch_up_once(peers, request, registered);
+    if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
+      probe("repair.damage_was_garbage");
+      co_return;
+    }
   }
-  co_return unreadable;
+  throw Error(Code::kDamaged,
+              "{} segments are damaged, and a node that is down may have good copies",
+              gaps.damaged.size());
 }
 
 // Read errors are given time to pass. If they last, the node stores what there is, and goes on
 // asking its partners for the rest: so the source must stay one of them.
 Task<> catch_up(pool::Peers& peers, pb::CatchUpRequest request, const Registered& registered,
                 bool a_source_leaves) {
+  request.set_accept_damage(true);
   request.set_awaits_unreadable(true);
   Time first_error = kNever;
-  while (co_await catch_up_once(peers, request, registered) && request.awaits_unreadable()) {
+  while ((co_await catch_up_once(peers, request, registered)).unreadable &&
+         request.awaits_unreadable()) {
     probe("repair.source_unreadable");
     first_error = std::min(first_error, peers.env().now());
     if (peers.env().now() > first_error + pool::kReadErrorsPass) {
@@ -191,11 +214,13 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
     request.set_node(node);
     request.set_group(id);
     request.set_version(group.version());
-    request.set_accept_damage(!someone_is_away);
     for (const NodeId source : sources) {
       if (source != node) request.add_sources(source);
     }
-    copies.push_back(catch_up(peers, std::move(request), registered, a_source_leaves));
+    copies.push_back(
+        someone_is_away
+            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed())
+            : catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 

@@ -55,7 +55,9 @@ class Store {
                                            Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
-  // Throws kInvalid if the pool belongs to another cluster.
+  bool has_older_format() const { return superblock_.version < kFormatVersion; }
+  // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
+  // another cluster.
   Task<> join_cluster(uint64_t cluster);
 
   // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.

@@ -33,12 +33,14 @@ Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t si
 }
 
 Task<> Store::join_cluster(uint64_t cluster) {
-  if (superblock_.cluster == cluster) co_return;
-  if (superblock_.cluster != 0) {
+  if (superblock_.cluster == cluster && !has_older_format()) co_return;
+  if (superblock_.cluster != 0 && superblock_.cluster != cluster) {
     throw Error(Code::kInvalid, "{} holds a pool of another cluster: name another, or erase it",
                 path_);
   }
   superblock_.cluster = cluster;
+  // Segments stay as they are. This only keeps out a program that cannot read the new ones.
+  superblock_.version = kFormatVersion;
   co_await write_superblock(*file_, superblock_);
 }
 

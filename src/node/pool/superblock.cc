@@ -112,10 +112,6 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
     probe("poolstore.superblock_mended");
     co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock);
   }
-  // Segments stay as they are. This only keeps out a program that cannot read the new ones.
-  if (std::exchange(superblock.version, kFormatVersion) != kFormatVersion) {
-    co_await write_superblock(file, superblock);
-  }
   co_return superblock;
 }
 

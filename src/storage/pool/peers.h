@@ -38,6 +38,7 @@ class Peers {
   Peers(rpc::Network& network, cluster::Directory& directory)
       : network_(network), directory_(directory), shards_(network) {}
 
+  rpc::Network& network() const { return network_; }
   Env& env() const { return network_.env(); }
   Extras& extras() const { return network_.extras(); }
   cluster::Directory& directory() const { return directory_; }

@@ -148,6 +148,35 @@ TEST_P(LostNodes, NorDoesOneThatIsStillBeingFilled) {
   }
 }
 
+TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 7, 64)));
+  // Block 1 is written over below, and block 2 is not.
+  const bool is_garbage = GetParam() != 1;
+  const Bytes block = client->read_bytes(is_garbage ? 1 : 2);
+  write_and_detach();
+  client = open(0);
+  client->write(1, 2);
+  write_and_detach();
+  world.run_for(5s);
+  std::vector<sim::Member*> holders;
+  for (sim::Member* node : nodes()) {
+    const size_t at = node->pool().peek(0, 32 * kMiB).text().find(block.text());
+    if (at == std::string_view::npos) continue;
+    if (holders.empty()) node->pool().flip_bit(at + 100);
+    holders.push_back(node);
+  }
+  ASSERT_EQ(holders.size(), 2U);
+  holders[1]->process.kill();
+  cluster.add(sim::Role::kNode);
+  world.run_for(3min);
+  EXPECT_EQ(command(admin::kStatus, {}).health() == "ok", is_garbage);
+  cluster.start(*holders[1]);
+  world.run_for(10s);
+  await_health();
+  holders[0]->process.kill();
+  EXPECT_EQ(open(1)->read(2), 7);
+}
+
 TEST_P(LostNodes, CheckMendsTheSuperblocksOfALog) {
   write_and_detach();
   for (const uint64_t block : {0, 3}) {

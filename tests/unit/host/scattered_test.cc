@@ -305,18 +305,20 @@ TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
 TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
   write_clone();
   destage();
-  cluster.add(sim::Role::kNode);
+  for (int i = 0; i < 2; ++i) cluster.add(sim::Role::kNode);
   const std::array unsettled{first->pool().save(), second->pool().save()};
-  for (size_t i = 0; i < unsettled.size(); ++i) {
-    sim::Member& node = *nodes()[i];
-    restart(node, [&] {
-      world.run_for(2min);
-      node.log().wipe();
-      node.pool().restore(unsettled[i]);
-    });
-    world.run_for(5s);
-    world.run(stage.process, sim::await_health(stage));
+  for (sim::Member* node : {first, second}) {
+    node->process.kill();
+    world.run_for(2min);
   }
+  for (size_t i = 0; i < unsettled.size(); ++i) {
+    restart(*nodes()[i], [&] {
+      nodes()[i]->log().wipe();
+      nodes()[i]->pool().restore(unsettled[i]);
+    });
+  }
+  world.run_for(5s);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
   EXPECT_EQ(hollow(), 2);
   expect_written(1);
 }
