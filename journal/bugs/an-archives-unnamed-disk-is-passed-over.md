@@ -7,11 +7,11 @@ first. Both exited 0.
 
 **Cause.** A raw member counted as a disk only by its ending.
 
-**Fix.** A member counts if it starts with a partition table or a file system. One that has no mark counts if it is whole sectors,
-or packed, and larger than the disk that would be taken. CDs, firmware and saved memory, known by their endings, never count.
+**Fix.** A member counts if it starts with a partition table or a file system. One that has no mark counts if it is whole sectors
+and at least 64 KiB, or packed and larger than the disk that would be taken. CDs, firmware and saved memory, known by their endings, never count.
 
-**Cost.** An archive with a large file of some other kind beside its disk must be unpacked first. A smaller raw disk with neither
-an ending nor a mark, or a smaller compressed one with no such ending, is still passed over.
+**Cost.** An archive with a large file of some other kind beside its disk must be unpacked first. A smaller compressed disk with no
+image's ending is still passed over: `test_a_smaller_disk_with_no_mark_is_not_passed_over` has that case as an expected failure.
 
 **Test.** `tests/cluster/test_image_files.py`: `test_no_disk_in_an_archive_is_passed_over`.
 

@@ -14,6 +14,7 @@ Whole answers to later calls do not count, so a handler that is stuck still time
 whole timeout, and not from the time of the last answer, would have doubled the time to notice a peer that froze just after answering.
 
 **What remains.** A read that is late is still asked of the other copy too, so on such a link the data crosses twice: the find's 360 MiB took 61 s,
-and 723 MiB of traffic.
+and 723 MiB of traffic. I tried letting the patience before a hedge pass its limit of 1 s, up to twice the usual answer. That gave 709 MiB, so I
+took it out. The next thing to try is to hedge only when the first connection is bringing nothing.
 
 **Tests.** `RpcTest.WaitsWhileEarlierAnswersFillTheLink`. `GivesUpOnAnAnswerThatStopsArriving` and `LaterAnswersDoNotProlongACall` hold the other side.

@@ -267,6 +267,17 @@ def test_no_disk_in_an_archive_is_passed_over(bench: Bench) -> None:
     bench.gives(bench.file("vm.tar", tar_of(with_cds)), disk=NOISE)
 
 
+@pytest.mark.parametrize("pack", [
+    pytest.param(bytes, id="raw"),
+    pytest.param(gzip.compress, id="compressed", marks=pytest.mark.xfail(
+        strict=True, reason="it is taken for a kernel or a document, and left out"))])
+def test_a_smaller_disk_with_no_mark_is_not_passed_over(
+    bench: Bench, pack: Callable[[bytes], bytes]
+) -> None:
+    members = {"system.img": DISK, "data": pack(b"private ".ljust(64 * KIB))}
+    bench.refuses(bench.file("vm.tar", tar_of(members)), "holds 2 disks")
+
+
 @pytest.mark.parametrize("ending", ["gz", "zip"])
 def test_what_was_unpacked_and_did_not_reach_its_drive(bench: Bench, ending: str) -> None:
     packed = bench.file(f"a.img.{ending}", PACKERS[ending](DISK))

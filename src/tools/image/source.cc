@@ -42,10 +42,13 @@ bool looks_like_a_disk(const File& member) {
   return !is_accessory(member) && length_claimed_by_contents(member) != 0;
 }
 
-// A raw disk need have no mark and no ending, so one that outweighs `disk` is not passed over.
-bool may_be_a_larger_disk(const File& member, const File& disk) {
-  return member.size() > disk.size() && !is_accessory(member) &&
-         (member.size() % kSectorBytes == 0 || kind_of(member).is_wrapper());
+// A raw disk need have no mark and no ending. A small compressed file is rather a kernel or a text.
+bool may_be_another_disk(const File& member, const File& disk) {
+  constexpr uint64_t kLeastDiskBytes = 64 * kKiB;
+  if (is_accessory(member)) return false;
+  if (kind_of(member).is_wrapper()) return member.size() > disk.size();
+  return member.size() >= std::min(kLeastDiskBytes, disk.size() + 1) &&
+         member.size() % kSectorBytes == 0;
 }
 
 // The one that looks like a disk, and is not a part of another.
@@ -69,7 +72,8 @@ FilePtr disk_among(const std::vector<FilePtr>& members, const File& archive) {
   std::erase_if(disks, [&](const FilePtr& disk) { return parts.contains(disk); });
   if (disks.size() == 1) {
     for (const FilePtr& member : members) {
-      if (!parts.contains(member) && may_be_a_larger_disk(*member, *disks.front())) {
+      if (member != disks.front() && !parts.contains(member) &&
+          may_be_another_disk(*member, *disks.front())) {
         disks.push_back(member);
       }
     }
