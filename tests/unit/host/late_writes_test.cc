@@ -14,16 +14,19 @@ TEST_P(LateWrites, OfABrokenConnectionDoNotLandOnALaterZeroing) {
   const std::unique_ptr<Client> sibling = open(0);
   create("filler", 1 << 20);
   const std::unique_ptr<Client> filler = open(0, "filler");
+  uint64_t filled = 0;
+  while (command(admin::kStatus, {}).writable_bytes() > 3 * kMiB) {
+    ASSERT_TRUE(filler->succeeds(filler->send_write(std::exchange(filled, filled + 64), 1, 64)));
+    world.run_for(500ms);
+  }
+  world.run_for(20s);
+  sibling->write(1, 1);
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 1s);
   client->send_write(0, 1);
   world.run_for(5ms);
   client.reset();
   // They use up this host's part of the room.
-  std::vector<std::unique_ptr<Client>> fillers;
-  for (uint64_t i = 0; i < 16; ++i) {
-    fillers.push_back(open(0, "filler"));
-    for (uint64_t k = 0; k < 6; ++k) fillers.back()->send_write((i * 6 + k) * 64, 1, 64);
-  }
+  for (uint64_t i = 0; i < 16; ++i) filler->send_write(filled + i * 64, 1, 64);
   world.run_for(200ms);
 
   ASSERT_TRUE(sibling->succeeds(sibling->send_trim(0, kBlockBytes)));

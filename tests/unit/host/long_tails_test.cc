@@ -24,7 +24,7 @@ TEST_P(LongTails, ALongReadThatDestageKeepsOvertakingGetsItsData) {
   // After a takeover the whole tail is only in the log.
   sim::Member& owner = *cluster.members(sim::Role::kHost)[1];
   restart(owner);
-  for (sim::Member* node : nodes()) node->log().read_latency = {50ms, 50ms};
+  host(1).downlink.speed = 50 * kMiB;
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   world.run_for(100ms);
   guest = open(1, "long");
