@@ -12,10 +12,17 @@ Task<> SnapshotDiff::reload(std::shared_ptr<const LayerView> stale) {
 }
 
 Task<std::vector<nbd::Run>> SnapshotDiff::changes(uint64_t offset, uint64_t length) {
-  const map::Chain::Difference difference =
-      co_await with_fresh_view(env_, *this, [this, offset, length](const LayerView& view) {
-        return view.below.compare(base_.view()->below, blocks_of(offset, length));
-      });
+  // A client may want only the first run, and ask again for each. So it looks far only while it
+  // finds little.
+  constexpr size_t kEnoughExtents = 32;
+  map::Chain::Difference difference;
+  for (uint64_t window = kMiB;; window *= 8) {
+    const map::BlockRange range = blocks_of(offset, std::min(window, length));
+    difference = co_await with_fresh_view(env_, *this, [this, range](const LayerView& view) {
+      return view.below.compare(base_.view()->below, range);
+    });
+    if (window >= length || difference.blocks.size() >= kEnoughExtents) break;
+  }
   std::vector<nbd::Run> runs;
   uint64_t reached = offset;
   const auto run_to = [&](uint64_t block, bool unchanged) {
