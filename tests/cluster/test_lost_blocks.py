@@ -19,10 +19,10 @@ def spoil_every_copy(cluster, doomed=DOOMED):
                 file.write(b"y")
                 spoiled += 1
     assert spoiled == 2
-    # The nodes still have it in memory.
-    nodes = [f"node{number}" for number in range(3)]
-    cluster.kill(*nodes)
-    cluster.start(*nodes)
+    # The nodes still have it in memory, and so does the host that wrote it.
+    holders = ["host0", *(f"node{number}" for number in range(3))]
+    cluster.kill(*holders)
+    cluster.start(*holders)
     cluster.wait_for_health("ok")
 
 

@@ -13,6 +13,7 @@ BLOCK = 4 * KIB
 def test_block_status_of_a_scattered_disk_comes_in_short_answers(cluster, tmp_path):
     size = 32 * MIB
     cluster.create("d", size)
+    cluster.cli("snapshot", "create", "d@blank")
     client = cluster.open("d")
     expected = bytearray(size)
     for at in range(0, size // 2, 4 * BLOCK):
@@ -30,6 +31,12 @@ def test_block_status_of_a_scattered_disk_comes_in_short_answers(cluster, tmp_pa
                 data += [] if state & nbd.STATE_ZERO else range(at, at + length, BLOCK)
                 at += length
         assert data == list(range(0, size // 2, 4 * BLOCK))
+
+    bitmap, runs = nbd.NBD(), []
+    bitmap.add_meta_context("qemu:dirty-bitmap:blank")
+    bitmap.connect_uri(cluster.uri("d@s"))
+    bitmap.block_status(size, 0, lambda _name, _at, found, _e: runs.extend(found))
+    assert runs[:4] == [BLOCK, 1, 3 * BLOCK, 0] and len(runs) // 2 < 512
 
     # QEMU asks for one run at a time, and is spared the short holes.
     runs = json.loads(run("qemu-img", "map", "-fraw", "--output=json", cluster.uri("d@s")).stdout)
