@@ -1,0 +1,17 @@
+# Writes stopped long before the log was full while the metadata was away
+
+**Found by.** An independent test of the log and destage, by a model.
+
+**How it showed.** With etcd down a disk hung after 32,768 writes, with its log at 13%.
+
+**Cause.** A tail is bounded, at 32,768 writes or 512 MiB, so that a takeover is quick. Only a commit shortens it.
+
+**Fix.** While any of a host's disks has waited 5 s for the metadata, the bounds are 16 times as high. That is more than a log of
+1 GiB holds of 4 KiB writes. **It is a partial fix.** With larger logs a disk still stops at 524,288 writes or 8 GiB, and sooner
+if the writes' entries fill their part of the host's [memory](../../docs/memory.md). To go further a takeover must read the
+headers in pages, and a host must be able to drop its entries.
+
+**Cost.** Writes pause for up to 6 s at the usual bound. When the metadata returns they wait until the tail is back under it, and
+a takeover meanwhile reads a longer tail.
+
+**Test.** `tests/unit/host/long_tails_test.cc`: `WritesPassTheUsualBoundWhileNoManagerAnswers`.
