@@ -44,6 +44,15 @@ bool is_gone(const Env& env, const pb::Client& client) {
   return client.has_process() && !env.age_of(meta::from_record(client.process()));
 }
 
+void check_meant(const pb::Disk& disk, const pb::MeantClients& meant) {
+  for (const pb::Hold& hold : disk.holds()) {
+    const auto is_holder = std::bind_front(meta::is_same, std::cref(hold.client()));
+    if (meta::is_live(disk, hold) && std::ranges::none_of(meant.clients(), is_holder)) {
+      throw Error(Code::kStale, "disk {} has a new client", disk.name());
+    }
+  }
+}
+
 Error in_use(const pb::Disk& disk, const std::string& host, const pb::Hold* hold, bool connected,
              bool overtaken) {
   if (overtaken) {

@@ -1,7 +1,7 @@
 // Telling one NBD client from another, and what it is told when it is in the way or unwelcome.
 #pragma once
 
-#include "protocol/meta/records.pb.h"
+#include "protocol/control/host.pb.h"
 #include "runtime/io/env.h"
 
 namespace millpond::host {
@@ -16,6 +16,9 @@ bool is_qemu(const pb::Hold& who);
 
 // Only a process on this machine is ever known to be.
 bool is_gone(const Env& env, const pb::Client& client);
+
+// Throws kStale if the disk has a client that a forced order is not meant for.
+void check_meant(const pb::Disk& disk, const pb::MeantClients& meant);
 
 // `overtaken`: the command was forced, but meant another client.
 Error in_use(const pb::Disk& disk, const std::string& host, const pb::Hold* hold, bool connected,

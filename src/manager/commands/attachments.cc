@@ -74,11 +74,11 @@ Task<bool> take_for(Context& context, const pb::AttachRequest& request, const st
     co_return false;
   }
   if (disk.owner() != host || std::ranges::none_of(disk.holds(), is_meant)) co_return true;
-  // A host that restarts takes its own disks in a new term. The eviction would spare nobody.
+  // The term is no guide, since a host that restarts takes its own disks in a new one.
   const auto is_newcomer = [&](const pb::Hold& hold) {
     return is_anothers(hold) && !is_meant(hold);
   };
-  if (disk.term() != seen.term() && std::ranges::any_of(disk.holds(), is_newcomer)) {
+  if (std::ranges::any_of(disk.holds(), is_newcomer)) {
     throw Error(Code::kBusy,
                 "disk {} changed hands during the command, and is in use on {}. To cut its clients "
                 "off, run it again",
@@ -97,9 +97,10 @@ Task<bool> try_bring(Context& context, const pb::AttachRequest& request, const s
   }
   pb::AttachOrder order;
   order.set_disk(disk.id());
-  // Force is meant for the owner that the operator saw.
-  if (request.force() && disk.owner() != host && disk.term() == seen.term()) {
+  // Force is meant for the owner and the clients that the operator saw.
+  if (request.force() && disk.owner() != host && !has_changed_hands(disk, seen)) {
     order = takeover_of(disk);
+    *order.mutable_meant() = present_clients(disk);
   } else {
     pb::HoldsOrder question;
     *question.mutable_askers() = request.askers();
@@ -193,7 +194,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   const pb::Disk& disk = present.record;
   if (!force && !co_await check_unheld(context, reader, disk)) co_return false;
   if (!disk.owner().empty() && force) {
-    const Clients clients = disk.term() == seen.term() ? Clients::kCutOff : Clients::kSpare;
+    const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kCutOff;
     outcome.set_warning(co_await release_by_force(context, disk, clients, begun));
     co_return !outcome.warning().empty();
   }

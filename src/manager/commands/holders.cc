@@ -75,6 +75,21 @@ HoldFilter held_when(const pb::Disk& seen) {
   };
 }
 
+bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen) {
+  const auto is_new = [&, was_held = held_when(seen)](const pb::Hold& hold) {
+    return meta::is_live(disk, hold) && !was_held(hold);
+  };
+  return disk.term() != seen.term() || std::ranges::any_of(disk.holds(), is_new);
+}
+
+pb::MeantClients present_clients(const pb::Disk& disk) {
+  pb::MeantClients meant;
+  for (const pb::Hold& hold : disk.holds()) {
+    if (meta::is_live(disk, hold)) *meant.add_clients() = hold.client();
+  }
+  return meant;
+}
+
 void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced,
             const meta::Processes& askers) {
   const auto is_meant = [&](const pb::Hold& hold) {

@@ -19,6 +19,10 @@ Task<bool> check_unheld(Context& context, meta::Reader& reader, pb::Disk disk,
 
 // Force is meant for the clients that held `seen`, the disk as its command found it.
 HoldFilter held_when(const pb::Disk& seen);
+// Whether `disk` has had a new owner or a new client since then.
+bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen);
+// For an order, so that a client which comes while that is on its way is spared too.
+pb::MeantClients present_clients(const pb::Disk& disk);
 
 // Lets newcomers in on `host` in spite of the clients there that had lost `seen`, or that a forced
 // command has taken it from. Those stay out themselves, unless they are among the `askers` or

@@ -17,6 +17,7 @@ pb::DetachOrder detach_order(const pb::Disk& disk, Clients clients) {
   order.set_disk(disk.id());
   order.set_overtaken(clients == Clients::kSpare);
   order.set_force(clients == Clients::kCutOff || clients == Clients::kBar);
+  if (order.force()) *order.mutable_meant() = present_clients(disk);
   order.set_bar(clients == Clients::kBar);
   order.set_term(disk.term());
   return order;

@@ -147,7 +147,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   co_await expect_snapshot(reader, transaction, target);
   if (how == Repointing::kReset) check_harmless(disk, target);
   const bool force = how == Repointing::kForcedReset;
-  const Clients forced = disk.term() == seen.term() ? Clients::kBar : Clients::kSpare;
+  const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kBar;
   const Clients clients = force ? forced : Clients::kRefuse;
   if (clients != Clients::kBar || discarding.is_ready(disk)) {
     pb::HoldsOrder order;
