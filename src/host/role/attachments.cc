@@ -167,6 +167,8 @@ Task<> Attachments::detach(pb::DetachOrder order) {
   if (order.migration() != 0) co_return co_await give_way(std::move(order));
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
+  // A leap raises the term of a disk without a word to its owner.
+  if (order.term() > disk.record().term()) co_await attempt(disk.refresh());
   if ((order.force() || order.has_withdrawals() || order.discard()) &&
       order.term() != disk.record().term()) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.record().name());

@@ -5,6 +5,7 @@
 #include "manager/repair/plan.h"
 #include "manager/repair/settle.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/meta/lineage.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -126,7 +127,8 @@ class Maintainer {
     for (pb::Group& record : records) {
       cluster->record.set_last_group(cluster->record.last_group() + 1);
       record.set_id(cluster->record.last_group());
-      record.set_version(1);
+      // Nodes may still have a group of this id from before a restore.
+      record.set_version(meta::first_count(view().leap()) + 1);
       transaction.expect(meta::groups() / record.id(), 0);
       transaction.put(meta::groups() / record.id(), record);
     }

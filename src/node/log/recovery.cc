@@ -260,7 +260,9 @@ Task<Recovered> Recovery::run() {
   }
   space_.open(head.chunk, head.generation);
   load(head.chunk, head.listings);
-  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0};
+  Generation unbroken_from = head.generation;
+  while (used.contains(unbroken_from - 1)) --unbroken_from;
+  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0, unbroken_from};
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ struct Recovered {
   Head head;
   // Records may be missing that nothing names. A log with no batch yet may replace a lost one.
   bool damaged = false;
+  Generation unbroken_from = 1;  // no chunk of this generation or a later one has been given up
 };
 
 // Fills `space` and `index`, which are empty, restores the pins, and leaves the head's chunk open.

@@ -1,6 +1,7 @@
 #include "node/log/service.h"
 
 #include "node/log/compactor.h"
+#include "node/log/continuity.h"
 #include "node/log/debt.h"
 #include "node/log/fences.h"
 #include "node/log/fetcher.h"
@@ -59,6 +60,7 @@ class Service::State {
   Options options_;
   std::unique_ptr<Storage> storage_;
   Index& index_;
+  Continuity continuity_;
   Fences fences_;
   Sessions sessions_;
   admission::Governor governor_;
@@ -80,6 +82,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       options_(std::move(options)),
       storage_(std::move(storage)),
       index_(storage_->index),
+      continuity_(storage_->device.layout(), storage_->space, index_, start.unbroken_from),
       fences_(env_.now()),
       governor_(env_.now()),
       debt_(storage_->space, index_),
@@ -226,6 +229,7 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
   reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
+  reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
   reply.set_headers(index_.headers(disk, request.after()));
   co_return reply;
 }

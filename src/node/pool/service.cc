@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/pool/borrower.h"
+#include "node/pool/leaving.h"
 #include "node/pool/mender.h"
 #include "node/pool/settler.h"
 #include "node/pool/versions.h"
@@ -157,38 +158,6 @@ class Handlers {
   rpc::Router router_;
 };
 
-bool includes(const pb::Group& group, NodeId node) {
-  return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
-}
-
-// The node reads the record itself, so no order that was delayed can make it drop a group.
-Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
-  meta::Reader reader = meta::Reader::certain(meta);
-  const auto cluster = co_await reader.get(meta::cluster_key());
-  const auto group = co_await reader.get(meta::groups() / id);
-  if (!cluster || cluster->record.deletion_stopped() || !group ||
-      includes(group->record, store.id())) {
-    co_return;
-  }
-  probe("poolstore.group_dropped");
-  co_await store.drop(id, static_cast<uint32_t>(group->record.version()));
-}
-
-Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Client meta) {
-  while (true) {
-    std::vector<GroupId> left;
-    for (const auto& [id, held] : store.groups()) {
-      const pb::GroupView* view = directory.group(id);
-      if (held.bytes > 0 && view != nullptr && view->group().version() >= held.version &&
-          !includes(view->group(), store.id())) {
-        left.push_back(id);
-      }
-    }
-    for (const GroupId id : left) co_await attempt(drop_if_left(store, meta, id));
-    co_await meta.env.sleep(1s);
-  }
-}
-
 }  // namespace
 
 struct Service::State {
@@ -210,6 +179,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
       std::make_unique<State>(network, std::move(options), std::move(boot), std::move(store))));
 }
 
+drive::WatchedFile& Service::drive() const { return state_->store->drive(); }
 NodeId Service::id() const { return state_->store->id(); }
 logstore::Pins Service::pins() const { return state_->store->pins(); }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "node/drive/watched_file.h"
 #include "node/log/lender.h"
 #include "node/pool/reads.h"
 #include "node/pool/superblock.h"
@@ -39,6 +40,7 @@ class Service {
 
   NodeId id() const;
   logstore::Pins pins() const;
+  drive::WatchedFile& drive() const;
   pb::PoolReport report() const;
   // See Settler::finish. Throws kUnavailable unless it serves.
   Task<> finish_settling() const;

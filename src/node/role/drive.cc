@@ -7,11 +7,15 @@
 #include "node/role/division.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
+#include "node/role/witness.h"
 #include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
 
 namespace millpond::node {
 namespace {
+
+// At the metadata, before a stop. The managers may be stopping too.
+constexpr Duration kLastLook = 200ms;
 
 BootId draw_boot(Env& env) {
   BootId boot(log::kBootIdBytes, '\0');
@@ -38,6 +42,7 @@ struct OpenLog {
 struct OpenPool {
   poolstore::Service& service;
   std::string address;
+  Witness& witness;
 };
 
 // What the drive's threads know of it. Each has a copy.
@@ -65,6 +70,7 @@ struct Drive::Plan {
   admission::ByteCount small_records{};
   Remote<logstore::Lender> lender{};
   std::optional<Remote<Divided>> divided{};
+  Witness::Cleared cleared = std::make_shared<std::atomic<bool>>();
   logstore::Pins pins{};  // known once the pool is open
 };
 
@@ -85,6 +91,7 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
 
 Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
   Env& env = place.network.env();
+  ClearedStore store(place.meta.store, plan.cleared);
   const auto service =
       co_await logstore::Service::open(place.network, {.path = plan.options.log_path,
                                                        .size_if_new = plan.options.log_bytes,
@@ -94,14 +101,15 @@ Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
                                                        .pins = plan.pins,
                                                        .lender = plan.lender});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
-  OpenLog open{*service, listener->address(), place.meta};
+  OpenLog open{*service, listener->address(), {env, store}};
   const Remote<OpenLog>::Home home(plan.log, env, open);
-  co_await service->serve(std::move(listener), place.meta);
+  co_await service->serve(std::move(listener), open.meta);
 }
 
 Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   Env& env = place.network.env();
   const Remote<poolstore::Reads> reads;
+  ClearedStore store(place.meta.store, plan.cleared);
   const auto service = co_await poolstore::Service::open(
       place.network,
       {.path = plan.options.pool_path,
@@ -121,9 +129,12 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .log_path = plan.options.log_path,
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
-  OpenPool open{*service, listener->address()};
+  Witness witness(service->drive(), place.meta, plan.cleared);
+  TaskGroup witnessing(env);
+  witnessing.spawn(witness.run());
+  OpenPool open{*service, listener->address(), witness};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
-  co_await service->serve(std::move(listener), place.directory, place.meta);
+  co_await service->serve(std::move(listener), place.directory, {env, store});
 }
 
 Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
@@ -172,7 +183,9 @@ Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
 Task<> Drive::announce() {
   record_.set_log_address(
       co_await log_.call_once_served(env_, [](OpenLog& log) { return log.address; }));
-  // If the log ends meanwhile, it is its own error that should stop the drive.
+  // If the log or the pool ends meanwhile, it is its own error that should stop the drive.
+  const auto cleared = [](OpenPool& pool) { return pool.witness.until_cleared(); };
+  while (!co_await attempt(pool_.call_once_served(env_, cleared))) co_await env_.sleep(1s);
   const auto catch_up = [](OpenLog& log) { return log.service.catch_up(log.meta); };
   while (!co_await attempt(log_.call_once_served(env_, catch_up))) co_await env_.sleep(1s);
   co_await surroundings_.uplink.register_node(record_);
@@ -186,7 +199,9 @@ Task<pb::LogReport> Drive::log_report() const {
 }
 
 Task<> Drive::finish_settling() const {
-  return pool_.call(env_, [](OpenPool& pool) { return pool.service.finish_settling(); });
+  const auto look = [](OpenPool& pool) { return pool.witness.look(); };
+  co_await attempt(with_timeout(env_, kLastLook, pool_.call(env_, look)));
+  co_await pool_.call(env_, [](OpenPool& pool) { return pool.service.finish_settling(); });
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 #include <numeric>
 
 #include "manager/etcd/certificates.h"
@@ -27,6 +28,7 @@ class TestCluster {
     const std::string ip =
         fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
     issue_certificate(directory_.path(), "member", {ip, "127.0.0.1", "localhost"});
+    issue_certificate(directory_.path(), "other", {ip});
     issue_certificate(directory_.path(), "client");
     std::vector<std::unique_ptr<Listener>> taken;
     const auto free_address = [&] { return taken.emplace_back(env.listen(ip + ":0"))->address(); };
@@ -46,6 +48,9 @@ class TestCluster {
     return options;
   }
 
+  // A member's, with another name in them.
+  Credentials other_credentials() const { return credentials_in(directory_.path(), "other"); }
+
   MemberOptions member(size_t i) const {
     return {.name = members_[i].name,
             .directory = directory_ / members_[i].name,
@@ -58,7 +63,14 @@ class TestCluster {
   Task<> launch(size_t i) { return launch_as(i, member(i)); }
 
   Task<> launch_as(size_t i, MemberOptions options) {
-    std::vector<std::string> arguments = (co_await prepare_member(network_, options)).arguments;
+    arguments_[i] = (co_await prepare_member(network_, options)).arguments;
+    spawn(i);
+  }
+
+  // As it was last launched, with no roll call.
+  void spawn(size_t i, std::vector<std::string> more = {}) {
+    std::vector<std::string> arguments = arguments_[i];
+    arguments.insert(arguments.end(), more.begin(), more.end());
     arguments.insert(arguments.begin(), "etcd");
     std::vector<char*> pointers;
     pointers.reserve(arguments.size() + 1);
@@ -68,7 +80,7 @@ class TestCluster {
     has_run_[i] = true;
     pids_[i] = fork();
     CHECK(pids_[i] >= 0);
-    if (pids_[i] > 0) co_return;
+    if (pids_[i] > 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(::open(log.c_str(), O_CREAT | O_WRONLY | O_APPEND, 0600), STDERR_FILENO);
     execvp(pointers[0], pointers.data());
@@ -122,6 +134,7 @@ class TestCluster {
   std::vector<MemberAddress> members_;
   std::vector<pid_t> pids_;
   std::vector<bool> has_run_;
+  std::map<size_t, std::vector<std::string>> arguments_;
 };
 
 inline pb::CommitRequest change(const std::string& key, int64_t revision,

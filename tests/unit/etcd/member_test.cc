@@ -153,6 +153,34 @@ Task<> bring_another_clusters_folder(Env& env) {
 }
 TEST(Members, OneWithAnotherClustersFolderDrawsNobodyIn) { os::run(bring_another_clusters_folder); }
 
+// Members 1 and 2 accept only member 0's certificate, and so not each other's.
+Task<> cut_the_followers_apart(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const Options options = cluster.options();
+  const std::string transfer =
+      fmt::format(R"({{"targetID":"{}"}})", co_await id_of(env, cluster, 0));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  const Credentials other = cluster.other_credentials();
+  cluster.spawn(0, {"--peer-cert-file=" + other.certificate, "--peer-key-file=" + other.key});
+  for (size_t i = 1; i < 3; ++i) cluster.spawn(i, {"--peer-cert-allowed-cn=other"});
+
+  const auto store = open_store(env, options);
+  Gateway gateway(env, options.endpoints, options.credentials);
+  const std::vector<std::vector<std::string>> wanted{
+      {}, {options.endpoints[2]}, {options.endpoints[1]}};
+  std::vector<std::vector<std::string>> unreached;
+  for (const Time deadline = env.now() + 60s; unreached != wanted && env.now() < deadline;) {
+    gateway.turn_to(1 + env.random() % 2);
+    co_await attempt(gateway.call("maintenance/transfer-leadership", transfer, 1s));
+    unreached.clear();
+    for (const auto& member : co_await store->members()) unreached.push_back(member.unreached);
+    co_await env.sleep(100ms);
+  }
+  EXPECT_EQ(unreached, wanted);
+}
+TEST(Members, AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
+
 Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
   co_await env.sleep(2s);
   const MemberOptions options = cluster.member(absent);

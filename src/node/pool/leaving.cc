@@ -1,0 +1,56 @@
+#include "node/pool/leaving.h"
+
+#include <algorithm>
+
+#include "protocol/meta/lineage.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::poolstore {
+namespace {
+
+bool includes(const pb::Group& group, NodeId node) {
+  return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
+}
+
+// The node reads the record itself, so no order that was delayed can make it drop a group.
+Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
+  meta::Reader reader = meta::Reader::certain(meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  const auto group = co_await reader.get(meta::groups() / id);
+  if (!cluster || cluster->record.deletion_stopped() ||
+      (group && includes(group->record, store.id()))) {
+    co_return;
+  }
+  // Restored records may not know that the group came here: see manager/membership/strays.h.
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  const uint32_t leap = lineage ? lineage->record.leap() : 0;
+  if (leap != 0) {
+    const auto compared = co_await reader.get(meta::compared() / store.id());
+    if (!compared || compared->record.leap() != leap) co_return;
+  }
+  if (!group && leap == 0) co_return;
+  probe("poolstore.group_dropped");
+  // One with no record was made after the backup.
+  co_await store.drop(
+      id, group ? static_cast<uint32_t>(group->record.version()) : meta::first_count(leap));
+}
+
+}  // namespace
+
+Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Client meta) {
+  while (true) {
+    std::vector<GroupId> left;
+    for (const auto& [id, held] : store.groups()) {
+      const pb::GroupView* view = directory.group(id);
+      const bool has_left =
+          view == nullptr
+              ? held.version < meta::first_count(directory.view().leap())
+              : view->group().version() >= held.version && !includes(view->group(), store.id());
+      if (held.bytes > 0 && has_left) left.push_back(id);
+    }
+    for (const GroupId id : left) co_await attempt(drop_if_left(store, meta, id));
+    co_await meta.env.sleep(1s);
+  }
+}
+
+}  // namespace millpond::poolstore

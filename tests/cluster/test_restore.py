@@ -1,0 +1,185 @@
+"""Restoring the metadata of a cluster that has lived on since its backup."""
+
+import json
+import os
+import shutil
+import struct
+from pathlib import Path
+from typing import Callable
+
+import nbd
+import pytest
+
+from cluster import MIB, Cluster, assert_same, wait_until
+
+
+def restore(cluster: Cluster, backup: Path) -> None:
+    """Steps 1 to 3 of the manual."""
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", backup)
+    cluster.up()
+
+
+def fill(cluster: Cluster, disk: str, data: bytes, offset: int = 0) -> None:
+    cluster.write(disk, offset, data)
+    cluster.cli("disk", "detach", disk)
+
+
+def used_bytes(cluster: Cluster, part: str) -> dict[str, int]:
+    return {node["name"]: node[part]["used_bytes"] for node in cluster.status()["nodes"]}
+
+
+def present_revision(cluster: Cluster) -> int:
+    return int(json.loads(cluster.etcdctl("get", "any", "-wjson"))["header"]["revision"])
+
+
+def remembered(cluster: Cluster, node: str) -> tuple[int, ...]:
+    """The revision and the leap: see docs/formats/pool.md."""
+    with open(cluster.dir / node / "pool", "rb") as pool:
+        return struct.unpack("<8xq16xI", os.pread(pool.fileno(), 36, 2 * 4096))
+
+
+def test_groups_that_moved_since_the_backup_are_found(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(nodes=2, hosts=1)
+    data = os.urandom(16 * MIB)
+    cluster.create("a")
+    fill(cluster, "a", data)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.up(nodes=4)
+    for node in ("node0", "node1"):
+        cluster.cli("node", "drain", node)
+
+    def is_drained() -> bool:
+        used = used_bytes(cluster, "pool")
+        return max(used["node0"], used["node1"]) < MIB
+
+    wait_until(is_drained, "the first two nodes dropping their copies")
+    restore(cluster, tmp_path / "backup")
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+    assert_same(cluster.read("a"), data.ljust(64 * MIB, b"\0"))
+    cluster.cli("check")
+    wait_until(
+        lambda: sum(used_bytes(cluster, "pool").values()) < 2.5 * len(data),
+        "two copies of each group",
+    )
+
+
+def test_a_disk_whose_logged_writes_were_released_stays_down(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1, log_size="16M")
+    cluster.create("a")
+    cluster.create("busy")
+    fill(cluster, "a", b"o" * 4096)
+    cluster.write("a", 0, b"n" * 4096)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.cli("disk", "detach", "a")
+    client = cluster.open("busy")
+    for at in range(0, 48 * MIB, 65536):
+        client.pwrite(os.urandom(65536), at)
+    client.shutdown()
+
+    restore(cluster, tmp_path / "backup")
+    wait_until(lambda: cluster.json("disk", "info", "a")["loss"], "the loss being named")
+    with pytest.raises(nbd.Error):
+        cluster.read("a", 0, 4096)
+    cluster.cli("disk", "accept-loss", "a")
+    cluster.open("a")
+
+
+def test_logged_writes_come_back_up_to_the_restored_size(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create("a", "4M")
+    cluster.write("a", 0, b"b" * 4096)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.cli("disk", "resize", "a", "--size", "8M")
+    cluster.write("a", 6 * MIB, b"l" * 4096)
+
+    restore(cluster, tmp_path / "backup")
+    cluster.cli("disk", "resize", "a", "--size", "8M")
+    assert_same(cluster.read("a"), (b"b" * 4096).ljust(8 * MIB, b"\0"))
+
+
+def test_a_snapshot_after_a_restore_has_an_identity_of_its_own(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def next_identity() -> str:
+        cluster.cli("snapshot", "create", "a@next")
+        return str(cluster.json("snapshot", "ls", "a")[0]["identity"])
+
+    cluster.create("a")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    before = next_identity()
+    restore(cluster, tmp_path / "backup")
+    assert next_identity() != before
+
+
+def test_a_second_restore_leaps_past_the_first(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("a")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    leaps = [0]
+    for _ in range(4):
+        restore(cluster, tmp_path / "backup")
+        revision = present_revision(cluster)
+        wait_until(lambda: remembered(cluster, "node0")[1] > leaps[-1], "a later leap")
+        wait_until(lambda: remembered(cluster, "node0")[0] >= revision, "a node seeing that")
+        leaps.append(remembered(cluster, "node0")[1])
+    assert cluster.status()["health"] == "degraded"
+
+
+def test_the_logs_are_empty_after_a_restore(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """They would keep the records of a disk that the backup lacks, if those came back."""
+    cluster = make_cluster(hosts=1, log_size="32M")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.create("later")
+    client = cluster.open("later")
+    for at in range(0, 8 * MIB, 65536):
+        client.pwrite(os.urandom(65536), at)
+    client.shutdown()
+    cluster.cli("disk", "detach", "later")
+    cluster.down()
+    cluster.cli("metadata", "restore", tmp_path / "backup")
+    cluster.up()
+    assert max(used_bytes(cluster, "log").values()) < 4 * MIB
+
+
+def test_a_folder_that_was_put_back_serves_no_disk_unasked(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("a")
+    fill(cluster, "a", b"1" * MIB)
+    cluster.freeze("etcd0")
+    old = cluster.save("etcd0")
+    cluster.thaw("etcd0")
+    fill(cluster, "a", b"2" * MIB)
+    cluster.create("later")
+    fill(cluster, "later", b"3" * MIB)
+    revision = present_revision(cluster)
+    wait_until(lambda: remembered(cluster, "node0")[0] >= revision, "a node seeing that")
+    cluster.down()
+    newest = cluster.save("etcd0")
+    cluster.restore("etcd0", old)
+
+    cluster.up()
+    assert cluster.status()["health"] == "unavailable"
+    assert "no backup was restored" in str(cluster.status()["problems"])
+    with pytest.raises(nbd.Error):
+        cluster.read("a", 0, MIB)
+
+    cluster.down()
+    cluster.restore("etcd0", newest)
+    for copy in (old, newest):
+        shutil.rmtree(copy)
+    cluster.up()
+    cluster.cli("resume-deletion")
+    assert cluster.read("a", 0, MIB) == b"2" * MIB
+    assert cluster.read("later", 0, MIB) == b"3" * MIB
+    cluster.wait_for_health("ok")
