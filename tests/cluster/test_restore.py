@@ -13,11 +13,17 @@ import pytest
 from cluster import MIB, Cluster, assert_same, wait_until
 
 
+def start(cluster: Cluster) -> None:
+    """Every role, without waiting for a health that may not come."""
+    cluster.start(*cluster.processes("etcd"), *cluster.processes("manager"))
+    cluster.start(*cluster.processes("node"), *cluster.processes("host"))
+
+
 def restore(cluster: Cluster, backup: Path) -> None:
     """Steps 1 to 3 of the manual."""
     cluster.kill_all()
     cluster.cli("metadata", "restore", backup)
-    cluster.up()
+    start(cluster)
 
 
 def fill(cluster: Cluster, disk: str, data: bytes, offset: int = 0) -> None:
@@ -168,9 +174,9 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     newest = cluster.save("etcd0")
     cluster.restore("etcd0", old)
 
-    cluster.up()
+    start(cluster)
+    wait_until(lambda: "no backup was restored" in str(cluster.status()["problems"]), "the alarm")
     assert cluster.status()["health"] == "unavailable"
-    assert "no backup was restored" in str(cluster.status()["problems"])
     with pytest.raises(nbd.Error):
         cluster.read("a", 0, MIB)
 
@@ -178,7 +184,7 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     cluster.restore("etcd0", newest)
     for copy in (old, newest):
         shutil.rmtree(copy)
-    cluster.up()
+    start(cluster)
     cluster.cli("resume-deletion")
     assert cluster.read("a", 0, MIB) == b"2" * MIB
     assert cluster.read("later", 0, MIB) == b"3" * MIB

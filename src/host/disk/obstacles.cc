@@ -30,4 +30,14 @@ Task<> require_no_obstacle(meta::Reader& reader, LayerId layer) {
   }
 }
 
+Task<> require_no_lasting_obstacle(meta::Client meta, LayerId layer) {
+  constexpr Duration kLingers = 4s;
+  for (const Time deadline = meta.env.now() + kLingers;;) {
+    meta::Reader reader(meta, meta::Urgency::kUrgent);
+    const Result<> clear = co_await attempt(require_no_obstacle(reader, layer));
+    if (clear || meta.env.now() >= deadline) co_return unwrap(clear);
+    co_await meta.env.sleep(kLingers / 10);
+  }
+}
+
 }  // namespace millpond::disk

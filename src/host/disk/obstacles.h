@@ -10,5 +10,8 @@ Task<> report_obstacle(Tenure& tenure, Error why);
 
 // For a chain that is still being filled. Throws kNoSpace if that has met an obstacle.
 Task<> require_no_obstacle(meta::Reader& reader, LayerId layer);
+// Likewise, if it is still there some seconds later. It stays in the record after its cause has
+// gone, until the nodes have noticed that and the owner has tried again.
+Task<> require_no_lasting_obstacle(meta::Client meta, LayerId layer);
 
 }  // namespace millpond::disk

@@ -398,7 +398,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
   Result<std::optional<disk::Claim>> claim = co_await attempt(disk::claim(
       context_, reader, std::move(*seen), order.has_unbar_before(), meta::era_of(order), joined));
   if (!claim && claim.error().code() == Code::kBusy) {
-    co_await disk::require_no_obstacle(reader, top);
+    co_await disk::require_no_lasting_obstacle(context_.meta, top);
     held_.at(order.disk())->awaits_image = true;
   }
   co_return unwrap(std::move(claim));
