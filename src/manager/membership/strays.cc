@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/pool/blank_member.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -27,7 +28,9 @@ Task<> make_member(meta::Client meta, GroupId id, NodeId node) {
     pb::Group& record = group->record;
     record.add_nodes(node);
     // No member is known to have all of it any more, and a move would copy only a part.
-    record.clear_boots();
+    for (const NodeId member : record.nodes()) {
+      if (!pool::is_blank_member(record, member)) pool::set_boot_of(record, member, "");
+    }
     record.clear_joining();
     record.clear_leaving();
     record.set_closed(false);
