@@ -13,7 +13,7 @@ to return, or until the maps need nothing that is missing.
 
 **Cost.** One commit for each group when a pool is replaced. Older managers read the word as a boot that is not verified.
 
-**Test.** `tests/unit/host/lost_nodes_test.cc`: `NorDoesOneThatIsStillBeingFilled`.
+**Test.** `tests/unit/host/lost_nodes_test.cc`: both tests of `BlankInTurn`.
 
 **Tried or rejected.** Asking for a verified partner: after a power cut none is, and one lost pool would never be replaced. A flag
 in the superblock: it is not per group, and cannot be cleared in the same step as the verification.

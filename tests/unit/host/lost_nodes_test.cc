@@ -123,10 +123,29 @@ TEST_P(LostNodes, BlankPoolsDoNotVouchForEachOther) {
   EXPECT_EQ(open(1)->read(0), 1);
 }
 
-TEST_P(LostNodes, NorDoesOneThatIsStillBeingFilled) {
-  for (const bool log_too : {false, true}) {
-    client = open(0);
+class BlankInTurn : public LostNodes {
+ protected:
+  // The block need not have gone to the nodes whose logs had it.
+  BlankInTurn() {
     write_and_detach();
+    std::vector<sim::Member*> holders;
+    const bool found = eventually([&] {
+      holders.clear();
+      const pb::ClusterStatus status = command(admin::kStatus, {});
+      for (const auto& node : status.nodes()) {
+        if (node.pool().used_bytes() == 0) continue;
+        for (sim::Member* member : nodes()) {
+          if (member->name() == node.name()) holders.push_back(member);
+        }
+      }
+      return holders.size() == 2;
+    });
+    CHECK(found);
+    first = holders[0];
+    second = holders[1];
+  }
+
+  void lose_both_pools(bool log_too) {
     const ProbeCount formatted("node.pool_replaced");
     wipe_pool(*first);
     ASSERT_TRUE(eventually([&] { return formatted() == 1; }));
@@ -146,7 +165,11 @@ TEST_P(LostNodes, NorDoesOneThatIsStillBeingFilled) {
     await_health();
     EXPECT_EQ(open(0)->read(0), 1);
   }
-}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BlankInTurn, kSeeds);
+
+TEST_P(BlankInTurn, APoolThatIsStillBeingFilledIsNoSource) { lose_both_pools(false); }
+TEST_P(BlankInTurn, NorIsItIfItsPartnerLosesItsLogToo) { lose_both_pools(true); }
 
 TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 7, 64)));
