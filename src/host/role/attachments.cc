@@ -56,8 +56,10 @@ Task<std::optional<pb::Disk>> read_fate(meta::Client meta, pb::Disk disk) {
   co_return empty;
 }
 
-void evict(pb::Disk& disk, bool for_good) {
-  for (pb::Hold& hold : *disk.mutable_holds()) (for_good ? meta::take : meta::suspend)(disk, hold);
+void evict(pb::Disk& disk, const pb::DetachOrder& order) {
+  if (order.has_meant()) check_meant(disk, order.meant());
+  for (pb::Hold& hold : *disk.mutable_holds())
+    (order.bar() ? meta::take : meta::suspend)(disk, hold);
 }
 
 }  // namespace
@@ -224,8 +226,7 @@ Task<> Attachments::close_connections(std::shared_ptr<Attachment> attachment,
   // Before a client is cut off, so that a command which fails here has disturbed nobody.
   if (order.force() && attachment->serving()) {
     probe("host.evicting");
-    co_await disk.update([&](pb::Disk& record) { evict(record, order.bar()); },
-                         meta::era_of(order));
+    co_await disk.update([&](pb::Disk& record) { evict(record, order); }, meta::era_of(order));
   }
   if (!attachment->serving()) {
     co_await attachment->until_serving_or_over();
@@ -378,6 +379,7 @@ Task<std::optional<disk::Claim>> Attachments::try_to_acquire(const pb::AttachOrd
 
   co_await meta::check_era(reader, meta::era_of(order));
   if (order.has_unbar_before()) meta::check_may_unbar(disk, context_.host, order.unbar_before());
+  if (order.has_meant()) check_meant(disk, order.meant());
   const bool mine = disk.owner_session() == context_.session;
   const bool moved = order.take_from() != disk.owner_session() ||
                      (order.has_term() && order.term() != disk.term());

@@ -1,0 +1,55 @@
+// Forced commands, and a VM that starts on an attached disk after they have begun.
+#include "unit/host/holding.h"
+
+namespace millpond::host {
+namespace {
+
+class Force : public Holding {
+ protected:
+  // The VM starts at each point of the command's course, until the command has had its way first.
+  template <class Request>
+  void expect_spares_newcomers(rpc::Method<Request, pb::Outcomes> method, Request request) {
+    request.add_names("d");
+    request.set_force(true);
+    cluster.store().latency = {5ms, 5ms};
+    manager().network_delay = 5ms;
+    int spared = 0;
+    for (Duration lead = 0ms; lead < 300ms; lead += 5ms) {
+      stop_vm();
+      world.run_for(1s);
+      attach(0);
+      Condition ended;
+      std::optional<Result<pb::Outcomes>> answer;
+      TaskGroup commanding(stage.env);
+      commanding.spawn(deliver(stage.admin.call(method, request), answer, ended));
+      world.run_for(lead);
+      vm = start();
+      client = try_open(0, "d", vm->name());
+      const bool wrote = client && client->succeeds(client->send_write(0, 3));
+      ASSERT_TRUE(eventually([&] { return answer.has_value(); }));
+      if (!wrote) continue;
+      ASSERT_TRUE(client->succeeds(client->send_read(0))) << lead / 1ms;
+      EXPECT_EQ(client->read(0), 3);
+      spared += (*answer)->outcomes(0).code() != 0 ? 1 : 0;
+    }
+    EXPECT_GT(spared, 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Force, kSeeds);
+
+TEST_P(Force, AResetSparesAVmThatStartsAfterItBegan) {
+  pb::ResetRequest request;
+  request.set_snapshot("d@s");
+  expect_spares_newcomers(admin::kReset, request);
+}
+
+TEST_P(Force, SoDoesADetach) { expect_spares_newcomers(admin::kDetach, {}); }
+
+TEST_P(Force, SoDoesAnAttachElsewhere) {
+  pb::AttachRequest request;
+  request.set_host(host(1).name());
+  expect_spares_newcomers(admin::kAttach, request);
+}
+
+}  // namespace
+}  // namespace millpond::host
