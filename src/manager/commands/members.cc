@@ -1,7 +1,6 @@
 // Commands about nodes, hosts and the cluster as a whole.
 #include "manager/commands/commands.h"
 #include "manager/repair/assessment.h"
-#include "manager/repair/check.h"
 #include "protocol/cluster/figures.h"
 
 namespace millpond::manager {
@@ -203,36 +202,6 @@ Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest 
   const Revision seen = request.intent().revision();
   co_await converge(context, [&] { return try_resume_deletion(context, seen); });
   co_return {};
-}
-
-Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
-  co_await context.roster.refresh(kOperatorPatience);
-  if (context.overview.directory().view().copies() == 0) {
-    throw Error(Code::kUnavailable, "the manager has just started");
-  }
-  repair::CheckReport copies;
-  co_await repair::check_copies(context.network, context.overview.directory(), copies);
-  pb::CheckReport report;
-  report.set_bytes(copies.checked_bytes);
-  report.set_mended(copies.mended_segments);
-  for (const std::string& problem : copies.problems) report.add_faults(problem);
-  const pb::ClusterView before_walk = context.overview.directory().view();
-  cleaner::Suspects suspects;
-  for (const auto& [segment, lack] : copies.uncopied) {
-    suspects[segment] = [&] {
-      return repair::fault_of(context.network, context.overview.directory(), segment, lack);
-    };
-  }
-  for (const pool::SegmentId segment : copies.damaged) {
-    suspects[segment] = []() -> Task<std::string> {
-      co_return "has blocks that are damaged in every copy within reach";
-    };
-  }
-  const cleaner::MapReport maps = co_await context.cleaner.check_maps(std::move(suspects));
-  if (maps.problems.empty()) co_await repair::reuse_lost_groups(before_walk, context.meta);
-  report.set_layers(maps.layers);
-  for (const std::string& problem : maps.problems) report.add_faults(problem);
-  co_return report;
 }
 
 }  // namespace millpond::manager

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "manager/health/census.h"
+#include "manager/health/losses.h"
 #include "manager/membership/failover.h"
 #include "runtime/io/shuttle.h"
 
@@ -12,7 +13,12 @@ namespace millpond::manager {
 class Status {
  public:
   Status(Context& context, WatchedStore& store, const Peers& peers, const Failover& failover)
-      : context_(context), store_(store), peers_(peers), failover_(failover), census_(context) {}
+      : context_(context),
+        store_(store),
+        peers_(peers),
+        failover_(failover),
+        census_(context),
+        losses_(context) {}
 
   // A crowd of askers, as after an outage, shares a few reports.
   Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
@@ -33,6 +39,7 @@ class Status {
   const Peers& peers_;
   const Failover& failover_;
   Census census_;
+  Losses losses_;
   std::map<std::pair<bool, bool>, Shuttle<pb::ClusterStatus>> reports_;  // by what is asked
 };
 

@@ -5,7 +5,9 @@
 #include "manager/repair/picture.h"
 #include "manager/repair/settle.h"
 #include "protocol/pool/blank_member.h"
+#include "protocol/pool/lost_sectors.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/copy_reader.h"
 
 namespace millpond::repair {
 
@@ -48,43 +50,113 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
   }
 }
 
-Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids,
+// Returns whether it could.
+Task<bool> try_check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
+                          bool audit, Findings& findings) {
+  const Result<> checked = peers.is_up(node.id())
+                               ? co_await attempt(check_copy(peers, node, group, audit, findings))
+                               : std::unexpected(Error(Code::kUnavailable, "it is down"));
+  if (checked) co_return true;
+  findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
+                                       checked.error().what()));
+  co_return false;
+}
+
+Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids, bool audit,
                   Findings& findings) {
-  bool audit = true;
   for (const GroupId id : ids) {
     const pb::GroupView* view = peers.directory().group(id);
     if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
     const pb::Group group = view->group();
-    const Result<> checked = peers.is_up(node.id())
-                                 ? co_await attempt(check_copy(
-                                       peers, node, group, std::exchange(audit, false), findings))
-                                 : std::unexpected(Error(Code::kUnavailable, "it is down"));
-    if (!checked) {
-      findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
-                                           checked.error().what()));
-    }
+    // An audit that fails must not leave its group unread.
+    if (std::exchange(audit, false) && co_await try_check_copy(peers, node, group, true, findings))
+      continue;
+    co_await try_check_copy(peers, node, group, false, findings);
   }
 }
 
-Task<> check_groups(pool::Peers& peers, std::set<GroupId> ids, Findings& findings) {
+Task<> check_groups(pool::Peers& peers, std::set<GroupId> ids, bool audit, Findings& findings) {
   std::vector<Task<>> nodes;
   for (const pb::NodeView& view : peers.directory().view().nodes()) {
-    nodes.push_back(check_node(peers, view.node(), ids, findings));
+    nodes.push_back(check_node(peers, view.node(), ids, audit, findings));
   }
   co_await run_all(peers.env(), std::move(nodes));
 }
 
+// Asks each member by itself, since one that cannot store what it lacks stays without it.
+Task<std::vector<cleaner::Fault>> damage_in(rpc::Network& network, cluster::Directory& directory,
+                                            meta::Client meta, pool::StoredSegment segment) {
+  using cleaner::Harm;
+  pool::Peers peers(network, directory);
+  pool::GroupRecords groups(directory, meta);
+  pool::CopyReader copies(peers, groups);
+  pool::Nodes members;
+  if (const pb::GroupView* view = directory.group(segment.group)) {
+    members.assign(view->group().nodes().begin(), view->group().nodes().end());
+  }
+  std::vector<size_t> good(segment.blocks);
+  size_t asked = 0;
+  bool is_certain = true;
+  cleaner::Fault partial{"has blocks of which some sectors are lost", Harm::kLost,
+                         std::set<uint32_t>()};
+  for (const NodeId node : members) {
+    if (directory.node(node) == nullptr) continue;
+    pool::SealedBlocks blocks(segment.blocks);
+    pool::CopyReader::Answers answers;
+    if (peers.is_up(node)) {
+      answers = co_await copies.ask({node}, {segment.id, segment.group, 0}, blocks,
+                                    pool::Purpose::kUpkeep);
+      ++asked;
+    }
+    is_certain &=
+        pool::is_complete(blocks) || (!answers.damaged.empty() && answers.unreadable.empty());
+    for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
+      if (blocks[slot].data.empty()) continue;
+      ++good[slot];
+      if (pool::has_lost_sectors(blocks[slot].seal.tag())) partial.slots->insert(slot);
+    }
+  }
+  cleaner::Fault none{"has blocks that are damaged in every copy within reach",
+                      is_certain ? Harm::kLost : Harm::kOutOfReach, std::set<uint32_t>()};
+  cleaner::Fault some{"has bad blocks that could not be mended from their good copy", Harm::kNone,
+                      std::set<uint32_t>()};
+  for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
+    if (good[slot] == 0 || good[slot] < asked) (good[slot] == 0 ? none : some).slots->insert(slot);
+  }
+  co_return std::vector{std::move(none), std::move(some), std::move(partial)};
+}
+
+Task<std::vector<cleaner::Fault>> as_faults(Task<std::string> fault) {
+  std::string what = co_await fault;
+  if (what.empty()) co_return {};
+  co_return std::vector{cleaner::Fault{std::move(what)}};
+}
+
 }  // namespace
+
+cleaner::Suspects suspects_of(rpc::Network& network, cluster::Directory& directory,
+                              meta::Client meta, const CheckReport& report) {
+  cleaner::Suspects suspects;
+  for (const auto& [id, lack] : report.uncopied) {
+    suspects[id] = [&network, &directory, lack](pool::StoredSegment segment) {
+      return as_faults(fault_of(network, directory, segment.id, lack));
+    };
+  }
+  for (const pool::SegmentId id : report.damaged) {
+    suspects[id] = std::bind_front(damage_in, std::ref(network), std::ref(directory), meta);
+  }
+  return suspects;
+}
 
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
   Findings findings{.report = report};
   std::set<GroupId> all;
   for (const pb::GroupView& view : directory.view().groups()) all.insert(view.group().id());
-  co_await check_groups(peers, std::move(all), findings);
+  co_await check_groups(peers, std::move(all), true, findings);
   // The good copy may be on a partner that was away, or has joined since.
   report.damaged.clear();
-  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), findings);
+  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), false, findings);
   const Picture picture(directory.view(), {});
   for (const GroupState& group : picture.groups) {
     // Whether a group with no copy left held anything is for the maps to say.

@@ -10,6 +10,7 @@
 #include "protocol/meta/client.h"
 #include "protocol/pool/blocks.h"
 #include "runtime/rpc/network.h"
+#include "storage/cleaner/cleaner.h"
 
 namespace millpond::repair {
 
@@ -20,12 +21,13 @@ struct Lack {
 };
 
 struct CheckReport {
-  uint64_t checked_bytes = 0;         // counting every copy
-  uint64_t mended_segments = 0;       // copies that were missing or damaged, and are now whole
-  std::vector<std::string> problems;  // what is still wrong
-  // Beyond mending. That is a problem only if a map names one: garbage may be down to one copy.
-  std::set<pool::SegmentId> damaged;
-  std::map<pool::SegmentId, Lack> uncopied;  // likewise
+  uint64_t checked_bytes = 0;              // counting every copy
+  uint64_t mended_segments = 0;            // copies that were missing or damaged, and are now whole
+  std::vector<std::string> problems = {};  // what is still wrong
+  // They have bad or lost blocks that are beyond mending. That is a problem only if somebody reads
+  // those: garbage may be down to one copy, or none.
+  std::set<pool::SegmentId> damaged = {};
+  std::map<pool::SegmentId, Lack> uncopied = {};  // likewise
 };
 
 // Has every node read all its copies and mend them from its partners. `report` grows as the check
@@ -36,6 +38,10 @@ Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckR
 // on its way, and has arrived.
 Task<std::string> fault_of(rpc::Network& network, cluster::Directory& directory,
                            pool::SegmentId segment, Lack lack);
+
+// The damaged and the uncopied segments, for the maps to judge.
+cleaner::Suspects suspects_of(rpc::Network& network, cluster::Directory& directory,
+                              meta::Client meta, const CheckReport& report);
 
 // Gives new, empty nodes to each group whose nodes have all been wiped or removed. Call it only on
 // finding that no map names a segment that is missing.

@@ -19,6 +19,9 @@ class Reclaimer {
   // A record of `disk` that came over `connection` has been stored.
   void note_stored(DiskId disk, const std::shared_ptr<rpc::Connection>& connection, Time now);
 
+  // Has the owner of a disk that has records here destage them.
+  void hurry(DiskId disk) { watch(disk, *index_.find(disk), env_.now()).patience.overdue = true; }
+
   // Releases whatever the metadata says no longer counts, for every disk.
   Task<> audit_all(meta::Client meta);
 

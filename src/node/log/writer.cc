@@ -68,6 +68,13 @@ Task<> Writer::clear_damage() {
   return want_batch();
 }
 
+// A start reads the batches of the newest chunk that has any.
+Task<> Writer::close_head() {
+  to_close_ = head_.generation;
+  // The first may be one that was wanted earlier.
+  for (int i = 0; i < 3; ++i) co_await want_batch();
+}
+
 Task<> Writer::want_batch() {
   batch_wanted_ = true;
   arrived_.notify_all();
@@ -131,7 +138,9 @@ std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
   const bool nearly_full =
       !batch.appends.empty() &&
       room_after(batch.appends.size(), batch.data_bytes) < static_cast<int64_t>(2 * kBlockBytes);
-  const bool closes = batch.overflows || (nearly_full && space_.allows(Claim::kOrdinary, 1));
+  const bool is_asked = to_close_ == head_.generation && failure_.empty();
+  const bool closes =
+      batch.overflows || ((nearly_full || is_asked) && space_.allows(Claim::kOrdinary, 1));
   return closes ? space_.first_free() : std::nullopt;
 }
 

@@ -43,6 +43,18 @@ class Writer {
 
   // Space::distance of the next batch.
   uint64_t distance() const { return space_.distance(head_.position); }
+  // The head's chunk, and the end of the batches that have landed in it.
+  struct Landed {
+    ChunkId chunk;
+    Generation generation;
+    uint64_t end;
+  };
+  Landed landed() const {
+    return {head_.chunk, head_.generation,
+            in_flight_.empty() ? head_.position : in_flight_.front()};
+  }
+  // Goes on in another chunk if it can, so that a start will read this one by its summary.
+  Task<> close_head();
   // Empty while the device works.
   const std::string& failure() const { return failure_; }
 
@@ -96,6 +108,7 @@ class Writer {
   bool is_vouched_for_ = false;  // a batch says that every record before it is durable
   Generation written_floor_ = 0;
   bool batch_wanted_ = false;  // even an empty one
+  Generation to_close_ = 0;
   Report report_;
   std::string failure_;
   std::array<Lane, kLanes> lanes_;

@@ -125,8 +125,15 @@ Task<Mender::Outcome> Mender::restore(Order order) {
     haul.blocks = co_await read_own(order.name, order.blocks);
     if (haul.blocks.empty()) co_return Outcome::kGone;
     if (is_complete(haul.blocks) && !store_.is_hollow(order.name)) {
-      store_.forget_flaw(order.name);
-      co_return Outcome::kWhole;
+      if (!has_lost_sectors(haul.blocks)) {
+        store_.forget_flaw(order.name);
+        co_return Outcome::kWhole;
+      }
+      // Nothing else settles a segment that has a flaw.
+      if (!store_.unsettled().contains(order.name)) {
+        co_await store_.note_flaw(order.name);
+        co_return Outcome::kPartial;
+      }
     }
     co_await store_.note_flaw(order.name);
   }
@@ -135,6 +142,7 @@ Task<Mender::Outcome> Mender::restore(Order order) {
   if (haul.is_gone || (own && (!now || now->serial != own->serial))) co_return Outcome::kGone;
 
   const bool complete = is_complete(haul.blocks);
+  const bool is_partial = has_lost_sectors(haul.blocks);
   const bool own_unreadable = pool::any_unreadable(haul.blocks);
   const bool is_worth_storing =
       own ? haul.gained && !own_unreadable
@@ -148,7 +156,7 @@ Task<Mender::Outcome> Mender::restore(Order order) {
                          .is_upkeep = true});
     repaired_bytes_ += order.blocks * kBlockBytes;
   }
-  if (complete) co_return Outcome::kRestored;
+  if (complete) co_return is_partial ? Outcome::kPartial : Outcome::kRestored;
   co_return own_unreadable || haul.source_unreadable ? Outcome::kUnreadable : Outcome::kDamaged;
 }
 
@@ -163,8 +171,8 @@ Task<std::vector<pool::StoredSegment>> Mender::list_all(const pb::CatchUpRequest
   };
   slice.reply.clear_sources();
   for (const NodeId node : request.sources()) {
-    const pool::Inventory inventory =
-        co_await peers_.inventory(node, from.group, from.segment, pool::kInventoryPage);
+    const pool::Inventory inventory = co_await peers_.inventory(
+        node, from.group, from.segment, pool::kInventoryPage, request.scrub());
     add(inventory.segments);
     pb::Member& source = *slice.reply.add_sources();
     source.set_node(node);
@@ -202,7 +210,9 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
   // Either it has just been deleted, or a source has restarted: the next inventories will tell.
   if (outcome == Outcome::kGone) co_return slice.stop_at(segment.id);
   reply.set_checked_bytes(reply.checked_bytes() + bytes);
-  if (outcome >= Outcome::kDamaged) *reply.add_damaged() = name_of(segment.id);
+  if (outcome >= (request.scrub() ? Outcome::kPartial : Outcome::kDamaged)) {
+    *reply.add_damaged() = name_of(segment.id);
+  }
   if (outcome == Outcome::kUnreadable) reply.set_unreadable(true);
   if (outcome == Outcome::kRestored) {
     probe("poolstore.segment_copied");
@@ -266,7 +276,8 @@ Task<> Mender::mend(Name name) {
   }
   if (order.blocks == 0) co_return;
   const Outcome outcome = co_await restore(std::move(order));
-  store_.set_hopeless(name, outcome == Outcome::kDamaged && !someone_is_away);
+  store_.set_hopeless(
+      name, outcome == Outcome::kPartial || (outcome == Outcome::kDamaged && !someone_is_away));
   if (outcome == Outcome::kRestored) {
     probe("poolstore.segment_mended");
     spdlog::warn("mended the bad copy of {} from a partner", describe(name.segment));
@@ -327,7 +338,8 @@ Task<> Mender::scrub(Duration period) {
         const uint64_t rate = 2 * store_.used_bytes() / std::max<int64_t>(1, period / 1s);
         co_await pacer.pass(std::max(next[0].blocks * kBlockBytes, kMinTransferBytes),
                             std::max(rate, kMinScrubBytesPerSecond));
-        if (!is_complete(co_await read_own(name, next[0].blocks))) {
+        const pool::SealedBlocks blocks = co_await read_own(name, next[0].blocks);
+        if (!is_complete(blocks) || has_lost_sectors(blocks)) {
           probe("poolstore.scrub_found_damage");
           suspect(name);
         }

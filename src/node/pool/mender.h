@@ -32,7 +32,8 @@ class Mender {
   void count_guest_request(uint64_t count = 1) { guest_requests_ += count; }
 
  private:
-  enum class Outcome : uint8_t { kWhole, kRestored, kGone, kDamaged, kUnreadable };
+  // kPartial: every block is as it was written, but some were written with lost sectors.
+  enum class Outcome : uint8_t { kWhole, kRestored, kGone, kPartial, kDamaged, kUnreadable };
 
   struct Order {
     Name name;

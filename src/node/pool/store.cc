@@ -199,7 +199,7 @@ Task<> Store::put(NewSegment segment) {
 Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
-    if (segment.has_holes()) co_await mark_flaw(segment.name);
+    if (segment.has_holes() || has_lost_sectors(segment.blocks)) co_await mark_flaw(segment.name);
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
     co_await device_.write(runs, segment.image(), segment.is_upkeep);
   } catch (const Error& error) {
@@ -257,6 +257,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     if (taker_ && !has_holes && !is_scattered(segment.form()) && !device_.log_is_busy()) {
       taker_(segment.name.address(), segment.blocks);
     }
+    const bool is_flawed = has_holes || has_lost_sectors(segment.blocks);
     segment.blocks.clear();
     co_await barrier();
     Taken replaced = take_from_catalog(segment.name);
@@ -266,7 +267,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     } else {
       if (!replaced.slots.empty()) remove({std::move(replaced)});
       add_to_catalog(std::move(slots), std::exchange(segment.pins, {}));
-      if (!has_holes) forget_flaw(segment.name);
+      if (!is_flawed) forget_flaw(segment.name);
     }
     done.set();
   } catch (const Error& error) {

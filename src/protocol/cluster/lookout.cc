@@ -19,6 +19,7 @@ constexpr int kEchoLane = 15;          // behind no data
 constexpr int kLongEchoLane = 14;
 
 constexpr Duration kEchoTimeout = 1s;
+constexpr Duration kOverdueAfter = kLookInterval * 3 / 2;
 constexpr Duration kOutOfReachAfter = 2500ms;
 // A path with the wrong MTU passes only small packets, so now and then a call fills a jumbo frame.
 constexpr size_t kFullFrameBytes = 10 * kKiB;
@@ -142,6 +143,7 @@ void Lookout::judge() {
       sightings[node].set_ailment(pb::UNREACHABLE);
       watch.answers.clear();
     } else if (!watch.answers.empty()) {
+      sightings[node].set_overdue(now - watch.answers.back().time > kOverdueAfter);
       std::vector<Duration> times;
       times.reserve(watch.answers.size());
       for (const Answer& answer : watch.answers) times.push_back(answer.took);

@@ -29,4 +29,9 @@ inline constexpr uint64_t kFirstPatch = uint64_t{1} << 40;
 // Of guest data, be it a patch or not.
 constexpr uint64_t disk_block_of(uint64_t tag) { return tag % kFirstPatch; }
 
+// Of any block.
+constexpr bool has_lost_sectors(uint64_t tag) {
+  return (tag & kPageTag) == 0 && block_of(tag) < kFirstPatch && lost_in(tag) != 0;
+}
+
 }  // namespace millpond::pool

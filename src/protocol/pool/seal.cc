@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/pool/lost_sectors.h"
 #include "runtime/base/checksum.h"
 
 namespace millpond::pool {
@@ -47,6 +48,11 @@ uint64_t hash_of(Address address) {
   };
   const SegmentId& id = address.segment;
   return mix(mix(mix(id.layer) + (uint64_t{id.term} << 32 | id.counter)) + address.slot);
+}
+
+bool has_lost_sectors(const SealedBlocks& blocks) {
+  return std::ranges::any_of(
+      blocks, [](const SealedBlock& block) { return has_lost_sectors(block.seal.tag()); });
 }
 
 bool is_complete(const SealedBlocks& blocks) {

@@ -52,5 +52,7 @@ bool is_intact(Address address, const SealedRun& run);
 uint64_t hash_of(Address address);
 
 bool is_complete(const SealedBlocks& blocks);
+// See lost_sectors.h.
+bool has_lost_sectors(const SealedBlocks& blocks);
 
 }  // namespace millpond::pool

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/meta/keys.h"
 #include "runtime/io/task_group.h"
 #include "storage/cleaner/executor.h"
 #include "storage/cleaner/liveness.h"
@@ -11,8 +12,9 @@ namespace {
 
 constexpr size_t kLayersInFlight = 8;
 
-// Something wrong, in words that are the same each time that it is seen.
-using Findings = std::map<LayerId, std::set<std::string>>;
+// Something wrong, in words that are the same each time that it is seen, and the layers whose own
+// disks and snapshots suffer from it.
+using Findings = std::map<LayerId, std::map<std::string, std::map<LayerId, Harm>>>;
 
 // The floor says nothing here. It stays below a batch that is still being written, and the batch
 // before may have committed segments above it.
@@ -21,70 +23,200 @@ bool may_name(const pb::Layer& layer, pool::SegmentId segment) {
   return segment.layer == layer.id() && segment.writer_term() <= layer.term();
 }
 
-Task<> examine(Tools tools, const Census& census, const Inventory& inventory,
-               const Suspects& suspects, LayerId id, Findings& findings) {
-  const Census::Layer& layer = *census.find(id);
-  const auto report = [&](std::string_view what) {
-    findings[id].insert(fmt::format("layer {:016x}: {}", id, what));
-  };
-  if (layer.record.parent() != 0 && census.find(layer.record.parent()) == nullptr) {
-    report("its parent is gone");
-  }
-  const Result<Tally> tally = co_await attempt(
-      with_timeout(tools.meta.env, kWorkTimeout, take_tally(tools.pages, layer.record)));
-  if (!tally) {
-    co_return report(fmt::format("its map at revision {} cannot be read: {}", layer.revision,
-                                 tally.error().what()));
-  }
-  for (const auto& [segment, use] : tally->segments) {
-    const auto stored =
-        std::ranges::lower_bound(inventory.segments, pool::StoredSegment{segment, use.group, 1});
-    std::string fault;
-    if (!may_name(layer.record, segment)) {
-      fault = "is not its own";
-    } else if (!inventory.answered.contains(use.group)) {
-      fault = "is out of reach";
-    } else if (stored == inventory.segments.end() || stored->id != segment ||
-               stored->group != use.group) {
-      fault = "is missing";
-    } else if (suspects.contains(segment)) {
-      fault = co_await suspects.at(segment)();
+// The blocks of a segment's uses that lie in `slots`.
+map::Extents within(const map::Extents& extents, const std::set<uint32_t>& slots) {
+  map::Extents hit;
+  for (const map::Extent& extent : extents) {
+    for (uint32_t i = 0; i < extent.blocks.count; ++i) {
+      if (!slots.contains(extent.address->slot + i)) continue;
+      map::append(hit, extent.clip({extent.blocks.first + i, 1}));
     }
-    if (fault.empty()) continue;
-    report(fmt::format("segment {:016x}.{}.{} of group {} {}", segment.layer, segment.term,
-                       segment.counter, use.group, fault));
+  }
+  return hit;
+}
+
+// One look at the maps of one census.
+class Examination {
+ public:
+  // With no `inventory`, it looks only at the suspects.
+  Examination(Tools tools, const Census& census, const Inventory* inventory,
+              const Suspects& suspects)
+      : tools_(tools), census_(census), inventory_(inventory), suspects_(suspects) {}
+
+  Task<> examine(LayerId id);
+  Findings take_findings() { return std::move(findings_); }
+
+ private:
+  std::optional<Fault> absence_of(const pb::Layer& layer, pool::StoredSegment segment) const;
+  Task<> examine_map(const pb::Layer& layer);
+  Task<> weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault);
+  std::map<LayerId, Harm>& report(LayerId id, std::string_view what) {
+    return findings_[id][fmt::format("layer {:016x}: {}", id, what)];
+  }
+  void report_for_all(LayerId id, std::string_view what, Harm::Kind kind);
+
+  Tools tools_;
+  const Census& census_;
+  const Inventory* inventory_;
+  const Suspects& suspects_;
+  Findings findings_;
+};
+
+void Examination::report_for_all(LayerId id, std::string_view what, Harm::Kind kind) {
+  std::map<LayerId, Harm>& victims = report(id, what);
+  for (std::vector<LayerId> due{id}; !due.empty();) {
+    const Census::Layer& layer = *census_.find(due.back());
+    due.pop_back();
+    if (layer.readers > 0) victims[layer.record.id()].kind = kind;
+    due.insert(due.end(), layer.children.begin(), layer.children.end());
   }
 }
 
+std::optional<Fault> Examination::absence_of(const pb::Layer& layer,
+                                             pool::StoredSegment segment) const {
+  if (inventory_ == nullptr) return std::nullopt;
+  if (!may_name(layer, segment.id)) return Fault{"is not its own"};
+  if (!inventory_->answered.contains(segment.group)) {
+    return Fault{"is out of reach", Harm::kOutOfReach};
+  }
+  const auto stored = std::ranges::lower_bound(inventory_->segments, segment);
+  if (stored == inventory_->segments.end() || stored->id != segment.id ||
+      stored->group != segment.group) {
+    return Fault{"is missing", Harm::kLost};
+  }
+  return std::nullopt;
+}
+
+// Bad blocks that nobody reads are no fault. A segment that is wrong as a whole is one while a map
+// names it.
+Task<> Examination::weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault) {
+  const std::string what =
+      fmt::format("segment {:016x}.{}.{} of group {} {}", segment.id.layer, segment.id.term,
+                  segment.id.counter, segment.group, fault.what);
+  const auto is_hit = [&](uint32_t slot) { return !fault.slots || fault.slots->contains(slot); };
+  if (std::ranges::any_of(uses.page_slots, is_hit)) co_return report_for_all(id, what, fault.harm);
+  const std::map<LayerId, uint64_t> readers = co_await find_readers(
+      tools_.pages, census_, id, fault.slots ? within(uses.data, *fault.slots) : uses.data);
+  for (const auto& [reader, block] : readers) {
+    report(id, what)[reader] = {fault.harm, pool::disk_block_of(block) * kBlockBytes};
+  }
+  if (readers.empty() && !fault.slots) report(id, what);
+}
+
+Task<> Examination::examine_map(const pb::Layer& layer) {
+  Env& env = tools_.meta.env;
+  const Tally tally = co_await with_timeout(env, kWorkTimeout, take_tally(tools_.pages, layer));
+  std::set<pool::SegmentId> doubtful;
+  for (const auto& [id, use] : tally.segments) {
+    if (suspects_.contains(id) || absence_of(layer, {id, use.group, 1})) doubtful.insert(id);
+  }
+  if (doubtful.empty()) co_return;
+  const std::map<pool::SegmentId, Uses> all_uses =
+      co_await with_timeout(env, kWorkTimeout, find_uses(tools_.pages, layer, std::move(doubtful)));
+  for (const auto& [id, uses] : all_uses) {
+    const GroupId group = tally.segments.at(id).group;
+    std::vector<Fault> faults;
+    if (const std::optional<Fault> absence = absence_of(layer, {id, group, 1})) {
+      faults.push_back(*absence);
+    } else {
+      faults = co_await suspects_.at(id)({id, group, *uses.slots().rbegin() + 1});
+    }
+    for (const Fault& fault : faults) {
+      // The maps below are examined in their own right. One of them that is bad hides nothing here.
+      const Result<> weighed = co_await attempt(
+          with_timeout(env, kWorkTimeout, weigh(layer.id(), {id, group, 1}, uses, fault)));
+      if (!weighed) report_for_all(layer.id(), "a segment " + fault.what, fault.harm);
+    }
+  }
+}
+
+Task<> Examination::examine(LayerId id) {
+  const Census::Layer& layer = *census_.find(id);
+  if (layer.record.parent() != 0 && census_.find(layer.record.parent()) == nullptr) {
+    report_for_all(id, "its parent is gone", Harm::kLost);
+  }
+  const Result<> examined = co_await attempt(examine_map(layer.record));
+  if (examined) co_return;
+  const Error& error = examined.error();
+  const bool is_lost = error.code() == Code::kDamaged || error.code() == Code::kStale;
+  report_for_all(
+      id, fmt::format("its map at revision {} cannot be read: {}", layer.revision, error.what()),
+      is_lost ? Harm::kLost : Harm::kOutOfReach);
+}
+
+using Names = std::map<LayerId, std::vector<std::string>>;
+
+// Of the disks and snapshots that start from each layer.
+Task<Names> read_names(meta::Client meta, Revision revision) {
+  meta::Reader reader(meta, meta::Urgency::kNormal, revision);
+  Names names;
+  std::map<DiskId, std::string> disks;
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    disks[disk.id()] = disk.name();
+    names[disk.layer()].push_back("disk " + disk.name());
+  });
+  co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
+    names[snapshot.layer()].push_back(
+        fmt::format("snapshot {}@{}", disks[snapshot.disk()], snapshot.name()));
+  });
+  co_return names;
+}
+
+struct Look {
+  Findings findings;
+  uint64_t layers = 0;
+  Names names;  // only in a second look
+};
+
 // Examines the layers in use, or only those with `earlier` findings.
-Task<Findings> examine_all(Tools tools, const cluster::Directory& directory,
-                           const Suspects& suspects, const Findings* earlier, MapReport& report) {
+Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const Suspects& suspects,
+                       Scope scope, const Findings* earlier) {
+  Look look;
   // In this order, a committed segment is absent only if it has been deleted.
   const Census census = co_await take_census(tools.meta);
-  const Inventory inventory = co_await take_inventory(tools, directory);
-  Findings findings;
+  if (earlier != nullptr) look.names = co_await read_names(tools.meta, census.revision);
+  std::optional<Inventory> inventory;
+  if (scope == Scope::kAll) inventory = co_await take_inventory(tools, directory);
+  std::set<const Census::Layer*> heirs;
+  for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
+
+  Examination examination(tools, census, inventory ? &*inventory : nullptr, suspects);
   std::vector<Task<>> tasks;
   for (const auto& [id, layer] : census.layers) {
     if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;
-    tasks.push_back(examine(tools, census, inventory, suspects, id, findings));
+    if (scope == Scope::kAll || heirs.contains(&layer)) tasks.push_back(examination.examine(id));
   }
-  if (earlier == nullptr) report.layers = tasks.size();
+  look.layers = tasks.size();
   co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
-  co_return findings;
+  look.findings = examination.take_findings();
+  co_return look;
+}
+
+void keep_worst(Harm& known, const Harm& harm) {
+  if (harm.kind > known.kind || (harm.kind == known.kind && harm.offset < known.offset)) {
+    known = harm;
+  }
 }
 
 }  // namespace
 
 Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
-                           const Suspects& suspects) {
+                           const Suspects& suspects, Scope scope) {
   constexpr size_t kMaxProblems = 100;
-  MapReport report;
   // What a cleaner deleted after the first census, no map names by the second.
-  Findings first = co_await examine_all(tools, directory, suspects, nullptr, report);
-  if (first.empty()) co_return report;
-  for (const auto& [id, problems] :
-       co_await examine_all(tools, directory, suspects, &first, report)) {
-    std::ranges::set_intersection(first[id], problems, back_inserter(report.problems));
+  Look first = co_await examine_all(tools, directory, suspects, scope, nullptr);
+  MapReport report{.layers = first.layers};
+  if (first.findings.empty()) co_return report;
+  Look second = co_await examine_all(tools, directory, suspects, scope, &first.findings);
+  for (const auto& [id, findings] : second.findings) {
+    for (const auto& [problem, victims] : findings) {
+      if (!first.findings[id].contains(problem)) continue;
+      report.problems.push_back(problem);
+      for (const auto& [layer, harm] : victims) {
+        if (harm.kind == Harm::kNone) continue;
+        for (const std::string& name : second.names[layer]) keep_worst(report.victims[name], harm);
+      }
+    }
   }
   if (const size_t count = report.problems.size(); count > kMaxProblems) {
     report.problems.resize(kMaxProblems);

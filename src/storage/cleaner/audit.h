@@ -8,6 +8,6 @@ namespace millpond::cleaner {
 
 // Runs beside writers and cleaners, and reports nothing that is only their doing.
 Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
-                           const Suspects& suspects);
+                           const Suspects& suspects, Scope scope);
 
 }  // namespace millpond::cleaner

@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,13 +23,30 @@ struct Options {
   uint64_t page_cache_bytes = 256 * kMiB;
 };
 
+// What a fault means to a disk or a snapshot.
+struct Harm {
+  enum Kind : uint8_t { kNone, kOutOfReach, kLost } kind = kNone;
+  std::optional<uint64_t> offset = std::nullopt;  // of the first such block, if that is known
+};
+
+// What is wrong with a segment, or with only these slots of it.
+struct Fault {
+  std::string what;
+  Harm::Kind harm = Harm::kNone;
+  std::optional<std::set<uint32_t>> slots = std::nullopt;
+};
+
 // Segments that may be garbage, and are at fault only if a map names them. Each is asked once its
-// segment is known to be committed, and says what is wrong, if anything.
-using Suspects = std::map<pool::SegmentId, std::function<Task<std::string>()>>;
+// segment is known to be committed, about the blocks up to the last that the map names.
+using Suspects =
+    std::map<pool::SegmentId, std::function<Task<std::vector<Fault>>(pool::StoredSegment)>>;
+
+enum class Scope : uint8_t { kAll, kSuspects };
 
 struct MapReport {
   uint64_t layers = 0;
-  std::vector<std::string> problems;
+  std::vector<std::string> problems = {};
+  std::map<std::string, Harm> victims = {};  // as "disk a" or "snapshot a@b"
 };
 
 class Cleaner {
@@ -47,7 +66,7 @@ class Cleaner {
   Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
 
   // Reads the map of every layer in use, and looks for every segment that one names.
-  Task<MapReport> check_maps(Suspects suspects = {});
+  Task<MapReport> check_maps(Suspects suspects = {}, Scope scope = Scope::kAll);
 
  private:
   struct State;

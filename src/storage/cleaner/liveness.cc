@@ -53,34 +53,75 @@ Task<map::Extents> keep_unread(map::PageCache& pages, const Census& census, Laye
   co_return unread;
 }
 
-}  // namespace
-
-Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
+// Tells of each page, which has no blocks, and then of each run of data.
+template <class Visit>
+Task<> walk(map::PageCache& pages, const pb::Layer& layer, Visit visit) {
   const map::LayerMap map(pages, layer);
-  absl::flat_hash_map<std::tuple<LayerId, uint32_t, uint32_t>, Tally::Use> uses;
-  const auto add = [&](const pool::Address& address, uint64_t blocks) {
-    const auto& [owner, term, counter] = address.segment;
-    Tally::Use& use = uses[{owner, term, counter}];
-    use = {address.group, use.blocks + static_cast<uint32_t>(blocks)};
-  };
-
-  Tally tally;
-  for (const pool::Address& page : co_await map.pages()) {
-    add(page, 1);
-    ++tally.page_blocks;
-  }
+  for (const pool::Address& page : co_await map.pages()) visit(page, map::BlockRange{});
   for (uint64_t block = 0; block < map::kAllBlocks.end();) {
     const map::BlockRange range = co_await map.next_range(block);
     const map::Extents extents = co_await map.lookup(range);
     for (const map::Extent& extent : extents) {
-      if (extent.address) add(*extent.address, extent.blocks.count);
+      if (extent.address) visit(*extent.address, extent.blocks);
     }
     if (pages.tired(64 + extents.size() / 4)) co_await pages.rest();
     block = range.end();
   }
+}
+
+}  // namespace
+
+Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
+  absl::flat_hash_map<std::tuple<LayerId, uint32_t, uint32_t>, Tally::Use> uses;
+  Tally tally;
+  co_await walk(pages, layer, [&](const pool::Address& address, map::BlockRange blocks) {
+    const auto& [owner, term, counter] = address.segment;
+    Tally::Use& use = uses[{owner, term, counter}];
+    use = {address.group, use.blocks + std::max(static_cast<uint32_t>(blocks.count), 1U)};
+    if (blocks.count == 0) ++tally.page_blocks;
+  });
   for (const auto& [id, use] : uses)
     tally.segments[std::make_from_tuple<pool::SegmentId>(id)] = use;
   co_return tally;
+}
+
+std::set<uint32_t> Uses::slots() const {
+  std::set<uint32_t> all = page_slots;
+  for (const auto& [blocks, address] : data) {
+    for (uint32_t i = 0; i < blocks.count; ++i) all.insert(address->slot + i);
+  }
+  return all;
+}
+
+Task<std::map<pool::SegmentId, Uses>> find_uses(map::PageCache& pages, pb::Layer layer,
+                                                std::set<pool::SegmentId> segments) {
+  std::map<pool::SegmentId, Uses> uses;
+  co_await walk(pages, layer, [&](const pool::Address& address, map::BlockRange blocks) {
+    if (!segments.contains(address.segment)) return;
+    if (blocks.count == 0) {
+      uses[address.segment].page_slots.insert(address.slot);
+    } else {
+      map::append(uses[address.segment].data, {blocks, address});
+    }
+  });
+  co_return uses;
+}
+
+Task<std::map<LayerId, uint64_t>> find_readers(map::PageCache& pages, const Census& census,
+                                               LayerId layer, map::Extents extents) {
+  std::map<LayerId, uint64_t> readers;
+  std::vector<std::pair<LayerId, map::Extents>> due{{layer, std::move(extents)}};
+  while (!due.empty()) {
+    auto [id, seen] = std::move(due.back());
+    due.pop_back();
+    const Census::Layer& at = *census.find(id);
+    if (id != layer) seen = co_await exposed_by(map::LayerMap(pages, at.record), std::move(seen));
+    if (seen.empty()) continue;
+    if (at.readers > 0) readers[id] = seen.front().blocks.first;
+    for (const LayerId child : at.children) due.emplace_back(child, seen);
+    if (pages.tired(64 + seen.size())) co_await pages.rest();
+  }
+  co_return readers;
 }
 
 Task<map::Extents> find_unread(map::PageCache& pages, const Census& census, LayerId layer,

@@ -21,6 +21,23 @@ struct Tally {
 // Reads the whole map.
 Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer);
 
+// What one version of a map has in one segment.
+struct Uses {
+  map::Extents data;
+  std::set<uint32_t> page_slots;
+
+  std::set<uint32_t> slots() const;  // of both
+};
+
+// Reads the whole map. Leaves out the segments that it does not name.
+Task<std::map<pool::SegmentId, Uses>> find_uses(map::PageCache& pages, pb::Layer layer,
+                                                std::set<pool::SegmentId> segments);
+
+// The layers whose own disks and snapshots read some of these entries of `layer`, each with the
+// first such block.
+Task<std::map<LayerId, uint64_t>> find_readers(map::PageCache& pages, const Census& census,
+                                               LayerId layer, map::Extents extents);
+
 // The data of `layer` within `range` that no disk or snapshot reads, if the layer `without` had one
 // reader fewer. A descendant never gives up an entry, so what is unread stays so.
 Task<map::Extents> find_unread(map::PageCache& pages, const Census& census, LayerId layer,

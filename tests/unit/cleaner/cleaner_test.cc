@@ -352,7 +352,9 @@ TEST(Cleaner, CheckReportsDamageOnlyInASegmentThatAMapNames) {
   site.write("a", blocks_between(0, 200, 2));
   const pool::SegmentId named = site.segments().front().id;
   const pool::SegmentId garbage{named.layer, named.term, named.counter + 100};
-  const auto fault = []() -> Task<std::string> { co_return "has one copy"; };
+  const auto fault = [](pool::StoredSegment) -> Task<std::vector<Fault>> {
+    co_return std::vector{Fault{"has one copy"}};
+  };
   EXPECT_THAT(site.run(site.adviser.check_maps({{garbage, fault}})).problems, IsEmpty());
   EXPECT_THAT(site.run(site.adviser.check_maps({{garbage, fault}, {named, fault}})).problems,
               ElementsAre(HasSubstr("has one copy")));

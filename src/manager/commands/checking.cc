@@ -1,0 +1,46 @@
+// `millpond check`.
+#include "manager/commands/commands.h"
+#include "manager/repair/check.h"
+
+namespace millpond::manager {
+namespace {
+
+std::string harm_text(const std::string& victim, const cleaner::Harm& harm) {
+  return fmt::format(
+      "{} {}{}", victim,
+      harm.kind == cleaner::Harm::kLost ? "has lost data" : "needs data that is out of reach",
+      harm.offset ? fmt::format(", first at byte {}", *harm.offset) : "");
+}
+
+}  // namespace
+
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
+  co_await context.roster.refresh(kOperatorPatience);
+  cluster::Directory& directory = context.overview.directory();
+  if (directory.view().copies() == 0) {
+    throw Error(Code::kUnavailable, "the manager has just started");
+  }
+  repair::CheckReport copies;
+  co_await repair::check_copies(context.network, directory, copies);
+  pb::CheckReport report;
+  report.set_bytes(copies.checked_bytes);
+  report.set_mended(copies.mended_segments);
+  for (const std::string& problem : copies.problems) report.add_faults(problem);
+
+  const pb::ClusterView before_walk = directory.view();
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps(
+      repair::suspects_of(context.network, directory, context.meta, copies));
+  if (maps.problems.empty()) co_await repair::reuse_lost_groups(before_walk, context.meta);
+  report.set_layers(maps.layers);
+  for (const std::string& problem : maps.problems) report.add_faults(problem);
+  for (const auto& [victim, harm] : maps.victims) report.add_faults(harm_text(victim, harm));
+
+  meta::Reader reader(context.meta);
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (disk.loss().empty()) return;
+    report.add_faults(fmt::format("disk {} is down: {}", disk.name(), disk.loss()));
+  });
+  co_return report;
+}
+
+}  // namespace millpond::manager
