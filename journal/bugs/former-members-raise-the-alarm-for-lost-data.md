@@ -7,7 +7,7 @@ data had no copy left.
 
 **Cause.** Dropping a group left its hollow segments on the list, and any two reports counted.
 
-**Fix.** Hollow segments are dropped with their group, like all others.
+**Fix.** Hollow segments are dropped with their group, like all others, and only a group's present members count.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ segments that lay in it.
 
 **Cause.** Recovery put zeros for what three quick tries did not give. The chunk then counted as free.
 
-**Fix.** Recovery tries each read for 10 s and then stops the drive, which is started again. It never goes on without a block.
+**Fix.** Recovery tries each read for 30 s and then stops the drive, which is started again. It never goes on without a block.
 
 **Cost.** One lasting bad sector in a part that a start reads keeps the drive down until its log is replaced, or copied with zeros
 for that sector. Before, the node served the rest.

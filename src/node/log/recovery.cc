@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
@@ -13,8 +14,6 @@ namespace millpond::logstore {
 namespace {
 
 constexpr size_t kParallelScans = 16;
-// For each read. Then the drive stops, and is started again.
-constexpr Duration kReadPatience = 10s;
 
 // The batches of one generation in a chunk.
 struct Scan {
@@ -126,7 +125,7 @@ void Recovery::report_damage(ChunkId chunk) {
 
 // What a start does not find is free to be written over, so it cannot go on without a read.
 Task<Window> Recovery::read(uint64_t start, uint64_t end) {
-  const Time deadline = env_.now() + kReadPatience;
+  const Time deadline = env_.now() + pool::kReadErrorsPass;
   for (Backoff backoff(1ms, 500ms);; co_await env_.sleep(backoff.next())) {
     Result<Window> window = co_await attempt(device_.read(start, end));
     if (window) co_return std::move(*window);

@@ -204,6 +204,9 @@ pb::PoolReport Service::report() const {
   }
   std::vector<pool::StoredSegment> hollow;
   for (const auto& [name, flaw] : store.flaws()) {
+    if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
+      (*report.mutable_flawed_bytes())[name.group] += store.blocks_in(name) * kBlockBytes;
+    }
     if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
       hollow.push_back({name.segment, name.group, store.blocks_in(name)});
     }
@@ -212,11 +215,17 @@ pb::PoolReport Service::report() const {
   return report;
 }
 
+bool Service::has_older_format() const { return state_->store->has_older_format(); }
+
+Task<> Service::join(cluster::Directory& directory) {
+  while (directory.view().cluster() == 0) co_await directory.changed().wait();
+  co_await state_->store->join_cluster(directory.view().cluster());
+}
+
 Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
                       meta::Client meta) {
   State& state = *state_;
-  while (directory.view().cluster() == 0) co_await directory.changed().wait();
-  co_await state.store->join_cluster(directory.view().cluster());
+  co_await join(directory);
   Borrower borrower(meta.env, *state.store, state.options.lender, state.options.log_path);
   co_await borrower.reconcile();
   Handlers handlers(state.network, directory, meta, *state.store, borrower, state.options,
@@ -231,6 +240,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();
     figures.mutable_pool()->clear_hollow();
+    figures.mutable_pool()->clear_flawed_bytes();
     figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
     return cluster::stamped(meta.env, std::move(figures));
   });

@@ -45,7 +45,10 @@ class Service {
   // See Settler::finish. Throws kUnavailable unless it serves.
   Task<> finish_settling() const;
 
-  // Serves until cancelled. Throws kInvalid if the pool belongs to another cluster.
+  bool has_older_format() const;
+  // Waits to hear which cluster this is. Throws kInvalid if the pool belongs to another.
+  Task<> join(cluster::Directory& directory);
+  // Joins, and serves until cancelled.
   Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
                meta::Client meta);
 

@@ -130,10 +130,14 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
   Witness witness(service->drive(), place.meta, plan.cleared);
-  TaskGroup witnessing(env);
-  witnessing.spawn(witness.run());
+  // Opening the log raises its format, and another cluster could then not take the drive back.
+  if (service->has_older_format()) co_await service->join(place.directory);
   OpenPool open{*service, listener->address(), witness};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
+  // Until the witness runs, the log releases nothing, and the drive does not register.
+  co_await service->join(place.directory);
+  TaskGroup witnessing(env);
+  witnessing.spawn(witness.run());
   co_await service->serve(std::move(listener), place.directory, {env, store});
 }
 

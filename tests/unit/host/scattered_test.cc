@@ -276,7 +276,7 @@ TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
   // The superblock is let through.
   world.run_until([&] { return first->log().counts().reads > reads + 3; });
   first->log().read_error_rate = 1;
-  world.run_for(GetParam() == 1 ? 15s : 1s);
+  world.run_for(GetParam() == 1 ? 40s : 1s);
   first->log().read_error_rate = 0;
   load.spawn(keep_logs_busy());
   world.run_for(10s);

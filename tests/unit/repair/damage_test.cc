@@ -7,6 +7,8 @@ namespace millpond::repair {
 namespace {
 
 using pool::Rig;
+using testing::Contains;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 class BadCopies : public testing::Test, protected Rig {
@@ -51,7 +53,7 @@ TEST_F(BadCopies, AReadWaitsForErrorsToPassOnTheLastCopy) {
 }
 
 TEST_F(BadCopies, ReadErrorsInARebuildLeaveNoHoles) {
-  for (const Duration errors : {2s, 20s}) {
+  for (const Duration errors : {2s, 50s}) {
     Rig rig;
     rig.start_cluster(3);
     const Written written = rig.write(8);
@@ -96,6 +98,19 @@ TEST_F(BadCopies, DamageFoundWhileThePartnerIsAwayIsMendedWhenItIsBack) {
     rig.wait_until_whole();
     rig.expect_all_copies();
   }
+}
+
+TEST_F(BadCopies, TheyCountAsMissingUntilTheyAreMended) {
+  start_cluster(2);
+  const Written written = write(8);
+  corrupt(nodes[0], written, 3);
+  world.wires().cut_one_way(nodes[0].process, nodes[1].process);
+  hint(nodes[0], written);
+  world.run_for(1s);
+  EXPECT_THAT(assess().problems, Contains(HasSubstr("on node0 have bad blocks")));
+  world.wires().heal_all();
+  wait_until_whole();
+  expect_all_copies();
 }
 
 TEST_F(BadCopies, CheckMendsTheIndex) {
