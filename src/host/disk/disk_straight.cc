@@ -2,6 +2,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
+#include "runtime/base/probe.h"
+#include "storage/admission/cost.h"
 
 namespace millpond::disk {
 namespace {
@@ -14,21 +16,39 @@ admission::Position position_within(admission::Position whole, uint64_t size, ui
 
 }  // namespace
 
-// It is admitted as if it went through the log, which any part of it may yet do.
+// It is admitted as if it went through the log, which any part of it may yet do. It does if its
+// room is not all there at once.
 Task<Seq> Disk::append_straight(uint64_t offset, Bytes data, Meter::Request& request,
                                 admission::Position position) {
+  const auto header_at = [&](uint64_t at) {
+    return log::RecordHeader{.offset = offset + at,
+                             .length = std::min(log::kMaxRecordBytes, data.size() - at)};
+  };
+  const auto log_part = [&](uint64_t at) {
+    appender_->append({header_at(at), data.slice(at, header_at(at).length)});
+  };
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
-    const log::RecordHeader header{.offset = offset + done,
-                                   .length = std::min(log::kMaxRecordBytes, data.size() - done)};
-    if (turnstile_.try_admit_write(header)) continue;
-    co_await turnstile_.admit_write(header,
-                                    position_within(position, data.size(), done, header.length));
+    if (turnstile_.writes_are_free()) continue;
+    co_await turnstile_.pass(header_at(done),
+                             position_within(position, data.size(), done, header_at(done).length));
     request.note_admitted();
   }
-  const auto log_part = [&](uint64_t at) {
-    const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - at);
-    appender_->append({{.offset = offset + at, .length = length}, data.slice(at, length)});
-  };
+  const uint64_t room = admission::pool_bytes_for(offset, data.size(), false);
+  if (!context_.pool_guard.try_pledge(room)) {
+    probe("straight.short_of_room");
+    for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
+      const Result<> taken = co_await attempt(turnstile_.take_room(header_at(done)));
+      // Nothing of a write may take effect after its refusal.
+      if (!taken) co_await appender_->wait_for(numbered());
+      unwrap(taken);
+      request.note_admitted();
+      if (!can_number()) co_await await_number(request);
+      check_staying(position.before + done);
+      log_part(done);
+    }
+    co_return numbered();
+  }
+  const absl::Cleanup redeem = [&] { context_.pool_guard.redeem(room); };
   // A client may say goodbye and close its socket with writes unanswered. In the log this one would
   // have its numbers by now.
   absl::Cleanup if_cancelled = [&] {

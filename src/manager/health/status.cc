@@ -13,7 +13,7 @@
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {
@@ -41,15 +41,13 @@ std::string disks_text(const Census::Tally& tally) {
 
 // Writes need `copies` failure domains, now and after any one node stops.
 void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
-  // The drives of one process stop together, and have the same shards.
   std::set<std::string_view> processes;
   std::set<std::string_view> all_domains;
   std::map<std::string, std::set<std::string_view>> domains;  // but for what is draining
   for (const pb::NodeView& each : view.nodes()) {
     if (!cluster::is_usable(each)) continue;
     const pb::Node& node = each.node();
-    const std::string& process =
-        node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
+    const std::string_view process = admission::process_of(node);
     processes.insert(process);
     all_domains.insert(node.domain());
     if (!node.draining()) domains[node.domain()].insert(process);
@@ -130,19 +128,42 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
     add(status, severity, "some data lacks a copy", "", "repair is under way");
   }
   if (assessment.whole) warn_of_shortfalls(status, view, assessment.shortfalls);
+}
 
-  const std::optional<int64_t> slack = admission::pool_slack(view);
-  if (slack) status.set_writable_bytes(std::max<int64_t>(*slack, 0));
+// Guests need room now, and after any one node stops.
+void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
+                const Diagnoses& diagnoses) {
+  const std::optional<admission::Room> room = admission::Room::of(view);
+  if (!room) return;
+  const int64_t slack = room->slack();
+  status.set_writable_bytes(std::max<int64_t>(slack, 0));
   const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
-  const uint64_t usable = status.pool().capacity_bytes() / view.copies();
   if (admission::is_full(view)) {
-    add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
-  } else if (slack && *slack <= 0) {
-    add(status, Problem::DEGRADED, "writes are waiting for destage",
-        "the rest of the pool is kept for what is in the logs", remedy);
-  } else if (slack && std::cmp_less(*slack, usable / 100 * kWarnBelowPercent)) {
+    return add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+  }
+  if (room->is_spent()) {
+    return add(status, Problem::UNAVAILABLE, "writes are waiting",
+               "the pool has no room left without the nodes that are out of reach",
+               "bring back the nodes named below, or make room");
+  }
+  if (slack <= 0) {
+    return add(status, Problem::DEGRADED, "writes are waiting for destage",
+               "the rest of the pool is kept for what is in the logs", remedy);
+  }
+  const auto little = static_cast<int64_t>(room->capacity / 100 * kWarnBelowPercent);
+  if (slack < little) {
     add(status, Problem::WARNING, "the pool is nearly full",
-        fmt::format("writes will be refused after {} more", human_size(*slack)), remedy);
+        fmt::format("writes will be refused after {} more", human_size(slack)), remedy);
+  }
+  // A pool that cannot grow has only the gaps in its file.
+  const bool any_confined =
+      std::ranges::any_of(diagnoses, [](const auto& each) { return each.second.file_system_full; });
+  if (const std::optional<int64_t> left = admission::slack_after_a_stop(view);
+      left && *left <= (any_confined ? little : 0)) {
+    add(status, Problem::DEGRADED, "no further node may stop",
+        fmt::format("the others have room for {} of writes",
+                    human_size(std::max<int64_t>(*left, 0))),
+        any_confined ? "make room on the file systems named below" : remedy);
   }
 }
 
@@ -253,6 +274,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (view.copies() != 0) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());
+    judge_room(status, view, diagnoses);
     judge_hollow(status, view, context_.liveness.last_pool_reports());
   }
   if (status.deletion_stopped() && store_.went_back_unasked()) {

@@ -102,7 +102,8 @@ void judge_drives(Diagnosis& diagnosis, const pb::LogReport& log, const pb::Pool
     find(diagnosis, pb::UNWRITABLE, "its log has no room to take writes");
   }
   const uint64_t limit = pool::fill_limit(pool.capacity_bytes(), pool::Purpose::kDestage);
-  if (pool.drive().file_system_full() && pool.used_bytes() + kSegmentBytes > limit) {
+  if (pool.drive().unwritable() ||
+      (pool.drive().file_system_full() && pool.used_bytes() + kSegmentBytes > limit)) {
     find(diagnosis, pb::UNWRITABLE, "its pool cannot grow");
   }
 }

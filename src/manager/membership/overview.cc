@@ -274,10 +274,11 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     }
     const auto pool = liveness_.last_pool_reports().find(record.id());
     if (pool != liveness_.last_pool_reports().end()) {
-      const auto promised = promised_.find(record.id());
-      node.set_pool_used_bytes(pool->second.used_bytes() +
-                               (promised == promised_.end() ? 0 : promised->second));
+      node.set_pool_used_bytes(pool->second.used_bytes());
       node.set_pool_capacity_bytes(pool->second.capacity_bytes());
+    }
+    if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
+      node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
     }
   }
   return view;

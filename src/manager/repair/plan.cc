@@ -163,6 +163,9 @@ Promised room_to_rebuild(Picture picture) {
       promised[group.record.joining(i)] += group.bytes - group.copied[i];
     }
   }
+  for (const auto& [id, node] : picture.nodes) {
+    if (is_lost(node, {}) && !node.readable) promised[id] = std::max<uint64_t>(node.capacity, 1);
+  }
   return promised;
 }
 

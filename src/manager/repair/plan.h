@@ -22,7 +22,8 @@ Change give_up_move(pb::Group record, Revision revision, std::string reason);
 
 Plan make_plan(Picture picture, bool rebalance);
 
-// What each node has yet to take of the copies that are lost, as far as they fit.
+// What each node has yet to take of the copies that are lost, as far as they fit. A node that is
+// lost itself is promised its whole pool, so that no writer waits for that room any longer.
 Promised room_to_rebuild(Picture picture);
 
 }  // namespace millpond::repair

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "runtime/base/probe.h"
 #include "runtime/base/timing.h"
 
@@ -11,6 +13,7 @@ namespace {
 
 constexpr Duration kTrialInterval = 1s;
 constexpr Duration kStalledAfter = 3s;
+constexpr Duration kRoomRetry = 200ms;
 constexpr uint32_t kFailedReadsAllowed = 3;
 // Less than a segment is as good as nothing. The gap between the two keeps the verdict steady.
 constexpr uint64_t kFullBelow = 4 * kMiB;
@@ -32,7 +35,8 @@ bool WatchedFile::is_stalled() const {
 pb::Vitals WatchedFile::vitals() const {
   pb::Vitals vitals;
   vitals.set_stalled(is_stalled());
-  vitals.set_file_system_full(confined_to_.has_value());
+  vitals.set_unwritable(awaiting_room_ > 0);
+  vitals.set_file_system_full(file_system_is_full_ || vitals.unwritable());
   vitals.set_write_microseconds(
       in_microseconds(std::max(writes_.typical(), std::min(found_, real_writes_.typical()))));
   vitals.set_segment_microseconds(in_microseconds(segments_.typical()));
@@ -51,6 +55,21 @@ Task<> WatchedFile::timed(Task<> operation) {
     while (trying_ > 0) co_await tried_.wait();
   }
   if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
+}
+
+Task<> WatchedFile::rewrite(uint64_t offset, Bytes bytes, Durability durability) {
+  Result<> written = co_await attempt(write(offset, bytes, durability));
+  const auto lacks_room = [&] { return !written && written.error().code() == Code::kNoSpace; };
+  if (lacks_room()) {
+    probe("drive.waited_for_room");
+    if (awaiting_room_++ == 0) spdlog::warn("a drive waits for room: {}", written.error().what());
+    const absl::Cleanup over = [this] { --awaiting_room_; };
+    while (lacks_room()) {
+      co_await env_.sleep(kRoomRetry);
+      written = co_await attempt(write(offset, bytes, durability));
+    }
+  }
+  unwrap(std::move(written));
 }
 
 Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
@@ -88,11 +107,18 @@ Task<> WatchedFile::keep_trying_reads() {
 }
 
 Task<> WatchedFile::measure_room() {
+  const uint64_t in_use = in_use_();
   const std::optional<Footprint> now = co_await file_->footprint();
-  const uint64_t wanted = now ? size() - std::min(size(), now->taken_bytes) : 0;
-  const bool full =
-      wanted > kFullBelow && now->spare_bytes < (confined_to_ ? kRoomyAbove : kFullBelow);
-  confined_to_ = full ? std::optional(now->taken_bytes) : std::nullopt;
+  const bool would_grow = now && size() > now->taken_bytes + kFullBelow;
+  file_system_is_full_ =
+      would_grow && now->spare_bytes < (file_system_is_full_ ? kRoomyAbove : kFullBelow);
+  confined_to_.reset();
+  if (!would_grow) co_return;
+  const uint64_t held = std::max(now->taken_bytes, in_use);
+  const uint64_t spare = file_system_is_full_ ? 0 : std::min(now->spare_bytes - kFullBelow, size());
+  // In steps, since every change of a pool's capacity goes out to all hosts.
+  const uint64_t step = std::max(std::bit_floor(held + spare) / 128, kBlockBytes);
+  confined_to_ = std::max(held, round_down(held + spare, step));
 }
 
 Task<> WatchedFile::keep_time() {

@@ -4,6 +4,7 @@
 // is timed, and in a second that has none the watch writes a block itself. It also reads one.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,9 +22,12 @@ inline constexpr uint64_t kNoteBlock = 2;
 
 class WatchedFile final : public File {
  public:
-  WatchedFile(Env& env, std::unique_ptr<File> file)
+  // `in_use` gives how many of its bytes hold data, which is more than they take if compressed.
+  WatchedFile(
+      Env& env, std::unique_ptr<File> file, std::function<uint64_t()> in_use = [] { return 0; })
       : env_(env),
         file_(std::move(file)),
+        in_use_(std::move(in_use)),
         writes_(env),
         real_writes_(env),
         reads_(env),
@@ -40,8 +44,12 @@ class WatchedFile final : public File {
   // Why a trial write failed. It may have taken the error of an earlier write, so from then on
   // every write and sync fails too.
   const std::string& failure() const { return failure_; }
-  // While the file system is full: the bytes that the file has there, which are all it can use.
+  bool file_system_is_full() const { return file_system_is_full_; }
+  // While the file has holes: the bytes that it has, and those that its file system can give it.
   std::optional<uint64_t> confined_to() const { return confined_to_; }
+  // For blocks that have been written before. A file system that copies on write needs room even
+  // for those, and this waits until it has some.
+  Task<> rewrite(uint64_t offset, Bytes bytes, Durability durability);
   // For a pool to time whole segments by, with the queue that they wait in.
   Waits& segments() { return segments_; }
   pb::Vitals vitals() const;
@@ -69,6 +77,7 @@ class WatchedFile final : public File {
 
   Env& env_;
   std::unique_ptr<File> file_;
+  std::function<uint64_t()> in_use_;
   Waits writes_;
   // A trial is too small to show that a drive has its speed back. So the writes without the trials
   // can keep the figure as high as it has ever been found, though they cannot raise it.
@@ -82,7 +91,9 @@ class WatchedFile final : public File {
   Condition tried_;
   uint32_t failed_reads_ = 0;  // in a row
   std::string failure_;
+  bool file_system_is_full_ = false;
   std::optional<uint64_t> confined_to_;
+  int awaiting_room_ = 0;
   TaskGroup tasks_;
 };
 

@@ -151,7 +151,7 @@ Task<std::optional<std::vector<Listing>>> Device::read_summary(ChunkId chunk,
 
 Task<> Device::write(const Window& window) {
   written_bytes_ += window.bytes().size();
-  return file_->write(window.start(), window.bytes(), File::Durability::kOnReturn);
+  return file_->rewrite(window.start(), window.bytes(), File::Durability::kOnReturn);
 }
 
 Task<> Device::prepare(ChunkId chunk) {

@@ -18,12 +18,17 @@ constexpr int64_t kDestagePerUpkeep = 9;
 
 }  // namespace
 
-Device::Device(Env& env, File& file, Pace pace)
+Device::Device(Env& env, drive::WatchedFile& file, Pace pace)
     : env_(env), file_(file), throttle_(env, std::move(pace)), in_flight_(kBlocksInFlight) {}
 
 Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   bytes_written_ += bytes.size();
   return file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync);
+}
+
+Task<> Device::rewrite_blocks(uint64_t first, Bytes bytes) {
+  bytes_written_ += bytes.size();
+  return file_.rewrite(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync);
 }
 
 Task<Semaphore::Permit> Device::take_turn(int64_t blocks, bool is_upkeep) {

@@ -5,6 +5,7 @@
 // goes first, and upkeep gets a tenth of the device however much destage is waiting.
 #pragma once
 
+#include "node/drive/watched_file.h"
 #include "node/pool/format.h"
 #include "node/pool/throttle.h"
 #include "runtime/io/backoff.h"
@@ -25,7 +26,7 @@ Task<Result<Bytes>> patiently(Env& env, Read read) {
 
 class Device {
  public:
-  Device(Env& env, File& file, Pace pace);
+  Device(Env& env, drive::WatchedFile& file, Pace pace);
 
   // A block in each piece. Durable at the next sync.
   Task<> write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep);
@@ -35,6 +36,8 @@ class Device {
     return file_.read(run.first * kBlockBytes, run.count * kBlockBytes);
   }
   Task<> write_blocks(uint64_t first, Bytes bytes);
+  // It waits while the file system has no room.
+  Task<> rewrite_blocks(uint64_t first, Bytes bytes);
   Task<> sync() { return file_.sync(); }
   Duration sync_interval(bool is_awaited) { return throttle_.sync_interval(is_awaited); }
   bool log_is_busy() { return throttle_.log_is_busy(); }
@@ -45,7 +48,7 @@ class Device {
   Task<Semaphore::Permit> take_turn(int64_t blocks, bool is_upkeep);
 
   Env& env_;
-  File& file_;
+  drive::WatchedFile& file_;
   Throttle throttle_;
   Semaphore order_;  // held by the large segment whose pieces are going out
   Semaphore upkeep_order_;

@@ -160,7 +160,7 @@ Task<> Index::write_changes() {
   std::vector<Task<>> writes;
   for (const uint64_t page : std::exchange(changed_, {})) {
     const uint8_t side = std::exchange(pages_[page].next_side, 1 - pages_[page].next_side);
-    writes.push_back(device_.write_blocks(index_block(page, side), image_of(page, 1, 1)));
+    writes.push_back(device_.rewrite_blocks(index_block(page, side), image_of(page, 1, 1)));
   }
   co_await run_all(env_, std::move(writes), kWritesInFlight);
 }

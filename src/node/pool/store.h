@@ -109,7 +109,7 @@ class Store {
   Task<uint64_t> audit();
 
   uint64_t used_bytes() const;
-  // Shrinks to what the file has already, while its file system is full.
+  // No more than the file has already and its file system can give it.
   uint64_t capacity_bytes() const;
   uint64_t queued_bytes() const { return queued_bytes_; }
   uint64_t bytes_written() const { return device_.bytes_written(); }
@@ -153,7 +153,9 @@ class Store {
   Task<> return_idle_space();
 
   uint64_t data_blocks() const;
-  bool is_confined() const { return file_->confined_to() || env_.now() < file_system_full_until_; }
+  bool is_confined() const {
+    return file_->file_system_is_full() || env_.now() < file_system_full_until_;
+  }
 
   Env& env_;
   std::string path_;

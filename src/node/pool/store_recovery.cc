@@ -16,7 +16,11 @@ Store::Store(Env& env, std::string path, std::unique_ptr<File> file, const Super
              Pace pace)
     : env_(env),
       path_(std::move(path)),
-      file_(std::make_unique<drive::WatchedFile>(env, std::move(file))),
+      file_(std::make_unique<drive::WatchedFile>(
+          env, std::move(file),
+          [this] {
+            return (data_blocks() - space_.free_blocks() - discarding_blocks_) * kBlockBytes;
+          })),
       superblock_(superblock),
       device_(env, *file_, std::move(pace)),
       index_(env, device_, superblock),

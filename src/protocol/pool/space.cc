@@ -2,6 +2,9 @@
 
 #include <map>
 #include <numeric>
+#include <set>
+
+#include "protocol/cluster/ailment.h"
 
 namespace millpond::pool {
 
@@ -20,13 +23,32 @@ uint64_t room_on(const pb::NodeView& node, Purpose purpose) {
   return limit - std::min(limit, node.pool_used_bytes());
 }
 
-std::optional<uint64_t> destage_room(const pb::ClusterView& view) {
-  std::map<std::string_view, uint64_t> by_domain;
+Takers takers_in(const pb::ClusterView& view) {
+  Takers takers;
+  Takers draining;
+  std::set<std::string_view> domains;
   for (const pb::NodeView& node : view.nodes()) {
-    if (!node.up() || node.pool_capacity_bytes() == 0) continue;
-    by_domain[node.node().domain()] += room_on(node, Purpose::kDestage);
+    if (!cluster::is_readable(node) || node.pool_capacity_bytes() == 0) continue;
+    (node.node().draining() ? draining : takers).push_back(&node);
+    if (!node.node().draining() && domains.size() < view.copies())
+      domains.insert(node.node().domain());
   }
-  if (view.copies() == 0 || by_domain.size() < view.copies()) return std::nullopt;
+  if (domains.size() == view.copies()) return takers;
+  for (const pb::NodeView* node : draining) {
+    const auto has_it = [&](const pb::GroupView& each) {
+      return std::ranges::count(each.group().nodes(), node->node().id()) > 0;
+    };
+    if (std::ranges::any_of(view.groups(), has_it)) takers.push_back(node);
+  }
+  return takers;
+}
+
+std::optional<uint64_t> destage_room(const Takers& takers, uint32_t copies) {
+  std::map<std::string_view, uint64_t> by_domain;
+  for (const pb::NodeView* node : takers) {
+    by_domain[node->node().domain()] += room_on(*node, Purpose::kDestage);
+  }
+  if (copies == 0 || by_domain.size() < copies) return std::nullopt;
   std::vector<uint64_t> rooms;
   rooms.reserve(by_domain.size());
   for (const auto& [domain, room] : by_domain) rooms.push_back(room);
@@ -34,7 +56,7 @@ std::optional<uint64_t> destage_room(const pb::ClusterView& view) {
   // A domain takes one copy at most, so the other copies must fit without the roomiest domains.
   uint64_t rest = std::reduce(rooms.begin(), rooms.end());
   uint64_t room = UINT64_MAX;
-  for (uint32_t copies = view.copies(); copies > 0; --copies) {
+  for (; copies > 0; --copies) {
     room = std::min(room, rest / copies);
     rest -= rooms.back();
     rooms.pop_back();

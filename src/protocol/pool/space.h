@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <vector>
 
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/pool/blocks.h"
@@ -19,8 +20,18 @@ inline uint64_t owed_by(const pb::NodeView& node) {
 }
 uint64_t room_on(const pb::NodeView& node, Purpose purpose);
 
-// How many more bytes destage can place, with all their copies, on the nodes that are up. Guest
-// writes must be refused once the logs hold this much. Nothing while too few nodes are up to tell.
-std::optional<uint64_t> destage_room(const pb::ClusterView& view);
+// The nodes whose room counts. The pointers are into a view.
+using Takers = std::vector<const pb::NodeView*>;
+
+// Those that destage can write to now. A node that is draining counts only where the others span
+// too few failure domains, and only for as long as it is in a group.
+Takers takers_in(const pb::ClusterView& view);
+
+// How many more bytes destage can place, with all their copies. Guest writes must be refused once
+// the logs hold this much. Nothing while there are too few takers to tell.
+std::optional<uint64_t> destage_room(const Takers& takers, uint32_t copies);
+inline std::optional<uint64_t> destage_room(const pb::ClusterView& view) {
+  return destage_room(takers_in(view), view.copies());
+}
 
 }  // namespace millpond::pool

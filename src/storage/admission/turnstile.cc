@@ -25,8 +25,7 @@ void Turnstile::close() {
 }
 
 bool Turnstile::try_admit_write(const log::RecordHeader& header, Need need) {
-  if (!limiter_.is_free() || !pacer_.is_free() || !account_.is_free()) return false;
-  return pool_.try_take(room_for(header), need);
+  return writes_are_free() && pool_.try_take(room_for(header), need);
 }
 
 Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
@@ -35,6 +34,11 @@ Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
 }
 
 Task<> Turnstile::admit_write(log::RecordHeader header, Position position, Need need) {
+  co_await pass(header, position);
+  co_await take_room(header, need);
+}
+
+Task<> Turnstile::pass(log::RecordHeader header, Position position) {
   {
     const TimedWait wait = timed(Queue::kLimit);
     co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
@@ -48,7 +52,9 @@ Task<> Turnstile::admit_write(log::RecordHeader header, Position position, Need 
     co_await account_.spend(
         credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
   }
-  // Last, so that the room is used as soon as it is taken.
+}
+
+Task<> Turnstile::take_room(log::RecordHeader header, Need need) {
   const TimedWait wait = timed(Queue::kRoom);
   co_await pool_.take(room_for(header), need);
 }

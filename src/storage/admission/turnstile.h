@@ -37,6 +37,14 @@ class Turnstile {
   bool try_admit_write(const log::RecordHeader& header, Need need = Need::kData);
   Task<> admit_write(log::RecordHeader header, Position position, Need need = Need::kData);
 
+  // The two halves of that, for a write that is used only once all its records have passed. Room
+  // must be used as soon as it is taken.
+  bool writes_are_free() const {
+    return limiter_.is_free() && pacer_.is_free() && account_.is_free();
+  }
+  Task<> pass(log::RecordHeader header, Position position);
+  Task<> take_room(log::RecordHeader header, Need need = Need::kData);
+
  private:
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 

@@ -78,7 +78,7 @@ class Drive::Handle final : public File {
   }
 
   Task<std::optional<Footprint>> footprint() override {
-    co_return Footprint{drive_.allocated_bytes(), drive_.full ? 0 : UINT64_MAX};
+    co_return Footprint{drive_.allocated_bytes(), drive_.spare_bytes()};
   }
 
   Task<> discard(uint64_t offset, uint64_t size) override {
@@ -165,8 +165,13 @@ uint64_t Drive::apply(const Write& write) {
 }
 
 Result<> Drive::finish(const Write& write, File::Durability durability) {
-  for (size_t at = 0; full && at < write.bytes.size(); at += kBlockBytes) {
-    if (durable_.blocks.contains((write.offset + at) / kBlockBytes)) continue;
+  uint64_t spare = spare_bytes();
+  for (size_t at = 0; spare < write.bytes.size() - at; at += kBlockBytes) {
+    if (!copies_on_write && durable_.blocks.contains((write.offset + at) / kBlockBytes)) continue;
+    if (spare >= kBlockBytes) {
+      spare -= kBlockBytes;
+      continue;
+    }
     apply({write.offset, write.bytes.slice(0, at)});
     return std::unexpected(Error(Code::kNoSpace, "the file system is full"));
   }

@@ -68,6 +68,10 @@ class Drive {
   double write_error_rate = 0;
   // The file system is full: a write to a block that takes no space yet fails.
   bool full = false;
+  // While it is full, so does a write to any other block.
+  bool copies_on_write = false;
+  // It is also full once the file takes this much.
+  uint64_t most_bytes = UINT64_MAX;
   // Called with each block of data that has become durable.
   std::function<void(ByteSpan)> on_durable;
 
@@ -83,6 +87,9 @@ class Drive {
     Bytes bytes;
   };
 
+  uint64_t spare_bytes() const {
+    return full ? 0 : most_bytes - std::min(most_bytes, allocated_bytes());
+  }
   Bytes block(uint64_t index) const;
   Duration time_to_write(uint64_t bytes);
   // Returns the number by which make_durable() knows this write.

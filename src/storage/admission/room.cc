@@ -1,0 +1,121 @@
+#include "storage/admission/room.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "protocol/cluster/ailment.h"
+#include "protocol/log/record.h"
+#include "storage/admission/cost.h"
+
+namespace millpond::admission {
+namespace {
+
+// As parts of the pool: a debt that is worth extra commits, and one that is too large to trust.
+constexpr uint64_t kNotableDebt = 32;
+constexpr uint64_t kDoubtfulDebt = 6;
+
+uint64_t debt_in(const pb::ClusterView& view) {
+  uint64_t total = 0;
+  uint64_t largest = 0;
+  bool all_up = true;
+  for (const pb::NodeView& node : view.nodes()) {
+    all_up &= node.up();
+    if (!node.up()) continue;
+    total += node.log_debt_bytes();
+    largest = std::max(largest, node.log_debt_bytes());
+  }
+  // The records that a missing node shared with the others are counted once too few.
+  return std::max(largest, (total + (all_up ? 0 : largest)) / view.copies());
+}
+
+}  // namespace
+
+std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& takers) {
+  constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
+  const std::optional<uint64_t> free = pool::destage_room(takers, view.copies());
+  if (!free) return std::nullopt;
+  uint64_t capacity = 0;
+  uint64_t margin = 0;
+  uint64_t reserve = 0;
+  for (const pb::NodeView* node : takers) {
+    const uint64_t own = node->pool_capacity_bytes();
+    capacity += own;
+    // Less than a segment is of no use, and a view is not sent for a change below 1/256 of a pool.
+    margin += std::min(kSegmentBytes * 3 / 2, own / 10) + own / 128;
+    // Half of it is more than the garbage that a thorough cleaner leaves.
+    reserve += std::min(2 * kMiB, own / 32) + own / 64;
+  }
+  // Each host may exceed its allowance by a record.
+  const uint64_t overshoot = view.hosts() * pool_bytes_for(0, log::kMaxRecordBytes, false);
+  return Room{.free = *free,
+              .capacity = capacity / view.copies(),
+              .debt = debt_in(view),
+              .margin = margin / view.copies() + overshoot,
+              .reserve = reserve / view.copies()};
+}
+
+int64_t Room::slack(Need need) const {
+  const uint64_t kept = reserve / 2 * (2 - std::to_underlying(need));
+  return static_cast<int64_t>(free) - static_cast<int64_t>(debt + margin + kept);
+}
+
+bool Room::is_spent(Need need) const {
+  const int64_t left = slack(need);
+  return left <= 0 && (debt <= capacity / kDoubtfulDebt || std::cmp_less_equal(debt, -left));
+}
+
+bool Room::wants_destage() const {
+  return debt > capacity / kNotableDebt && std::cmp_less(slack(), debt);
+}
+
+std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need) {
+  return Room::of(view).transform([need](const Room& room) { return room.slack(need); });
+}
+
+bool is_full(const pb::ClusterView& view, Need need) {
+  pool::Takers takers = pool::takers_in(view);
+  const std::optional<Room> now = Room::of(view, takers);
+  if (!now || !now->is_spent(need)) return false;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (cluster::is_readable(node) || node.node().draining()) continue;
+    // A manager that has started during its absence does not know its room.
+    if (node.pool_capacity_bytes() == 0 && node.pool_used_bytes() == 0) return false;
+    if (pool::room_on(node, pool::Purpose::kDestage) > 0) takers.push_back(&node);
+  }
+  return Room::of(view, takers).value_or(*now).is_spent(need);
+}
+
+std::string_view process_of(const pb::Node& node) {
+  return node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
+}
+
+std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view) {
+  const pool::Takers takers = pool::takers_in(view);
+  std::map<std::pair<std::string_view, std::string_view>, uint64_t> rooms;
+  for (const pb::NodeView* node : takers) {
+    rooms[{node->node().domain(), process_of(node->node())}] +=
+        pool::room_on(*node, pool::Purpose::kDestage);
+  }
+  std::vector<std::pair<decltype(rooms)::key_type, uint64_t>> ranked(rooms.begin(), rooms.end());
+  std::ranges::sort(ranked, std::greater(), [](const auto& each) { return each.second; });
+  // The worst is the roomiest node of its failure domain, and few domains have a roomier one.
+  std::optional<int64_t> least;
+  std::set<std::string_view> tried;
+  for (const auto& [place, bytes] : ranked) {
+    if (tried.size() > view.copies()) break;
+    if (!tried.insert(place.first).second) continue;
+    pool::Takers others = takers;
+    std::erase_if(others, [stopped = place.second](const pb::NodeView* node) {
+      return process_of(node->node()) == stopped;
+    });
+    std::optional<Room> room = Room::of(view, others);
+    if (!room) return std::nullopt;
+    room->debt = 0;
+    least = std::min(least.value_or(INT64_MAX), room->slack());
+  }
+  return least;
+}
+
+}  // namespace millpond::admission

@@ -1,0 +1,58 @@
+// The one account of the pool's room, for admission, the cleaner and `status`. Room is what destage
+// can write now: none of it is on a node that is down, out of reach or being emptied.
+//
+// What the logs owe the pool is only an upper bound: a block counts each time that it is written,
+// a sector counts as a block, and a batch counts twice until it is committed. So a large debt is
+// first paid, and is no reason to refuse a write. Nor is a node's absence, until repair gives the
+// node up, from when views show its pool as full.
+#pragma once
+
+#include <optional>
+
+#include "protocol/cluster/cluster.pb.h"
+#include "protocol/pool/space.h"
+
+namespace millpond::admission {
+
+// What a record will do to the pool. Each may fill it further than the one before.
+enum class Need : uint8_t {
+  kData,
+  kHiding,    // a zeroing of what snapshots share: it takes room for good, and may use half the
+              // reserve
+  kPatching,  // of a part of the disk's own block: the cleaner gets its room back. It may use all
+  kNone,      // it frees more than it takes, or takes next to nothing for its length
+};
+
+// All in bytes, for one copy. No `need` below is kNone.
+struct Room {
+  // Nothing while too few nodes take writes to tell.
+  static std::optional<Room> of(const pb::ClusterView& view, const pool::Takers& takers);
+  static std::optional<Room> of(const pb::ClusterView& view) {
+    return of(view, pool::takers_in(view));
+  }
+
+  // How many more may be admitted; zero or less once none may.
+  int64_t slack(Need need = Need::kData) const;
+  // Whether there is no slack, and not merely for the logs' debt.
+  bool is_spent(Need need = Need::kData) const;
+  // Whether the logs' debt takes most of what is left, so that disks should destage soon.
+  bool wants_destage() const;
+
+  uint64_t free = 0;
+  uint64_t capacity = 0;
+  uint64_t debt = 0;     // what the records in all the logs will take
+  uint64_t margin = 0;   // what cannot be counted on
+  uint64_t reserve = 0;  // for zeroings
+};
+
+std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need = Need::kData);
+// Whether the room is spent, and would be with the absent nodes back.
+bool is_full(const pb::ClusterView& view, Need need = Need::kData);
+
+// The drives of one process stop together, and have the same shards.
+std::string_view process_of(const pb::Node& node);
+// The least slack that the stop of one node would leave, whatever the logs owe at the moment.
+// Nothing if any such stop leaves too few nodes.
+std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view);
+
+}  // namespace millpond::admission

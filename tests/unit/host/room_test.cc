@@ -1,0 +1,169 @@
+// Room is what can be written now, whatever the nodes' sizes say.
+#include <gmock/gmock.h>
+
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::Contains;
+using testing::Property;
+
+class TrueRoom : public Site {
+ protected:
+  static constexpr uint64_t kBlocks = 1 << 20;
+  static constexpr uint32_t kStep = 64;
+
+  TrueRoom() : Site(128 * kMiB) {
+    create("big", kBlocks);
+    big = open(0, "big");
+  }
+
+  // Gives the first write that is refused, or that waits for 10 s.
+  Client::Ticket fill(uint64_t most = kBlocks) {
+    for (; filled < most; filled += kStep) {
+      const Client::Ticket ticket = big->send_write(filled, 1, kStep);
+      if (!big->succeeds(ticket, 10s)) return ticket;
+    }
+    return 0;
+  }
+  // Its pool's file can grow by this much.
+  void leave_room(sim::Member& node, uint64_t bytes) {
+    node.pool().most_bytes = node.pool().allocated_bytes() + bytes;
+    world.run_for(3s);
+  }
+  pb::ClusterStatus status() { return command(admin::kStatus, {}); }
+  bool says(const std::string& what) {
+    return testing::Value(status().problems(), Contains(Property(&pb::Problem::what, what)));
+  }
+  // It returns only once the disk's whole log is in the pool.
+  void expect_detaches(const std::string& disk) {
+    pb::DetachRequest request;
+    request.add_names(disk);
+    EXPECT_EQ(command(admin::kDetach, request).outcomes(0).error(), "");
+  }
+
+  std::unique_ptr<Client> big;
+  uint64_t filled = 0;
+  const ProbeCount refused{"admission.no_space"};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TrueRoom, testing::Values(1));
+
+TEST_P(TrueRoom, AWriteWaitsForTheRoomOfANodeThatRestarts) {
+  leave_room(*spare, 20 * kMiB);
+  first->process.kill();
+  world.run_for(3s);
+  const Client::Ticket waiting = fill();
+  EXPECT_TRUE(says("writes are waiting"));
+  restart(*first);
+  EXPECT_TRUE(big->succeeds(waiting));
+  EXPECT_EQ(refused(), 0);
+}
+
+TEST_P(TrueRoom, AWriteIsRefusedOnceThatNodeIsGivenUp) {
+  leave_room(*spare, 20 * kMiB);
+  first->process.kill();
+  world.run_for(3s);
+  EXPECT_FALSE(big->succeeds(fill(), plan.repair_delay + 10s));
+  EXPECT_EQ(refused(), 1);
+  EXPECT_TRUE(says("writes are refused"));
+}
+
+TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {
+  fill(20 * 256);
+  world.run_for(10s);
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, 20 * kMiB)));
+  ASSERT_TRUE(eventually([&] { return status().pool().used_bytes() < 4 * kMiB; }, 1min));
+  spare->pool().full = true;
+  world.run_for(3s);
+  EXPECT_FALSE(says("node " + spare->name() + " is full"));
+  EXPECT_EQ(status().health(), "degraded");
+  spare->pool().full = false;
+  world.run_for(3s);
+  EXPECT_EQ(status().health(), "ok");
+}
+
+TEST_P(TrueRoom, ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems) {
+  for (sim::Member* node : nodes()) leave_room(*node, 32 * kMiB);
+  fill(12 * 256);
+  snapshot("big@s");
+  filled = 0;
+  fill();
+  EXPECT_EQ(refused(), 1);
+  world.run_for(10s);
+  const pb::Space pool = status().pool();
+  EXPECT_LT(pool.used_bytes(), pool.capacity_bytes() / 8 * 7);
+  pb::RemoveRequest removal;
+  removal.add_names("big@s");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  world.run_for(1min);
+  EXPECT_LT(status().pool().used_bytes(), pool.used_bytes() - 20 * kMiB);
+  EXPECT_EQ(fill(filled + kStep), 0);
+}
+
+TEST_P(TrueRoom, NodesOutliveAFullFileSystemThatCopiesOnWrite) {
+  const ProbeCount waited("drive.waited_for_room");
+  client->write(0, 1);
+  const auto set_full = [&](bool full) {
+    for (const sim::Member* node : {first, second}) {
+      for (sim::Drive* drive : node->files()) drive->copies_on_write = drive->full = full;
+    }
+  };
+  set_full(true);
+  const Client::Ticket ticket = client->send_write(1, 2);
+  EXPECT_FALSE(client->succeeds(ticket, 5s));
+  EXPECT_EQ(status().health(), "unavailable");
+  set_full(false);
+  EXPECT_TRUE(client->succeeds(ticket));
+  EXPECT_TRUE(eventually([&] { return status().health() == "ok"; }));
+  EXPECT_GT(waited(), 0);
+  for (sim::Member* node : nodes()) restart(*node);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 2);
+}
+
+TEST_P(TrueRoom, APoolsIndexWaitsForAFileSystemThatCopiesOnWrite) {
+  fill(8 * 256);
+  big.reset();
+  expect_detaches("big");
+  const ProbeCount failed("poolstore.failed");
+  const ProbeCount waited("drive.waited_for_room");
+  world.run_for(30s);
+  for (const sim::Member* node : nodes()) node->pool().copies_on_write = node->pool().full = true;
+  pb::RemoveRequest removal;
+  removal.add_names("big");
+  admin::require_success(command(admin::kRemoveDisks, removal));
+  ASSERT_TRUE(eventually([&] { return waited() + failed() > 0; }, 1min));
+  for (const sim::Member* node : nodes()) node->pool().full = false;
+  world.run_for(30s);
+  EXPECT_EQ(failed(), 0);
+  EXPECT_EQ(status().health(), "ok");
+  EXPECT_LT(status().pool().used_bytes(), kMiB);
+}
+
+// A limit makes each write wait for longer than a host remembers the room that it has handed out.
+TEST_P(TrueRoom, SlowLargeWritesDoNotOverrunThePool) {
+  for (sim::Member* node : nodes()) leave_room(*node, 24 * kMiB);
+  while (status().writable_bytes() > 6 * kMiB) fill(filled + 256);
+  world.run_for(10s);
+  const uint64_t room = status().writable_bytes();
+  std::vector<std::pair<std::unique_ptr<Client>, Client::Ticket>> writers;
+  for (size_t i = 0; i < 3; ++i) {
+    pb::LimitsRequest limits;
+    limits.set_name(fmt::format("slow{}", i));
+    limits.set_bytes_per_second(kMiB / 2);
+    create(limits.name());
+    command(admin::kSetLimits, limits);
+    writers.emplace_back(open(i, limits.name()), 0);
+  }
+  for (auto& [writer, ticket] : writers) ticket = writer->send_write(0, 1, kDiskBlocks);
+  uint64_t acknowledged = 0;
+  for (auto& [writer, ticket] : writers) acknowledged += writer->succeeds(ticket) ? 4 * kMiB : 0;
+  EXPECT_LE(acknowledged, room + kMiB);
+  writers.clear();
+  for (size_t i = 0; i < 3; ++i) expect_detaches(fmt::format("slow{}", i));
+}
+
+}  // namespace
+}  // namespace millpond::host
