@@ -13,6 +13,7 @@ constexpr int kShareLane = 1;
 // A member may first have to hear of the image, and then to wait for a node.
 constexpr Duration kPatienceForNews = 2s;
 constexpr Duration kShareTimeout = 5s;
+constexpr Duration kLongestTurn = 30s;
 
 // The indexes of the steps that memory lacks.
 std::vector<size_t> find_in_memory(Library& library, std::span<const pool::Step> steps,
@@ -51,7 +52,9 @@ Task<Rope> gather_share(Library& library, std::vector<pool::Step> steps, pool::F
       places.push_back(index);
       remote.push_back(step);
     }
-    std::vector<pool::SealedRun> runs = co_await library.fetch_from_nodes(std::move(remote));
+    // The turn is the whole host's, and these blocks may be on nodes that are away.
+    std::vector<pool::SealedRun> runs = co_await with_timeout(
+        library.env, kLongestTurn, library.fetch_from_nodes(std::move(remote)));
     for (size_t i = 0; i < places.size(); ++i) keep(places[i], std::move(runs[i]));
   }
   pool::SealedRuns all;
