@@ -34,10 +34,9 @@ constexpr Duration kFailureCounts = 10min;
 // that out, and will be refused when the rest is gone.
 bool has_stranded_room(const pb::ClusterView& view) {
   uint64_t all = 0;
-  for (const pb::NodeView& node : view.nodes()) {
-    if (node.up()) all += pool::room_on(node, pool::Purpose::kDestage);
-  }
-  const std::optional<uint64_t> usable = pool::destage_room(view);
+  const pool::Takers takers = pool::takers_in(view);
+  for (const pb::NodeView* node : takers) all += pool::room_on(*node, pool::Purpose::kDestage);
+  const std::optional<uint64_t> usable = pool::destage_room(takers, view.copies());
   return usable && *usable * view.copies() < all / 4 * 3;
 }
 

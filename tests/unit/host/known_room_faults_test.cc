@@ -1,0 +1,74 @@
+// Open bugs. The last expectation of each test states what should hold, and is expected to fail.
+#include <gtest/gtest-spi.h>
+
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class KnownRoomFaults : public Site {
+ protected:
+  static constexpr uint32_t kStep = 64;
+
+  KnownRoomFaults() : Site(32 * kMiB, 64 * kMiB) {
+    create("big", 1 << 20);
+    big = open(0, "big");
+  }
+
+  // Whether it gets so far.
+  bool fill(uint64_t bytes = kGiB) {
+    for (; filled * kBlockBytes < bytes; filled += kStep) {
+      if (!big->succeeds(big->send_write(filled, 1, kStep))) return false;
+    }
+    return true;
+  }
+
+  std::unique_ptr<Client> big;
+  uint64_t filled = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownRoomFaults, testing::Values(1));
+
+TEST_P(KnownRoomFaults, WritesGoOnWithoutAManagerWhileLogsAndPoolsHaveRoom) {
+  manager().kill();
+  const bool written = fill(20 * kMiB);
+  EXPECT_GT(filled * kBlockBytes, 8 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(written), "written");
+}
+
+TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
+  fill();
+  world.run_for(30s);
+  first->process.kill();
+  world.run_for(plan.repair_delay + 2min);
+  const uint64_t lacking = command(admin::kStatus, {}).degraded_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lacking, 0), "lacking");
+}
+
+TEST_P(KnownRoomFaults, ALargeZeroingThatIsRefusedChangesNothing) {
+  ASSERT_TRUE(fill(16 * kMiB));
+  snapshot("big@s");
+  fill();
+  // These take the zeroings' reserve.
+  uint64_t block = 512;
+  while (block < 4096 && big->succeeds(big->send_trim(block * kBlockBytes, 512))) ++block;
+  ASSERT_FALSE(big->succeeds(big->send_trim(512, kMiB + kBlockBytes)));
+  const int middle = big->read(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(middle, 1), "middle");
+}
+
+TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog) {
+  snapshot("big@early");
+  world.run_for(2s);
+  ASSERT_TRUE(fill(kMiB));
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  snapshot("big@late");
+  big.reset();
+  pb::SnapshotRequest request;
+  request.set_snapshot("big@early");
+  command(admin::kRollback, request);
+  const bool opens = try_open(0, "big") != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens), "opens");
+}
+
+}  // namespace
+}  // namespace millpond::host
