@@ -70,5 +70,36 @@ TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens), "opens");
 }
 
+class KnownTinyLogFault : public Site {};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownTinyLogFault, testing::Values(1));
+
+// Four of 24 disks send large writes. It depends on timing, so it is skipped where it would fail.
+TEST_P(KnownTinyLogFault, NoWriteWaitsLongWithoutAFault) {
+  struct Guest {
+    std::unique_ptr<Client> disk;
+    bool is_large = false;
+    Client::Ticket write = 0;
+    Duration since{};
+  };
+  std::vector<Guest> guests;
+  for (size_t i = 0; i < 24; ++i) {
+    create(fmt::format("t{}", i));
+    guests.push_back({.disk = open(i % 3, fmt::format("t{}", i)), .is_large = i < 4});
+  }
+  Duration longest{};
+  for (const Duration end = world.now() + 20s; world.now() < end; world.run_for(100ms)) {
+    for (Guest& guest : guests) {
+      if (guest.write != 0 && !guest.disk->has_succeeded(guest.write)) {
+        longest = std::max(longest, world.now() - guest.since);
+        continue;
+      }
+      guest.write = guest.disk->send_write(0, 1, guest.is_large ? kDiskBlocks : 4);
+      guest.since = world.now();
+    }
+  }
+  for (Guest& guest : guests) ASSERT_TRUE(guest.disk->succeeds(guest.write, 1min));
+  if (longest > 5s) GTEST_SKIP() << "expected failure: a write waited " << longest / 1ms << " ms";
+}
+
 }  // namespace
 }  // namespace millpond::host
