@@ -5,7 +5,7 @@ import os
 import signal
 import urllib.request
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Any, Callable, Iterator
 
 import pytest
 
@@ -105,21 +105,27 @@ def test_a_raw_device_holds_a_log_and_a_pool(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = make_cluster(log_size="16M")
+
+    def listed(name: str) -> Any:
+        return next(node for node in cluster.json("node", "ls") if node["name"] == name)
+
     with device_with_4k_sectors(tmp_path / "backing") as device:
         name_drive(cluster, "node0", "raw", device)
         cluster.wait_for_member("node0.raw", up=True)
         # The machine's copies must now go to the device.
         cluster.cli("node", "drain", "node0")
+        wait_until(lambda: listed("node0")["groups"] == 0, "the first drive to be drained")
         cluster.kill("node1")
         data = os.urandom(24 * MIB)
         cluster.create("disk", len(data))
         cluster.write("disk", 0, data)
         cluster.cli("snapshot", "create", "disk@s")
         assert_same(cluster.read("disk@s"), data)
+        wait_until(lambda: listed("node0.raw")["pool"]["used_bytes"] >= len(data), "the destage")
         cluster.kill("node0", "node2")
         cluster.start("node0")
         assert_same(cluster.read("disk@s", host="host1"), data)
-        raw = next(node for node in cluster.json("node", "ls") if node["name"] == "node0.raw")
+        raw = listed("node0.raw")
         assert raw["drive"] == device and raw["pool"]["used_bytes"] >= len(data)
         cluster.down()
 
