@@ -19,6 +19,7 @@ constexpr Duration kTimeLeavesEvery = 400ms;
 constexpr Duration kCutPatience = 500ms;
 constexpr Duration kAbandonedFor = 5s;
 constexpr Duration kRetryPause = 10ms;
+constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 
 Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
 
@@ -349,6 +350,29 @@ Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder
   held_.erase(order.disk());
   attachment->enter(attachment->yielded() ? Attachment::State::kYielded : Attachment::State::kGone);
   if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
+  if (why->code() == Code::kDamaged && down_.insert(order.disk()).second) {
+    tasks_.spawn(outlast_loss(order.disk()));
+  }
+}
+
+// The records may only have been out of reach, or unreadable for a while. Only a takeover can tell.
+Task<> Attachments::outlast_loss(DiskId disk) {
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(context_.session);
+  for (Backoff backoff = kBetweenLooksAtALoss;;) {
+    co_await backoff.wait(context_.env);
+    meta::Reader reader(context_.meta);
+    const auto seen = co_await attempt(reader.get(meta::disks() / disk));
+    if (!seen) continue;
+    if (!*seen || (*seen)->record.owner_session() != context_.session ||
+        (*seen)->record.loss().empty()) {
+      break;
+    }
+    probe("host.looked_again_at_loss");
+    co_await attempt(attach(order));
+  }
+  down_.erase(disk);
 }
 
 Task<disk::Claim> Attachments::acquire(pb::AttachOrder order, Wish wish) {

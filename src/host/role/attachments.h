@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/role/attachment.h"
 #include "host/role/handover.h"
@@ -68,6 +69,7 @@ class Attachments {
                                                   const Edit& edit);
   Task<> keep_timing_leaves();
   Task<> end_leave(std::shared_ptr<Attachment> attachment, uint64_t migration);
+  Task<> outlast_loss(DiskId disk);
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 
@@ -75,6 +77,7 @@ class Attachments {
   cluster::Uplink& uplink_;
   disk::Context& context_;
   std::map<DiskId, std::shared_ptr<Attachment>> held_;
+  std::set<DiskId> down_;  // those that outlast_loss is at work on
   TaskGroup tasks_;
 };
 

@@ -212,7 +212,10 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
 
 Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   meta::Reader reader(context.meta);
-  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  // One that has been removed may still hold a part of its clones.
+  const auto present = co_await reader.get(meta::disks() / seen.id());
+  if (!present) throw meta::no_such_disk(seen.name());
+  const pb::Disk& disk = present->record;
   if (disk.loss().empty()) co_return true;
   pb::AttachOrder order;
   order.set_disk(disk.id());

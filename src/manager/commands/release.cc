@@ -86,6 +86,11 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 }
 
 Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
+  // Nobody serves it, and nobody wants what it has lost.
+  if (disk.removed() && !disk.loss().empty()) {
+    term_ = disk.term();
+    co_return true;
+  }
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
   // A host that would misread a detour must not find one, so the cuts are then destaged first.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "manager/health/node_status.h"
+#include "manager/health/overdue.h"
 #include "manager/health/problems.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
@@ -252,6 +253,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
       outage = read.error().what();
   }
   co_await await_heartbeats(asked);
+  co_await await_overdue_answers(context_, asked);
 
   std::optional<Census::Count> count;
   if (!outage) judge_disks(status, count.emplace(census_.count()));
@@ -276,6 +278,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     judge_pool(status, view, context_.liveness.last_pool_reports());
     judge_room(status, view, diagnoses);
     judge_hollow(status, view, context_.liveness.last_pool_reports());
+    losses_.judge(status);
   }
   if (status.deletion_stopped() && store_.went_back_unasked()) {
     add(status, Problem::UNAVAILABLE, "no disk can be opened or changed",

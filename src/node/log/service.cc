@@ -1,5 +1,6 @@
 #include "node/log/service.h"
 
+#include "node/log/auditor.h"
 #include "node/log/compactor.h"
 #include "node/log/continuity.h"
 #include "node/log/debt.h"
@@ -41,7 +42,10 @@ class Service::State {
   State(rpc::Network& network, Options options, std::unique_ptr<Storage> storage, Recovered start);
 
   pb::LogReport report();
-  Task<uint64_t> audit() { return storage_->device.audit(); }
+  Task<uint64_t> audit() {
+    const uint64_t superblocks = co_await storage_->device.audit();
+    co_return superblocks + co_await auditor_.audit();
+  }
   Task<> catch_up(meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 
@@ -70,6 +74,7 @@ class Service::State {
   Writer writer_;
   Reclaimer reclaimer_;
   Compactor compactor_;
+  Auditor auditor_;
   Suspects suspects_;
   rpc::Router router_;
   Remote<Lender>::Home lending_;
@@ -92,6 +97,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
               std::bind_front(&State::answer, this)),
       reclaimer_(env_, storage_->space, index_, writer_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
+      auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
       suspects_(env_, writer_, options_.node, options_.boot),
       lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));

@@ -18,6 +18,7 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
+constexpr size_t kMostHopelessReported = 1024;
 constexpr size_t kMostHollowReported = 256;
 
 // The requests of one run of Service::serve.
@@ -107,8 +108,11 @@ class Handlers {
 
   Task<pb::InventoryReply> inventory(pb::InventoryRequest request) {
     check_addressee(request.node());
-    if (!request.copies_nothing()) versions_.forget(request.group());
-    co_await store_.finish_writes(request.group());
+    // What is still being written is not committed, so only one who copies must wait for it.
+    if (!request.copies_nothing()) {
+      versions_.forget(request.group());
+      co_await store_.finish_writes(request.group());
+    }
     pb::InventoryReply reply;
     reply.set_boot(boot_);
     reply.set_segments(
@@ -203,14 +207,19 @@ pb::PoolReport Service::report() const {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
   std::vector<pool::StoredSegment> hollow;
+  std::vector<pool::StoredSegment> hopeless;
   for (const auto& [name, flaw] : store.flaws()) {
     if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
       (*report.mutable_flawed_bytes())[name.group] += store.blocks_in(name) * kBlockBytes;
+    }
+    if (flaw.is_hopeless && hopeless.size() < kMostHopelessReported) {
+      hopeless.push_back({name.segment, name.group, store.blocks_in(name)});
     }
     if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
       hollow.push_back({name.segment, name.group, store.blocks_in(name)});
     }
   }
+  report.set_hopeless(pool::encode_segments(hopeless));
   report.set_hollow(pool::encode_segments(hollow));
   return report;
 }
@@ -240,6 +249,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();
     figures.mutable_pool()->clear_hollow();
+    figures.mutable_pool()->clear_hopeless();
     figures.mutable_pool()->clear_flawed_bytes();
     figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
     return cluster::stamped(meta.env, std::move(figures));

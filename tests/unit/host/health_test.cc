@@ -56,6 +56,14 @@ TEST_P(Health, IsNotOkWhileALogsOrAPoolsDriveHangs) {
   }
 }
 
+TEST_P(Health, IsNotOkASecondAfterAHostIsCutFromANode) {
+  wires.cut(host(0), spare->process);
+  world.run_for(900ms);
+  EXPECT_EQ(health(), "degraded");
+  wires.heal_all();
+  expect_recovery(15s);
+}
+
 TEST_P(Health, IsNotOkWhileADriveCannotBeRead) {
   spare->pool().read_error_rate = 1;
   world.run_for(5s);

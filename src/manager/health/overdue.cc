@@ -1,0 +1,39 @@
+#include "manager/health/overdue.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+// By then the host has called the node unreachable, unless the answers are only slow.
+constexpr Duration kLongestWait = 4s;
+
+}  // namespace
+
+Task<> await_overdue_answers(const Context& context, Time asked) {
+  const Liveness& liveness = context.liveness;
+  std::vector<std::pair<SessionId, NodeId>> awaited;
+  for (const auto& [name, host] : context.roster.records().hosts) {
+    const auto* heard = liveness.host(host.session());
+    if (heard == nullptr || heard->last < asked) continue;
+    for (const pb::Sighting& sighting : heard->report.sightings()) {
+      if (sighting.overdue()) awaited.emplace_back(host.session(), sighting.node());
+    }
+  }
+  const auto is_decided = [&](std::pair<SessionId, NodeId> each) {
+    const auto& nodes = context.roster.records().nodes;
+    const auto node = std::ranges::find(nodes, each.second, &pb::Node::id);
+    if (node == nodes.end() || !liveness.node_up(node->boot())) return true;
+    return !liveness.host_up(each.first) ||
+           std::ranges::none_of(liveness.host(each.first)->report.sightings(),
+                                [&](const pb::Sighting& sighting) {
+                                  return sighting.node() == each.second && sighting.overdue();
+                                });
+  };
+  for (const Time deadline = asked + kLongestWait; context.env().now() < deadline;
+       co_await context.env().sleep(kPollInterval)) {
+    std::erase_if(awaited, is_decided);
+    if (awaited.empty()) break;
+  }
+}
+
+}  // namespace millpond::manager

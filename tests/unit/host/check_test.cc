@@ -1,0 +1,220 @@
+// What `check` and `status` say of damage, and how a disk comes back from a loss.
+#include <gmock/gmock.h>
+
+#include "runtime/base/mix.h"
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Checking : public Site {
+ protected:
+  // Bytes that cannot be packed, so that they can be found on a drive.
+  static Bytes noise(uint64_t seed, uint64_t size = kBlockBytes) {
+    std::string text(size, 0);
+    for (size_t i = 0; i < size; ++i) text[i] = static_cast<char>(mix(seed, i));
+    return Bytes::copy(bytes_in(text));
+  }
+  static size_t find(sim::Drive& drive, uint64_t size, const Bytes& data) {
+    return drive.peek(0, size).text().find(data.text().substr(0, kSectorBytes));
+  }
+
+  // A write that is in the logs only, and far from their last batches.
+  void log_noise() {
+    client->write_bytes(0, noise(1));
+    for (uint64_t block = 1; block < 10; ++block) client->write(block, 1);
+    world.run_for(1s);
+  }
+  void settle() {
+    client.reset();
+    detach();
+    world.run_for(10s);
+  }
+  void rot_in_every_pool(const Bytes& data) {
+    int copies = 0;
+    for (sim::Member* node : nodes()) {
+      const size_t at = find(node->pool(), 16 * kMiB, data);
+      if (at == std::string::npos) continue;
+      node->pool().flip_bit(at);
+      ++copies;
+    }
+    ASSERT_EQ(copies, 2);
+    for (size_t i = 0; i < 3; ++i) restart(*cluster.members(sim::Role::kHost)[i]);
+    for (sim::Member* node : nodes()) restart(*node);
+    world.run_for(10s);
+  }
+  void lose_host_and_logs() {
+    restart(*cluster.members(sim::Role::kHost)[0], [&] {
+      for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+    });
+  }
+  void remove(const std::string& name) {
+    pb::RemoveRequest request;
+    request.add_names(name);
+    admin::require_success(
+        command(name.contains('@') ? admin::kRemoveSnapshots : admin::kRemoveDisks, request));
+  }
+
+  std::vector<std::string> faults() {
+    const pb::CheckReport report = unwrap(try_command(admin::kCheck, {}));
+    return {report.faults().begin(), report.faults().end()};
+  }
+  std::vector<std::string> victims() {
+    std::vector<std::string> lines = faults();
+    std::erase_if(lines, [](const std::string& line) { return line.starts_with("layer "); });
+    return lines;
+  }
+  std::string health() { return command(admin::kStatus, {}).health(); }
+  void await_health() { world.run(stage.process, sim::await_health(stage)); }
+
+  // Leaves the loss of d's log on record, while only its clone "desk" needs it.
+  std::string lose_the_log_of_a_removed_image() {
+    client->write(0, 1);
+    for (sim::Member* node : nodes()) node->pool().write_latency = {1h, 1h};
+    snapshot("d@s");
+    make_clone("d@s", "desk");
+    const DiskId id = record().id();
+    client.reset();
+    remove("d@s");
+    remove("d");
+    for (sim::Member* node : nodes()) node->pool().write_latency = {1ms, 1ms};
+    restart(*spare);
+    lose_host_and_logs();
+    const std::string name = fmt::format("removing-{:016x}", id);
+    EXPECT_TRUE(eventually([&] { return !record(name).loss().empty(); }, 1min));
+    return name;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Checking, kSeeds);
+
+TEST_P(Checking, AfterItABadRecordInALogIsNeededNoMore) {
+  log_noise();
+  first->log().flip_bit(find(first->log(), 4 * kMiB, noise(1)) + 100);
+  const pb::CheckReport report = command(admin::kCheck, {});
+  EXPECT_THAT(report.faults(), IsEmpty());
+  EXPECT_GT(report.mended(), 0U);
+  host(0).kill();
+  wipe(*second);
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, NorIsABadTable) {
+  log_noise();
+  const size_t batch = round_down(find(first->log(), 4 * kMiB, noise(1)) - 1, kBlockBytes);
+  first->log().flip_bit(batch + 8);
+  EXPECT_THAT(faults(), IsEmpty());
+  manager().pause();
+  host(0).kill();
+  wipe(*second);
+  restart(*first);
+  manager().resume();
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, ItFailsWhileABadRecordCannotBeDestaged) {
+  log_noise();
+  first->log().flip_bit(find(first->log(), 4 * kMiB, noise(1)) + 100);
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  EXPECT_THAT(faults(), ElementsAre(HasSubstr("its log has bad copies")));
+}
+
+TEST_P(Checking, ItNamesJustThoseThatReadALostBlock) {
+  client->write_bytes(0, noise(1, 64 * kBlockBytes));
+  snapshot("d@s");
+  make_clone("d@s", "desk");
+  create("other");
+  client->write(5, 2);
+  settle();
+  rot_in_every_pool(noise(1, 64 * kBlockBytes).slice(5 * kBlockBytes));
+  EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 20480",
+                                     "snapshot d@s has lost data, first at byte 20480"));
+  world.run_for(5s);
+  EXPECT_THAT(
+      command(admin::kStatus, {}).problems(),
+      Contains(testing::Property(&pb::Problem::what, "disk desk and 1 more have lost data")));
+  remove("desk");
+  remove("d@s");
+  EXPECT_THAT(faults(), IsEmpty());
+  await_health();
+}
+
+TEST_P(Checking, ALossLastsUntilEverySectorIsWrittenAgain) {
+  client->write_bytes(0, noise(1, 64 * kBlockBytes));
+  settle();
+  rot_in_every_pool(noise(1, 64 * kBlockBytes));
+  client = open(0);
+  client->write_bytes(0, noise(2, kSectorBytes));
+  client->write_bytes(kBlockBytes, noise(3, 63 * kBlockBytes));
+  settle();
+  world.run_for(1min);
+  EXPECT_THAT(victims(), ElementsAre("disk d has lost data, first at byte 0"));
+  for (sim::Member* node : nodes()) restart(*node);
+  restart(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(30s);
+  EXPECT_EQ(health(), "degraded");
+  client = open(0);
+  client->write(0, 1);
+  settle();
+  EXPECT_THAT(faults(), IsEmpty());
+  await_health();
+}
+
+// A patch that is lost leaves a block that is stored whole, with its other sectors marked.
+TEST_P(Checking, SectorsThatAreStoredAsLostCountToo) {
+  client->write_bytes(0, noise(1, 64 * kBlockBytes));
+  snapshot("d@s");
+  make_clone("d@s", "desk");
+  settle();
+  const auto write_sector = [&](uint64_t sector) {
+    open(0, "desk")->write_bytes(sector * kSectorBytes, noise(10 + sector, kSectorBytes));
+    pb::DetachRequest request;
+    request.add_names("desk");
+    admin::require_success(command(admin::kDetach, request));
+    world.run_for(1min);
+  };
+  write_sector(0);
+  rot_in_every_pool(noise(10));
+  write_sector(1);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 0"));
+}
+
+TEST_P(Checking, ADiskComesBackByItselfOnceItsLogsHave) {
+  log_noise();
+  const std::array logs{first->log().save(), second->log().save()};
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  EXPECT_THAT(faults(), Contains(HasSubstr("disk d is down")));
+  world.run_for(1min);
+  ASSERT_NE(record().loss(), "");
+  for (size_t i = 0; i < logs.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(logs[i]); });
+  }
+  ASSERT_TRUE(eventually([&] { return record().loss().empty(); }, 30s));
+  await_health();
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, TheLossOfARemovedImageCanBeAccepted) {
+  pb::AcceptLossRequest request;
+  request.set_name(lose_the_log_of_a_removed_image());
+  command(admin::kAcceptLoss, request);
+  EXPECT_EQ(open(1, "desk")->read(0), 0);
+  await_health();
+}
+
+TEST_P(Checking, ItGoesByItselfWithItsLastClone) {
+  const std::string name = lose_the_log_of_a_removed_image();
+  remove("desk");
+  EXPECT_TRUE(eventually([&] { return record(name).id() == 0; }, 2min));
+  await_health();
+}
+
+}  // namespace
+}  // namespace millpond::host
