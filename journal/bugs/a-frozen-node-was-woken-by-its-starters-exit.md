@@ -20,3 +20,6 @@ so no signal is ever sent. The judge and the test's faults are unchanged. The te
 **Not chosen.** Forking twice would keep one session, but `dev` could no longer say how a process had ended.
 
 **Test.** `test_a_frozen_process_stays_frozen_when_its_starter_ends`, which fails every time without the fix.
+
+**A mistake of mine.** The edit of that assertion left the file empty, so for an hour the check did not run at all, and nothing failed. An
+independent tester noticed. The runs above used a copy from before the edit.
