@@ -32,7 +32,7 @@ uint64_t founders_id(const MemberAddress& member, const std::string& token) {
   const std::string text = "https://" + member.peer + token;
   std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
   SHA1(bytes_in(text).data(), text.size(), hash.data());
-  return std::byteswap(load<uint64_t>(hash));
+  return std::byteswap(millpond::load<uint64_t>(hash));
 }
 
 // Members publish their client addresses as soon as there is a quorum.

@@ -8,8 +8,8 @@
 namespace millpond::logstore {
 namespace {
 
-constexpr uint64_t kStepBytes = 2 * kMiB;
-constexpr Duration kRound = 100ms;
+constexpr uint64_t kAuditStepBytes = 2 * kMiB;
+constexpr Duration kAuditRound = 100ms;
 constexpr Duration kDestagePatience = 15s;
 
 // The next of a disk's records, from that name up to the number `through` of each epoch.
@@ -21,7 +21,7 @@ std::vector<Listing> next_step(const Index& index, const Listing& from, Seq thro
   for (const auto& [epoch, entries] : disk->epochs) {
     if (epoch < from.epoch) continue;
     for (auto entry = entries.lower_bound(epoch == from.epoch ? from.entry.seq : 0);
-         entry != entries.end() && entry->seq <= through && bytes < kStepBytes; ++entry) {
+         entry != entries.end() && entry->seq <= through && bytes < kAuditStepBytes; ++entry) {
       bytes += step.emplace_back(Listing{from.disk, epoch, *entry}).stored_bytes();
     }
   }
@@ -84,7 +84,7 @@ Task<> Auditor::outlast(std::vector<Listing> records, std::map<ChunkId, Generati
     std::ranges::copy(index_.between(layout.start_of(chunk), layout.end_of(chunk)),
                       back_inserter(records));
   }
-  for (const Time deadline = env_.now() + kDestagePatience;; co_await env_.sleep(kRound)) {
+  for (const Time deadline = env_.now() + kDestagePatience;; co_await env_.sleep(kAuditRound)) {
     std::erase_if(records, [this](const Listing& each) {
       return index_.find(each.disk, each.epoch, each.entry.seq) == nullptr;
     });

@@ -9,7 +9,7 @@ namespace millpond::node {
 namespace {
 
 constexpr Duration kInterval = 1s;
-constexpr Duration kRetryPause = 100ms;
+constexpr Duration kWitnessRetryPause = 100ms;
 
 // Within one sector. A drive whose note is damaged remembers nothing, and leaves it to the others.
 struct Note {
@@ -53,7 +53,7 @@ Task<> Witness::run() {
   if (sight_->cluster() == 0) clear();
   for (;;) {
     co_await attempt(look());
-    co_await meta_.env.sleep(*cleared_ ? kInterval : kRetryPause);
+    co_await meta_.env.sleep(*cleared_ ? kInterval : kWitnessRetryPause);
   }
 }
 
