@@ -62,8 +62,12 @@ def test_groups_that_moved_since_the_backup_are_found(
         return max(used["node0"], used["node1"]) < MIB
 
     wait_until(is_drained, "the first two nodes dropping their copies")
-    restore(cluster, tmp_path / "backup")
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", tmp_path / "backup")
+    cluster.start("etcd0", *cluster.processes("manager"), "node0", "node1", "node2", "host0")
     cluster.cli("resume-deletion")
+    # One that comes only now must not drop what the records do not give it.
+    cluster.start("node3")
     cluster.wait_for_health("ok")
     assert_same(cluster.read("a"), data.ljust(64 * MIB, b"\0"))
     cluster.cli("check")

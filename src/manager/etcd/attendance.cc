@@ -28,17 +28,26 @@ Attendance::Attendance(Env& env, const Options& options)
 
 Task<> Attendance::Attendee::ask_for_links() {
   id = 0;
+  leads = false;
   links.clear();
   if (!up) co_return;
   const std::string url = fmt::format("https://{}/metrics", address);
   const Http::Response response = co_await http.get(url, 1s);
   if (response.status != 200) co_return;
   for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
+    leads |= line == "etcd_server_is_leader 1";
     if (absl::StartsWith(line, "etcd_server_id{")) id = id_after(line, "server_id=\"");
     if (absl::StartsWith(line, "etcd_network_active_peers{") && !absl::EndsWith(line, " 0")) {
       links.insert(id_after(line, "Remote=\""));
     }
   }
+}
+
+// A message that fails late can leave etcd calling a link down after it has come back. So both ends
+// must say so, and a leader's links are known to work from its followers' being up.
+bool Attendance::Attendee::is_cut_from(const Attendee& other) const {
+  return id != 0 && other.id != 0 && id != other.id && !leads && !other.leads &&
+         !links.contains(other.id) && !other.links.contains(id);
 }
 
 // Two followers that cannot reach each other are both in a quorum, until their leader stops.
@@ -55,11 +64,8 @@ Task<std::vector<meta::Store::Member>> Attendance::call_all() {
   co_await run_all(env_, std::move(questions));
   links_good_until_ = env_.now() + kLinksGoodFor;
   for (size_t i = 0; i < members.size(); ++i) {
-    const Attendee& one = attendees_[i];
     for (const Attendee& other : attendees_) {
-      if (one.id == 0 || other.id == 0 || other.id == one.id || one.links.contains(other.id)) {
-        continue;
-      }
+      if (!attendees_[i].is_cut_from(other)) continue;
       members[i].unreached.push_back(other.address);
       links_good_until_ = Time::min();
     }

@@ -27,11 +27,13 @@ class Attendance {
 
     Task<> ask() { up = (co_await attempt(membership.list())).has_value(); }
     Task<> ask_for_links();
+    bool is_cut_from(const Attendee& other) const;
 
     std::string address;
     Membership membership;
     Http http;
-    uint64_t id = 0;           // zero unless its links are known
+    uint64_t id = 0;  // zero unless its links are known
+    bool leads = false;
     std::set<uint64_t> links;  // the members that it is connected to
     bool up = true;            // when it was last asked
     TaskGroup search;          // the one question to it while it is down

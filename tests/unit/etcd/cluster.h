@@ -28,7 +28,7 @@ class TestCluster {
     const std::string ip =
         fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
     issue_certificate(directory_.path(), "member", {ip, "127.0.0.1", "localhost"});
-    issue_certificate(directory_.path(), "other", {ip});
+    issue_certificate(directory_.path(), "other", {ip, "127.0.0.1"});
     issue_certificate(directory_.path(), "client");
     std::vector<std::unique_ptr<Listener>> taken;
     const auto free_address = [&] { return taken.emplace_back(env.listen(ip + ":0"))->address(); };

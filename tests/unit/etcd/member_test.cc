@@ -179,7 +179,7 @@ Task<> cut_the_followers_apart(Env& env) {
   }
   EXPECT_EQ(unreached, wanted);
 }
-TEST(Members, DISABLED_AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
+TEST(Members, AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
 
 Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
   co_await env.sleep(2s);
