@@ -142,7 +142,6 @@ def test_a_second_restore_leaps_past_the_first(
     assert cluster.status()["health"] == "degraded"
 
 
-@pytest.mark.xfail(reason="an orderly stop may come before the floor is written")
 def test_the_logs_are_empty_after_a_restore(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -157,7 +156,7 @@ def test_the_logs_are_empty_after_a_restore(
     cluster.cli("disk", "detach", "later")
     cluster.down()
     cluster.cli("metadata", "restore", tmp_path / "backup")
-    cluster.up()
+    start(cluster)
     assert max(used_bytes(cluster, "log").values()) < 4 * MIB
 
 

@@ -8,8 +8,6 @@ namespace millpond::etcd {
 namespace {
 
 constexpr Duration kWaitForAbsentee = 250ms;
-// A member's metrics are long.
-constexpr Duration kLinksGoodFor = 2s;
 
 uint64_t id_after(absl::string_view line, absl::string_view label) {
   const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(line, label);
@@ -32,7 +30,9 @@ Task<> Attendance::Attendee::ask_for_links() {
   links.clear();
   if (!up) co_return;
   const std::string url = fmt::format("https://{}/metrics", address);
-  const Http::Response response = co_await http.get(url, 1s);
+  Http::Response response = co_await http.get(url, 1s);
+  // The connection may be from before the member restarted.
+  if (response.status != 200) response = co_await http.get(url, 1s);
   if (response.status != 200) co_return;
   for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
     leads |= line == "etcd_server_is_leader 1";
@@ -56,18 +56,15 @@ Task<std::vector<meta::Store::Member>> Attendance::call_all() {
   calls.reserve(attendees_.size());
   for (Attendee& attendee : attendees_) calls.push_back(call(attendee));
   std::vector<meta::Store::Member> members = co_await gather(env_, std::move(calls));
-  if (members.size() == 1 || env_.now() < links_good_until_) co_return members;
+  if (members.size() == 1) co_return members;
 
   std::vector<Task<>> questions;
   questions.reserve(attendees_.size());
   for (Attendee& attendee : attendees_) questions.push_back(attendee.ask_for_links());
   co_await run_all(env_, std::move(questions));
-  links_good_until_ = env_.now() + kLinksGoodFor;
   for (size_t i = 0; i < members.size(); ++i) {
     for (const Attendee& other : attendees_) {
-      if (!attendees_[i].is_cut_from(other)) continue;
-      members[i].unreached.push_back(other.address);
-      links_good_until_ = Time::min();
+      if (attendees_[i].is_cut_from(other)) members[i].unreached.push_back(other.address);
     }
   }
   co_return members;

@@ -44,7 +44,6 @@ class Attendance {
 
   Env& env_;
   std::deque<Attendee> attendees_;
-  Time links_good_until_ = Time::min();
   // Questions at once would each need a connection, whose handshake takes this thread milliseconds.
   Shuttle<std::vector<meta::Store::Member>> rounds_;
 };

@@ -38,6 +38,7 @@ class Lender {
   std::optional<Loan> lend(DiskId disk, std::span<const Wanted> wanted);
   void give_back(const Pins& pins);
   void stop_lending() { lends_ = false; }
+  bool is_floor_stored() const { return space_.is_floor_stored(); }
 
   // How much the log has ever taken.
   uint64_t stored_bytes() const { return space_.added_bytes(); }

@@ -54,6 +54,9 @@ class Space {
   // The share of ordinary_bytes() that is in use: at 1 the log is full.
   double fill() const;
   Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }
+  // Whether a start would bring back nothing that is free, or that is only pinned.
+  bool is_floor_stored() const { return pinned_ == 0 && stored_floor_ >= floor(); }
+  void note_floor_stored(Generation floor) { stored_floor_ = floor; }
   // How much had been written, over the log's life, up to `position` in a chunk in use.
   uint64_t distance(uint64_t position) const;
   // The closed chunk with no pin and the fewest live bytes; of equals, the oldest.
@@ -96,6 +99,7 @@ class Space {
   uint32_t prepared_ = 0;
   uint32_t obtainable_;
   uint32_t pinned_ = 0;
+  Generation stored_floor_ = 0;
   uint64_t added_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t live_credits_ = 0;

@@ -147,7 +147,7 @@ std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
 // Gives the batch its place at the head.
 Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
   is_vouched_for_ = batch.appends.empty() && in_flight_.empty();
-  written_floor_ = space_.floor();
+  written_floor_ = batch.floor = space_.floor();
   in_flight_.push_back(head_.position);
   const Header header{.generation = head_.generation,
                       .floor = space_.floor(),
@@ -187,6 +187,7 @@ Task<> Writer::write(Batch batch, Window window) {
     const Append& append = batch.appends[i];
     if (append.claim != Claim::kCopy || index_.holds(append.listing)) index_.add(batch.placed[i]);
   }
+  space_.note_floor_stored(batch.floor);
   report_(batch.appends, failure_.empty() ? Verdict::kDurable : Verdict::kFailed);
   in_flight_.pop_front();
   mark_settled(batch);

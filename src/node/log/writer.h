@@ -75,6 +75,7 @@ class Writer {
     std::vector<Append> appends;
     std::vector<Append> refused;
     uint64_t data_bytes = 0;
+    Generation floor = 0;                    // in its header
     bool overflows = false;                  // something is waiting for the next chunk
     bool stays_empty = false;                // so that the chunk which it closes is free at once
     std::array<uint64_t, kLanes> settled{};  // each lane's count, once it has landed

@@ -20,8 +20,16 @@ constexpr Duration kWaitingRemembered = 2s;
 constexpr Duration kRound = 250ms;
 constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
+constexpr Duration kLongestRelease = 2s;
 constexpr uint64_t kQuietWindowBytes = 32 * kMiB;
 constexpr uint64_t kBusyWindowBytes = 2 * kMiB;
+
+// A start brings back every record above the floor that the log last stored. If the metadata is
+// restored meanwhile, those of disks that it lacks are kept, and would fill the log.
+Task<> await_release(Env& env, Remote<logstore::Lender> lender) {
+  const auto is_done = [](logstore::Lender& log) { return log.is_floor_stored(); };
+  while (!co_await lender.call(env, is_done)) co_await env.sleep(20ms);
+}
 
 }  // namespace
 
@@ -95,7 +103,10 @@ Task<> Settler::finish() {
     }
     if (std::ranges::none_of(store_.unsettled(), can_be_settled)) break;
   }
-  if (store_.unsettled_bytes() == 0) co_return;
+  if (store_.unsettled_bytes() == 0) {
+    co_await attempt(with_timeout(env_, kLongestRelease, await_release(env_, lender_)));
+    co_return;
+  }
   spdlog::warn("{} of the pool's data could not be settled, and is still in the log: keep the log",
                human_size(store_.unsettled_bytes()));
 }
