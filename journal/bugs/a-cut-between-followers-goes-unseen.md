@@ -16,3 +16,5 @@ others that run says so, and `start-without` applies to those too.
 
 **Tried.** Starting unasked, once the member's log covers what the others know to be committed, was rejected on paper. A running
 member tells its commit index but not its last entry, so an old disk could pass and help the laggard win.
+A two-second cache of the links, with one try at the metrics, made the first `status` after a cut miss it; both were dropped. etcd's gauge
+counts a joining member's link to its first leader twice, so a later cut of that one link may still go unseen.

@@ -76,7 +76,8 @@ Task<> WatchedStore::refuse_while_unasked() {
   meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (cluster && !cluster->record.deletion_stopped()) co_return;
-  throw Error(Code::kDamaged, "{}: {}", kWentBackUnasked, kRemedyForGoingBack);
+  // A commit is sent again after any other error.
+  throw Error(Code::kInvalid, "{}: {}", kWentBackUnasked, kRemedyForGoingBack);
 }
 
 // What a process saw before the last leap would keep proving what has been dealt with.

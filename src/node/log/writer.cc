@@ -219,7 +219,7 @@ void Writer::move_to(ChunkId next) {
 Task<> Writer::vouch_when_quiet() {
   const auto is_due = [this] { return !is_vouched_for_ || written_floor_ < space_.floor(); };
   while (true) {
-    while (!is_due()) co_await settled_.wait_until(env_.now() + 1s);
+    while (!is_due()) co_await settled_.wait_until(env_.now() + 250ms);
     const uint64_t before = distance();
     co_await env_.sleep(kVouchAfter);
     if (distance() != before || !in_flight_.empty() || !is_due()) continue;
