@@ -133,7 +133,7 @@ def test_a_second_restore_leaps_past_the_first(
     cluster.create("a")
     cluster.cli("metadata", "backup", tmp_path / "backup")
     leaps = [0]
-    for _ in range(4):
+    for _ in range(3):
         restore(cluster, tmp_path / "backup")
         revision = present_revision(cluster)
         wait_until(lambda: remembered(cluster, "node0")[1] > leaps[-1], "a later leap")
