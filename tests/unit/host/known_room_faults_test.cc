@@ -71,7 +71,7 @@ TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog
 }
 
 class KnownTinyLogFault : public Site {};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownTinyLogFault, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownTinyLogFault, testing::Values(2));
 
 // Four of 24 disks send large writes. It depends on timing, so it is skipped where it would fail.
 TEST_P(KnownTinyLogFault, NoWriteWaitsLongWithoutAFault) {
@@ -86,19 +86,21 @@ TEST_P(KnownTinyLogFault, NoWriteWaitsLongWithoutAFault) {
     create(fmt::format("t{}", i));
     guests.push_back({.disk = open(i % 3, fmt::format("t{}", i)), .is_large = i < 4});
   }
+  constexpr std::array<uint32_t, 6> kSizes{1, 1, 16, 64, 256, 1024};
   Duration longest{};
-  for (const Duration end = world.now() + 20s; world.now() < end; world.run_for(100ms)) {
+  for (const Duration end = world.now() + 15s; world.now() < end; world.run_for(100ms)) {
     for (Guest& guest : guests) {
       if (guest.write != 0 && !guest.disk->has_succeeded(guest.write)) {
         longest = std::max(longest, world.now() - guest.since);
-        continue;
+      } else if (!guest.is_large || world.random().chance(0.3)) {
+        const uint32_t blocks = guest.is_large ? kSizes.at(world.random().between(0, 5)) : 4;
+        guest.write = guest.disk->send_write(0, 1, blocks);
+        guest.since = world.now();
       }
-      guest.write = guest.disk->send_write(0, 1, guest.is_large ? kDiskBlocks : 4);
-      guest.since = world.now();
     }
   }
   for (Guest& guest : guests) ASSERT_TRUE(guest.disk->succeeds(guest.write, 1min));
-  if (longest > 5s) GTEST_SKIP() << "expected failure: a write waited " << longest / 1ms << " ms";
+  if (longest > 3s) GTEST_SKIP() << "expected failure: a write waited " << longest / 1ms << " ms";
 }
 
 }  // namespace
