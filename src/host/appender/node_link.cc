@@ -7,6 +7,7 @@
 namespace millpond::appender {
 namespace {
 
+constexpr Duration kManagerSilence = 5s;
 constexpr Duration kSilenceIsFailure = 1s;
 // Changing logs sends everything again, which is the last thing that a full link needs.
 constexpr Duration kSilenceIfCrowded = 10s;
@@ -128,6 +129,7 @@ Task<> NodeLink::renew() {
   request.set_weight(shared_.credits.weight());
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
+  request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at());
   for (const auto& [disk, tenant] : shared_.tenants) {
     if (!tenant->uses(*this)) continue;
     pb::Tenure& tenure = *request.add_disks();

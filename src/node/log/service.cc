@@ -179,9 +179,9 @@ pb::Vitals Service::State::vitals() const {
   const Space& space = storage_->space;
   const Layout& layout = storage_->device.layout();
   pb::Vitals vitals = storage_->device.drive().vitals();
-  vitals.set_file_system_full(space.capacity_bytes() <
-                              uint64_t{layout.chunks} * layout.chunk_bytes);
-  vitals.set_unwritable(vitals.file_system_full() && space.ordinary_bytes() <= layout.chunk_bytes);
+  const bool is_short = space.capacity_bytes() < uint64_t{layout.chunks} * layout.chunk_bytes;
+  vitals.set_file_system_full(is_short || vitals.unwritable());
+  if (is_short && space.ordinary_bytes() <= layout.chunk_bytes) vitals.set_unwritable(true);
   return vitals;
 }
 
@@ -203,8 +203,9 @@ admission::Grant Service::State::grant(Time now) {
 
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
-  sessions_.note_renewal(request.session(), request.weight(), now);
-  if (request.waiting()) {
+  sessions_.note_renewal(request, now);
+  const bool yields = sessions_.must_yield(request, now);
+  if (request.waiting() && !yields) {
     governor_.note_waiting(now, request.lowest());
     storage_->lender.note_waiting(now);
   }
@@ -216,7 +217,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
                       !vitals().unwritable());
   reply.set_window(storage_->space.recovery_bytes() / 2);
   const admission::Grant granted = grant(now);
-  reply.set_share(granted.share);
+  reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
   for (const pb::Tenure& tenure : request.disks()) {
     if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;

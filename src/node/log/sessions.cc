@@ -1,7 +1,5 @@
 #include "node/log/sessions.h"
 
-#include "protocol/log/protocol.h"
-
 namespace millpond::logstore {
 namespace {
 
@@ -9,10 +7,16 @@ constexpr Duration kSessionMemory = 10min;
 
 }  // namespace
 
-void Sessions::note_renewal(SessionId session, uint64_t weight, Time now) {
-  if (!renewals_.insert_or_assign(session, Renewal{now, weight}).second) return;
+void Sessions::note_renewal(const pb::RenewRequest& request, Time now) {
+  if (request.hears_manager() && !request.disks().empty()) manager_heard_ = now;
+  if (!renewals_.insert_or_assign(request.session(), Renewal{now, request.weight()}).second) return;
   absl::erase_if(renewals_,
                  [now](const auto& renewal) { return renewal.second.time + kSessionMemory < now; });
+}
+
+bool Sessions::must_yield(const pb::RenewRequest& request, Time now) const {
+  return request.has_hears_manager() && !request.hears_manager() &&
+         now - log::kLease < manager_heard_;
 }
 
 void Sessions::note_life(SessionId session, Time now) {

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "protocol/cluster/cluster.pb.h"
+#include "protocol/log/protocol.h"
 #include "runtime/base/ids.h"
 #include "runtime/base/units.h"
 
@@ -14,8 +15,10 @@ class Sessions {
  public:
   // The host is alive, though it has not renewed.
   void note_life(SessionId session, Time now);
-  // `weight` is that of the session's disks that may append.
-  void note_renewal(SessionId session, uint64_t weight, Time now);
+  void note_renewal(const pb::RenewRequest& request, Time now);
+  // Whether the host cannot release records for want of a manager, while another can. What it
+  // stored in a log that is short of room would be taken from that other.
+  bool must_yield(const pb::RenewRequest& request, Time now) const;
   // Of all the sessions whose leases have not run out.
   uint64_t weight(Time now) const;
   // Adds the age of each session's last renewal. One that is left out has been silent for many
@@ -29,6 +32,7 @@ class Sessions {
   };
 
   absl::btree_map<SessionId, Renewal> renewals_;
+  Time manager_heard_ = Time::min();  // by a host with disks here
 };
 
 }  // namespace millpond::logstore

@@ -106,9 +106,8 @@ TEST_P(TrueRoom, NodesOutliveAFullFileSystemThatCopiesOnWrite) {
   const ProbeCount waited("drive.waited_for_room");
   client->write(0, 1);
   const auto set_full = [&](bool full) {
-    for (const sim::Member* node : {first, second}) {
-      for (sim::Drive* drive : node->files()) drive->copies_on_write = drive->full = full;
-    }
+    for (const sim::Member* node : {first, second})
+      node->log().copies_on_write = node->log().full = full;
   };
   set_full(true);
   const Client::Ticket ticket = client->send_write(1, 2);

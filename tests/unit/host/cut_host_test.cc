@@ -1,0 +1,50 @@
+// A host that reaches no manager cannot destage, and shares its logs with hosts that can.
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class HostWithoutManager : public Site {
+ protected:
+  HostWithoutManager() : Site(256 * kMiB, 16 * kMiB) {
+    create("busy", 1 << 16);
+    busy = open(1, "busy");
+    busy->write(0, 1);
+  }
+
+  // Sends the busy disk's next write if the last is done, and gives how much it has written.
+  uint64_t keep_busy() {
+    if (pending == 0 || busy->has_succeeded(pending)) {
+      pending = busy->send_write(16 * writes++, 1, 16);
+    }
+    return (writes - 1) * 16 * kBlockBytes;
+  }
+
+  std::unique_ptr<Client> busy;
+  Client::Ticket pending = 0;
+  uint64_t writes = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HostWithoutManager, kSeeds);
+
+TEST_P(HostWithoutManager, LeavesTheOthersTheirPartOfTheLogs) {
+  wires.cut(host(1), manager());
+  Duration longest{};
+  for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) {
+    keep_busy();
+    const Duration sent = world.now();
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1)));
+    longest = std::max(longest, world.now() - sent);
+  }
+  EXPECT_LT(longest, 1s);
+  wires.heal_all();
+  EXPECT_TRUE(busy->succeeds(pending));
+}
+
+TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
+  manager().kill();
+  for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) keep_busy();
+  EXPECT_GT(keep_busy(), 11 * kMiB);
+}
+
+}  // namespace
+}  // namespace millpond::host
