@@ -14,5 +14,8 @@ is full. The logs' debt is left out of this, so that the verdict does not follow
 
 **Cost.** Clusters with very uneven room, and three nodes of which one has a full file system, are `degraded` where they were `ok`.
 
+**Tried.** At first this held for any pool. The simulator then found one with 85 KiB left that stayed `degraded`, where it expects
+either `ok` or refusals. With under 5% left, only the warning that the pool is nearly full is given.
+
 **Test.** `TrueRoom.HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem`,
 `RoomTest.TheWorstStopNeedNotBeInTheRoomiestFailureDomain`.

@@ -156,6 +156,8 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
     add(status, Problem::WARNING, "the pool is nearly full",
         fmt::format("writes will be refused after {} more", human_size(slack)), remedy);
   }
+  // So close to the end, the warning says more than which stop would bring it on.
+  if (slack < little / 4) return;
   // A pool that cannot grow has only the gaps in its file.
   const bool any_confined =
       std::ranges::any_of(diagnoses, [](const auto& each) { return each.second.file_system_full; });
