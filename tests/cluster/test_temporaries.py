@@ -210,6 +210,29 @@ def test_an_export_is_not_published_if_its_snapshot_is_replaced(
     assert not (tmp_path / "d.raw").exists()
 
 
+def test_an_export_is_kept_if_its_disk_is_renamed_meanwhile(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.create("d", "1M")
+    cluster.write("d", 0, b"kept" * 1024)
+    cluster.cli("snapshot", "create", "d@s")
+    # It says more than a pipe holds, so the command has seen its progress by the time it waits.
+    (tmp_path / "qemu-img").write_text(
+        '#!/bin/sh\nPATH=${PATH#*:} qemu-img "$@" || exit\n'
+        f"printf %200000s; touch {tmp_path}/copied\n"
+        f"while [ -d {tmp_path} -a ! -e {tmp_path}/go ]; do sleep 0.1; done\n"
+    )
+    (tmp_path / "qemu-img").chmod(0o755)
+    file = tmp_path / "d.raw"
+    export = begin(cluster, "export", "d@s", file, PATH=f"{tmp_path}:{os.environ['PATH']}")
+    wait_until((tmp_path / "copied").exists, "qemu-img")
+    cluster.cli("disk", "rename", "d", "e")
+    (tmp_path / "go").touch()
+    said = export.communicate(timeout=PATIENCE)[1]
+    assert export.returncode == 0, said
+    assert file.read_bytes() == (b"kept" * 1024).ljust(1 << 20, b"\0")
+
+
 def test_an_export_is_no_more_readable_than_its_file(cluster: Cluster, tmp_path: Path) -> None:
     cluster.create("d", "1M")
     file = tmp_path / "d.raw"

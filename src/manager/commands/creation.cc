@@ -68,7 +68,11 @@ class Batch {
 
   Task<bool> join(meta::Reader& reader) {
     refused_before_ = !batch_.refusal().empty();
-    if (!refused_before_) co_await unmade_pieces(reader, casting_);
+    if (!refused_before_) {
+      // An earlier command's receipts do not speak for this one, which has asked for every name.
+      batch_.set_id(casting_.id = meta::new_id(context_.env()));
+      co_await unmade_pieces(reader, casting_);
+    }
     batch_.set_runner(intent_);
     co_await save();
     co_return false;

@@ -55,6 +55,8 @@ template <class Request, class Reply>
 Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Context&, Request),
                       Request request) {
   if constexpr (requires { request.intent(); }) {
+    // Clones are made all or none, and harm nothing if they come late.
+    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
     Askers::Watch asker(askers, request.intent());
     EraStore store(shared.meta.store, request.intent().era(), asker);
     Context context{

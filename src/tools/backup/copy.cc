@@ -40,9 +40,8 @@ class Saver {
     });
   }
 
-  uint64_t finish(const std::function<void()>& check) {
+  uint64_t finish() {
     flush();
-    check();
     writer_.finish();
     return data_bytes_;
   }
@@ -84,15 +83,17 @@ uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
               const OnProgress& on_progress, const std::function<void()>& check) {
   Saver saver(uri, label, out, on_progress);
   if (label.base_identity == 0) {
+    check();
     saver.save(0, label.size);
   } else {
     // On a connection of its own, or each question would have the whole chain's maps read too.
     Client bitmap(uri, "qemu:dirty-bitmap:" + label.base);
+    check();
     for_each_run(bitmap, 0, label.size, [&](uint64_t offset, uint64_t length, bool dirty) {
       if (dirty) saver.save(offset, length);
     });
   }
-  return saver.finish(check);
+  return saver.finish();
 }
 
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress) {

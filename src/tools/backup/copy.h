@@ -11,7 +11,7 @@ namespace millpond::backup {
 using OnProgress = std::function<void(double)>;
 
 // Both return how many bytes of data the backup holds. `uri` is the snapshot that `label`
-// describes. The backup gets its end, and so can be imported, only once `check` has returned.
+// describes. `check` is called once its connections are open: each stays with its snapshot.
 uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
               const OnProgress& on_progress, const std::function<void()>& check);
 // `uri` is a copy of the base, or zeros. A failure leaves it partly changed.

@@ -16,12 +16,18 @@ namespace fs = std::filesystem;
 using image::Image;
 using image::Target;
 
+// `check` is called once `from` is surely open, and as early as that is known.
 void write_image(const std::string& activity, const Image& from, const fs::path& file,
                  const std::string& format, bool overwrite, const std::function<void()>& check) {
   const auto write = [&](const fs::path& to, Target target) {
     Progress progress;
-    image::convert(from, {.location = to, .format = format}, target, shown_on(progress, activity));
-    check();
+    const auto show = shown_on(progress, activity);
+    bool checked = false;
+    image::convert(from, {.location = to, .format = format}, target, [&](double done) {
+      if (done > 0 && !std::exchange(checked, true)) check();
+      show(done);
+    });
+    if (!checked) check();
   };
   if (fs::is_block_file(file)) {
     const Target target = format == "raw" ? Target::kUsedDevice : Target::kNewFile;

@@ -126,6 +126,25 @@ TEST_F(Making, TheSameCommandFinishesOneThatWasCutShort) {
   EXPECT_EQ(refusal(admin::kClone, desks()), Code::kExists);
 }
 
+TEST_F(Making, TheSameCommandMakesAgainTheClonesThatWereTidiedAway) {
+  const auto command = begin_desks();
+  process("m0").kill();
+  ASSERT_TRUE(says_left_open(error_of(command)));
+  remove_at_once("desk-0001");
+  start_manager("m0");
+  EXPECT_EQ(refusal(admin::kClone, desks()), std::nullopt);
+  EXPECT_EQ(clones(), kManyDesks);
+}
+
+TEST_F(Making, AllClonesAreMadeThoughTheOperatorLeaves) {
+  begin_desks();
+  store.latency = {500ms, 500ms};
+  process("operator").pause();
+  world.run_for(1min);
+  EXPECT_EQ(clones(), kManyDesks);
+  process("operator").resume();
+}
+
 TEST_F(Making, TheSameCommandBeginsAgainIfOneWasCutShortAsItTookClonesBack) {
   const auto command = begin_desks();
   take_name("desk-2000");
