@@ -3,7 +3,7 @@
 namespace millpond::manager {
 namespace {
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kLookInterval = 20ms;
 // By then the host has called the node unreachable, unless the answers are only slow.
 constexpr Duration kLongestWait = 4s;
 
@@ -30,7 +30,7 @@ Task<> await_overdue_answers(const Context& context, Time asked) {
                                 });
   };
   for (const Time deadline = asked + kLongestWait; context.env().now() < deadline;
-       co_await context.env().sleep(kPollInterval)) {
+       co_await context.env().sleep(kLookInterval)) {
     std::erase_if(awaited, is_decided);
     if (awaited.empty()) break;
   }
