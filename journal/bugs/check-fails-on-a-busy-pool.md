@@ -9,7 +9,7 @@
 **Fix.** A list that is asked for with `copies_nothing` does not wait: what is still being written cannot have been committed. The cleaner and the maps' audit set that
 already, and the scrub now does.
 
-**Cost.** None.
+**Cost.** The cleaner may see a segment one listing later. `AListingWaitsForAcceptedWrites` asked as the cleaner does, and now asks as repair does.
 
 **Test.** `tests/unit/repair/damage_test.cc`: `CheckOutwaitsAPoolThatIsBehind`.
 

@@ -16,5 +16,7 @@ A heartbeat lists 1,024 segments at most, so a loss could hide behind that many 
 
 **Tests.** `tests/unit/host/check_test.cc`: `ALossLastsUntilEverySectorIsWrittenAgain`, `SectorsThatAreStoredAsLostCountToo`.
 
+**A false alarm.** The finder's script sometimes flips a stale second copy of the block in a pool's file. `check` then rightly mends the other node and exits 0.
+
 **Rejected.** Having `check` record its findings in etcd. What only the scrub or a guest found would be missed, and a record made during a passing fault would keep health from ever
 returning by itself.

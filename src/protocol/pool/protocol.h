@@ -32,7 +32,7 @@ inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWrite{0x0402};
 // Throws kUnavailable if the node's device is making no progress.
 inline constexpr rpc::Method<pb::PoolPingRequest, pb::PoolPingReply> kPing{0x0403};
 
-// Waits for the group's accepted writes, then lists a page of its segments.
+// Lists a page of a group's segments. Unless `copies_nothing`, it first waits for accepted writes.
 inline constexpr rpc::Method<pb::InventoryRequest, pb::InventoryReply> kInventory{0x0404};
 inline constexpr uint32_t kInventoryPage = 4096;
 

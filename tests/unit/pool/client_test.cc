@@ -310,12 +310,15 @@ TEST_F(ClientTest, AListingWaitsForAcceptedWrites) {
   for (Node& node : nodes) node.drive().write_latency = {200ms, 200ms};
   host.spawn(write_one());
   world.run_for(20ms);
-  std::vector<Task<std::vector<StoredSegment>>> listings;
+  // As one who copies a group asks.
+  Peers peers(network, directory);
+  std::vector<Task<Inventory>> listings;
   for (const pb::GroupView& view : directory.view().groups()) {
-    listings.push_back(client.inventory(view.group().id()));
+    listings.push_back(
+        peers.inventory(view.group().nodes(0), view.group().id(), {}, kInventoryPage));
   }
   EXPECT_THAT(world.run(host, gather(host.env(), std::move(listings))),
-              testing::Contains(testing::SizeIs(1)));
+              testing::Contains(testing::Field(&Inventory::segments, testing::SizeIs(1))));
   world.run_until([&] { return !committed.empty(); });
 }
 

@@ -113,6 +113,20 @@ TEST_F(BadCopies, TheyCountAsMissingUntilTheyAreMended) {
   expect_all_copies();
 }
 
+TEST_F(BadCopies, CheckOutwaitsAPoolThatIsBehind) {
+  start_cluster(2);
+  write(8);
+  nodes[0].options.pace.limit = 128 * kKiB;
+  restart(nodes[0]);
+  wait_until_whole();
+  const auto write_slowly = [](Rig& rig) -> Task<> {
+    co_await rig.try_write(pool::kMaxSegmentBlocks);
+  };
+  for (int i = 0; i < 2; ++i) host.spawn(write_slowly(*this));
+  world.run_for(1s);
+  EXPECT_THAT(check().problems, IsEmpty());
+}
+
 TEST_F(BadCopies, CheckMendsTheIndex) {
   start_cluster(2);
   write_mebibytes(2);
