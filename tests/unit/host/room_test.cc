@@ -71,7 +71,7 @@ TEST_P(TrueRoom, AWriteIsRefusedOnceThatNodeIsGivenUp) {
 }
 
 TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {
-  fill(20 * 256);
+  fill(20 * kMiB / kBlockBytes);
   world.run_for(10s);
   ASSERT_TRUE(big->succeeds(big->send_trim(0, 20 * kMiB)));
   ASSERT_TRUE(eventually([&] { return status().pool().used_bytes() < 4 * kMiB; }, 1min));
@@ -86,7 +86,7 @@ TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {
 
 TEST_P(TrueRoom, ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems) {
   for (sim::Member* node : nodes()) leave_room(*node, 32 * kMiB);
-  fill(12 * 256);
+  fill(12 * kMiB / kBlockBytes);
   snapshot("big@s");
   filled = 0;
   fill();
@@ -123,7 +123,7 @@ TEST_P(TrueRoom, NodesOutliveAFullFileSystemThatCopiesOnWrite) {
 }
 
 TEST_P(TrueRoom, APoolsIndexWaitsForAFileSystemThatCopiesOnWrite) {
-  fill(8 * 256);
+  fill(8 * kMiB / kBlockBytes);
   big.reset();
   expect_detaches("big");
   const ProbeCount failed("poolstore.failed");
