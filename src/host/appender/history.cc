@@ -11,17 +11,24 @@ namespace {
 
 enum class Proof : uint8_t { kProved, kWaiting, kImpossible };
 
+// Another log has never held the epoch's records, however sound it is. One of the two may have been
+// hidden by a mount.
+bool is_useless(const pb::Member& member, const Testimony& testimony) {
+  const bool is_another_log = member.log() != 0 && member.log() != testimony.log;
+  return testimony.gone || testimony.damaged || is_another_log;
+}
+
 // An acknowledged record is on some `copies` members, so every such choice needs a witness: one
 // complete member or, failing that, all of them accounted for and one at least undamaged.
 Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testimonies) {
   int silent = 0;
   int unsure = 0;   // restarted, and so possibly on an old copy of its disk
-  int useless = 0;  // damaged or gone
+  int useless = 0;  // damaged, replaced or gone
   for (const pb::Member& member : epoch.members()) {
     const auto found = testimonies.find(member.node());
     if (found == testimonies.end()) {
       ++silent;
-    } else if (found->second.gone || found->second.damaged) {
+    } else if (is_useless(member, found->second)) {
       ++useless;
     } else if (found->second.boot != member.boot()) {
       ++unsure;
@@ -37,7 +44,7 @@ bool may_be_released(const pb::Epoch& epoch, int copies, const Testimonies& test
     const auto found = testimonies.find(member.node());
     if (found == testimonies.end()) return true;
     const Testimony& testimony = found->second;
-    return testimony.damaged || !testimony.unbroken ||
+    return is_useless(member, testimony) || !testimony.unbroken ||
            (testimony.boot == member.boot() && testimony.headers.empty());
   };
   return std::ranges::count_if(epoch.members(), cannot_vouch) >= copies;

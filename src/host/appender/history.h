@@ -16,6 +16,7 @@ namespace millpond::appender {
 struct Testimony {
   bool gone = false;  // wiped or removed, and so will never answer
   BootId boot;
+  uint32_t log = 0;  // see RenewReply
   bool damaged = false;
   bool unbroken = false;  // see SurveyReply
   std::vector<log::RecordHeader> headers;

@@ -145,6 +145,7 @@ void Links::choose() {
       pb::Member& member = *chosen.Add();
       member.set_node(node.id());
       member.set_boot(link.boot());
+      member.set_log(link.log_id());
       names.push_back(node.name());
     } else if (link.untried()) {
       settled = false;

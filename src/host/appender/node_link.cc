@@ -144,6 +144,7 @@ Task<> NodeLink::renew() {
   }
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
+  log_id_ = reply.log();
   accepting_ = reply.accepting();
   unpacks_ = reply.unpacks();
   if (reply.window() != 0) window_ = reply.window();

@@ -41,6 +41,7 @@ class NodeLink {
   NodeId node() const { return node_; }
   // Empty until the node first answers.
   const BootId& boot() const { return boot_; }
+  uint32_t log_id() const { return log_id_; }
 
   // The most unacknowledged bytes that a disk should have in this log.
   uint64_t window() const { return window_; }
@@ -81,6 +82,7 @@ class NodeLink {
   const Time created_;
 
   BootId boot_;
+  uint32_t log_id_ = 0;
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;

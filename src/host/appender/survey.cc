@@ -28,8 +28,10 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
                                     .call(log::kSurvey, inquiry.request, kSurveyTimeout);
   if (reply.node() != node) throw Error(Code::kUnavailable, "another node answered");
   inquiry.bytes_read += reply.headers().size();
-  Testimony testimony{
-      .boot = reply.boot(), .damaged = reply.damaged(), .unbroken = reply.unbroken()};
+  Testimony testimony{.boot = reply.boot(),
+                      .log = reply.log(),
+                      .damaged = reply.damaged(),
+                      .unbroken = reply.unbroken()};
   const Bytes headers = Bytes::copy(reply.headers());
   for (size_t at = 0; at < headers.size(); at += sizeof(log::RecordHeader)) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));

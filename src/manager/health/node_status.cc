@@ -130,8 +130,9 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis);
     node.set_groups(groups[record.id()]);
     if (now < record.away_until()) node.set_away_until(record.away_until());
-    if (count && count->log_disks.contains(record.id())) {
-      node.set_log_disks(count->log_disks.at(record.id()));
+    if (count) {
+      const auto found = count->log_disks.find(record.id());
+      node.set_log_disks(found == count->log_disks.end() ? 0 : found->second);
     }
     const auto drive = stopped.extract(record.name());
     if (!each.up()) {

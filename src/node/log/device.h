@@ -6,6 +6,7 @@
 
 #include "node/drive/watched_file.h"
 #include "node/log/format.h"
+#include "runtime/base/checksum.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
 
@@ -20,6 +21,8 @@ class Device {
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
 
   const Layout& layout() const { return layout_; }
+  // Tells this log from others that its node has had. Never zero.
+  uint32_t id() const { return checksum(bytes_of(layout_.secret)) | 1; }
   drive::WatchedFile& drive() const { return *file_; }
   uint64_t written_bytes() const { return written_bytes_; }
 

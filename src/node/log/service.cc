@@ -212,6 +212,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   pb::RenewReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
+  reply.set_log(storage_->device.id());
   reply.set_unpacks(true);
   reply.set_accepting(failure().empty() && !storage_->device.drive().is_stalled() &&
                       !vitals().unwritable());
@@ -235,6 +236,7 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   pb::SurveyReply reply;
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
+  reply.set_log(storage_->device.id());
   reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
   reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
   reply.set_headers(index_.headers(disk, request.after()));

@@ -37,6 +37,9 @@ class Drive::Handle final : public File {
     drive_.counts_.bytes_read += size;
     co_await world_.sleep(world_.random().draw(drive_.read_latency));
     if (world_.random().chance(drive_.read_error_rate)) throw Error(Code::kIo, "a read failed");
+    if (drive_.bad_byte >= offset && drive_.bad_byte < offset + size) {
+      throw Error(Code::kIo, "a sector is bad");
+    }
     co_return drive_.peek(offset, size);
   }
 

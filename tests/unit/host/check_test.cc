@@ -4,6 +4,7 @@
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -115,6 +116,23 @@ TEST_P(Checking, NorIsABadTable) {
   restart(*first);
   manager().resume();
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, NorIsAClosedChunkWithABadTableAndABadSummary) {
+  constexpr uint64_t kFirstChunkEnd = 4 * kBlockBytes + 320 * kKiB;
+  log_noise();
+  ASSERT_TRUE(client->succeeds(client->send_write(64, 1, 64)));
+  client->write(10, 1);
+  const size_t batch = round_down(find(first->log(), 4 * kMiB, noise(1)) - 1, kBlockBytes);
+  ASSERT_LT(batch, kFirstChunkEnd);
+  first->log().flip_bit(batch + 8);
+  first->log().flip_bit(kFirstChunkEnd - 8);
+  const ProbeCount found("log.audit_found_damage");
+  const ProbeCount head("log.audit_closed_head");
+  EXPECT_THAT(faults(), IsEmpty());
+  EXPECT_EQ(found(), 1);
+  EXPECT_EQ(head(), 0);
+  EXPECT_GT(record().destaged(), 0);
 }
 
 TEST_P(Checking, ItFailsWhileABadRecordCannotBeDestaged) {

@@ -1,7 +1,6 @@
 // Open bugs. The last expectation of each test states what should hold, and is expected to fail.
-#include <gtest/gtest-spi.h>
-
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -32,7 +31,7 @@ TEST_P(KnownRoomFaults, WritesGoOnWithoutAManagerWhileLogsAndPoolsHaveRoom) {
   manager().kill();
   const bool written = fill(20 * kMiB);
   EXPECT_GT(filled * kBlockBytes, 8 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(written), "written");
+  expect_to_fail("all is written", written);
 }
 
 TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
@@ -41,7 +40,7 @@ TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
   first->process.kill();
   world.run_for(plan.repair_delay + 2min);
   const uint64_t lacking = command(admin::kStatus, {}).degraded_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lacking, 0), "lacking");
+  expect_to_fail("no copy is lacking", lacking == 0);
 }
 
 TEST_P(KnownRoomFaults, ALargeZeroingThatIsRefusedChangesNothing) {
@@ -53,7 +52,7 @@ TEST_P(KnownRoomFaults, ALargeZeroingThatIsRefusedChangesNothing) {
   while (block < 4096 && big->succeeds(big->send_trim(block * kBlockBytes, 512))) ++block;
   ASSERT_FALSE(big->succeeds(big->send_trim(512, kMiB + kBlockBytes)));
   const int middle = big->read(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(middle, 1), "middle");
+  expect_to_fail("the middle is unchanged", middle == 1);
 }
 
 TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog) {
@@ -67,7 +66,7 @@ TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog
   request.set_snapshot("big@early");
   command(admin::kRollback, request);
   const bool opens = try_open(0, "big") != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens), "opens");
+  expect_to_fail("the disk opens", opens);
 }
 
 class KnownTinyLogFault : public Site {};

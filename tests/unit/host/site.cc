@@ -92,9 +92,13 @@ void Client::flush() { reply_to(send(nbd::kCmdFlush, 0, 0, {})); }
 
 void Client::say_goodbye() { succeeds(send(nbd::kCmdDisconnect, 0, 0, {})); }
 
-void Client::write_bytes(uint64_t offset, Bytes data) {
+Client::Ticket Client::send_bytes(uint64_t offset, Bytes data) {
   const auto length = static_cast<uint32_t>(data.size());
-  reply_to(send(nbd::kCmdWrite, offset, length, std::move(data)));
+  return send(nbd::kCmdWrite, offset, length, std::move(data));
+}
+
+void Client::write_bytes(uint64_t offset, Bytes data) {
+  reply_to(send_bytes(offset, std::move(data)));
 }
 
 int Client::read(uint64_t block) {

@@ -24,6 +24,7 @@ class Client {
   Client(sim::Stage& stage, sim::NbdClient connection);
 
   Ticket send_write(uint64_t block, uint8_t value, uint32_t blocks = 1);
+  Ticket send_bytes(uint64_t offset, Bytes data);
   Ticket send_trim(uint64_t offset, uint32_t length);
   Ticket send_read(uint64_t block, uint32_t length = kBlockBytes);
   Ticket send_block_status(uint64_t block);

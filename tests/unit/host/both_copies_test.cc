@@ -1,0 +1,182 @@
+// Faults that take both copies of a write. None can be survived, and none may go unreported.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+#include "unit/known_bug.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class BothCopies : public Site {
+ protected:
+  using Logs = std::vector<sim::Drive::Image>;
+
+  // Every node and host stops at once, and starts again.
+  void crash(const std::function<void()>& meanwhile) {
+    std::vector<sim::Member*> members = cluster.members(sim::Role::kHost);
+    std::ranges::copy(nodes(), back_inserter(members));
+    for (sim::Member* member : members) member->process.kill();
+    client.reset();
+    meanwhile();
+    for (sim::Member* member : members) cluster.start(*member);
+    world.run_for(10s);
+  }
+  // The first nodes start again on `logs`, which become those that they had.
+  void swap_logs(Logs& logs) {
+    crash([&] {
+      for (size_t i = 0; i < logs.size(); ++i) {
+        sim::Drive& drive = nodes()[i]->log();
+        drive.restore(std::exchange(logs[i], drive.save()));
+      }
+    });
+  }
+  // Returns the logs that the mount has hidden.
+  Logs write_before_the_mount(size_t late_nodes) {
+    client->write(0, 1);
+    put_away();
+    Logs logs(late_nodes);
+    swap_logs(logs);
+    client = open(0);
+    client->write(0, 2);
+    swap_logs(logs);
+    return logs;
+  }
+  void put_away() {
+    client.reset();
+    detach(/*force=*/true);
+    world.run_for(20s);
+  }
+
+  // Whether the drive's first bytes had the block.
+  static bool rot(sim::Drive& drive, uint64_t within, const Bytes& block) {
+    const size_t at = drive.peek(0, within).text().find(block.text().substr(0, kSectorBytes));
+    if (at != std::string::npos) drive.flip_bit(at + 100);
+    return at != std::string::npos;
+  }
+  // The last write's copy on `first` rots, and the other is lost with the host.
+  void lose_the_last_write(Duration after) {
+    client->write(0, 1);
+    client->write(0, 2);
+    const Bytes block = client->read_bytes(0);
+    world.run_for(after);
+    second->damaged = true;
+    crash([&] {
+      ASSERT_TRUE(rot(first->log(), plan.log_bytes, block));
+      second->log().wipe();
+      second->pool().wipe();
+    });
+  }
+
+  bool is_down_for_a_loss() {
+    return !try_open(1) && !record().loss().empty() &&
+           command(admin::kStatus, {}).health() == "unavailable";
+  }
+  bool reads_or_reports(int value) { return is_down_for_a_loss() || open(1)->read(0) == value; }
+  void expect_errors_and_an_alarm(const std::string& disk) {
+    world.run_for(1min);
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    EXPECT_NE(status.health(), "ok");
+    EXPECT_THAT(status.DebugString(),
+                testing::AnyOf(HasSubstr("no copy left"), HasSubstr(disk + " has lost data")));
+    EXPECT_THAT(unwrap(try_command(admin::kCheck, {})).faults(),
+                Contains(testing::MatchesRegex("disk " + disk + " .*, first at byte 0")));
+    client = open(1, disk);
+    const Duration start = world.now();
+    EXPECT_FALSE(client->succeeds(client->send_read(0), 2min));
+    EXPECT_TRUE(client->is_open() && world.now() < start + 2min) << "the answer is an error";
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BothCopies, kSeeds);
+
+TEST_P(BothCopies, WritesThatAMountHidesKeepTheDiskDownUntilTheyAreBack) {
+  Logs logs = write_before_the_mount(3);
+  ASSERT_TRUE(is_down_for_a_loss());
+
+  swap_logs(logs);
+  ASSERT_TRUE(eventually([&] { return record().loss().empty(); }, 1min));
+  put_away();
+  swap_logs(logs);
+  EXPECT_EQ(open(1)->read(0), 2);
+  world.run(stage.process, sim::await_health(stage));
+}
+
+TEST_P(BothCopies, AMountUnderARunningHostGivesNoOldBytes) {
+  client->write(0, 1);
+  put_away();
+  Logs logs(3);
+  swap_logs(logs);
+  client = open(0);
+  client->write(0, 2);
+  for (size_t i = 0; i < logs.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(logs[i]); });
+  }
+  world.run_for(30s);
+  crash([] {});
+  EXPECT_EQ(open(1)->read(0), 2);
+}
+
+TEST_P(BothCopies, OneLateMountHidesNothing) {
+  write_before_the_mount(1);
+  EXPECT_EQ(open(1)->read(0), 2);
+}
+
+TEST_P(BothCopies, LogsThatAreReplacedAfterAKillAreReported) {
+  snapshot("d@gold");
+  make_clone("d@gold", "c");
+  client = open(0, "c");
+  const ProbeCount scattered("poolstore.scattered");
+  for (uint64_t block = 0; block < 64; ++block) client->write(3 * block, 1);
+  client->say_goodbye();
+  pb::DetachRequest request;
+  request.add_names("c");
+  admin::require_success(command(admin::kDetach, request));
+  ASSERT_EQ(scattered(), 2) << "the pools have left the blocks in the logs";
+  Logs blank(3);
+  swap_logs(blank);
+  expect_errors_and_an_alarm("c");
+}
+
+TEST_P(BothCopies, UnreadRotAndALostPartnerAreReported) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
+  const Bytes block = client->read_bytes(0);
+  put_away();
+  crash([&] {
+    int copies = 0;
+    for (sim::Member* node : nodes()) {
+      if (!rot(node->pool(), 16 * kMiB, block) || ++copies == 1) continue;
+      node->damaged = true;
+      node->log().wipe();
+      node->pool().wipe();
+    }
+    ASSERT_EQ(copies, 2);
+  });
+  expect_errors_and_an_alarm("d");
+}
+
+TEST_P(BothCopies, RotInALastWriteIsReportedAfterAPause) {
+  lose_the_last_write(150ms);
+  EXPECT_TRUE(is_down_for_a_loss());
+}
+
+// The last two are open bugs.
+
+TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
+  lose_the_last_write(0ms);
+  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+}
+
+TEST_P(BothCopies, LogsThatArePutBackToBeforeALastWriteAreReported) {
+  client->write(0, 1);
+  Logs old{first->log().save(), second->log().save()};
+  client->write(0, 2);
+  swap_logs(old);
+  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+}
+
+}  // namespace
+}  // namespace millpond::host
