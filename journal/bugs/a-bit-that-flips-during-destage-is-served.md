@@ -23,3 +23,7 @@ sealed; and blocks from the nodes between their check and their reply.
 
 **What else was tried.** Checking only as a block enters the cache would have passed the first report, and left a flip in the
 cache to be served and stored.
+
+**Still open.** `KnownFaults.ABitThatFlipsWhileAWriteAwaitsAdmissionIsNotStored` and
+`ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored` are expected to fail: the flipped bit is stored under a valid checksum. A fix
+takes the checksums as a write arrives and carries them through admission, which would shorten the window and cannot close it.

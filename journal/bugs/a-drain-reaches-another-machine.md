@@ -17,3 +17,5 @@ each name.
 
 **Tried, or set aside.** The machine's name in each node's record would be exact, but nodes of earlier releases would still need
 this rule. Left open: if there is no machine `a`, and `a.b` has a label, `a` still means it.
+
+**Still open.** `test_a_name_that_no_machine_has_drains_nothing` is expected to fail.

@@ -18,3 +18,5 @@ exit 3, and a repeat tells the owner again.
 **Tried, or set aside.** Having hosts reread their disks' records on a timer would load etcd for a rare case, and the command
 would still return before its effect. Left open: a host that was silent, and comes back before any other has taken its disk, is
 not told.
+
+**Still open.** `KnownFaults.ASilentHostThatKeepsItsDiskLearnsOfALimit` is expected to fail. Repeating the command tells the host.

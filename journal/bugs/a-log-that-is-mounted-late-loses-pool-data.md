@@ -10,7 +10,7 @@ data gave EIO.
 **Fix.** Such a segment stays in the catalog with a flaw: see [flaws](../flaws.md). The next start finds its pins again.
 
 **Cost.** Its room stays in use until it is mended or deleted. Writes that hosts make while the real logs are hidden go to the new
-files, and the mount hides those in turn. That is the case of old disks under both copies, and is not solved here.
+files, and the mount hides those in turn. See [that bug](a-mount-hides-writes-to-stand-in-logs.md).
 
 **Test.** `tests/unit/host/scattered_test.cc`: `LogsThatAreMountedLateBringTheirDataBack`. The simulator now mounts every log, or
 every pool, late.

@@ -7,8 +7,8 @@ pull a drive.
 
 **Cause.** The count of disks in a log is unknown then, and came as zero.
 
-**Fix.** No node is called drained while the disks are unknown, and `log_disks` is null in JSON.
+**Fix.** No node is called drained while the disks are unknown, and `log_disks` is null in JSON and absent from the metrics.
 
-**Cost.** None. The metric `log_disks` is still zero in an outage.
+**Cost.** None.
 
 **Test.** `tests/cluster/test_node_commands.py`: `test_no_node_is_called_drained_while_etcd_is_down`.

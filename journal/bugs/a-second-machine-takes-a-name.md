@@ -17,3 +17,6 @@ its host follows.
 
 **Tried, or set aside.** The name of a host on a machine with no node can still be taken while it is away: refusing every new
 address would stop a host whose address has changed. `status` does not show refused processes; their logs say why.
+
+**Still open.** `KnownNameFaults.AMachineWithOnlyAHostKeepsItsNameWhileItIsAway` is expected to fail. A fix needs an identity that a
+host keeps on its machine, and would change the end of `Registration.ANameIsRefusedWhileItsHolderIsUpAndFreeOnceItIsNot`.

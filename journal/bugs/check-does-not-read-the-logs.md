@@ -17,7 +17,7 @@ If that takes over 15 s, `check` exits 1 and names the node. The log is read bef
 **Cost.** `check` and the weekly scrub read the live part of each log, 2 MiB at a time and outside the pool's pacing.
 
 **Tests.** `tests/unit/host/check_test.cc`: `AfterItABadRecordInALogIsNeededNoMore`, `NorIsABadTable`, `ItFailsWhileABadRecordCannotBeDestaged`.
-The closed chunk with two bad tables has no test.
+`NorIsAClosedChunkWithABadTableAndABadSummary` covers a closed chunk.
 
 **Rejected.** Having `check` destage every disk: a storm of its own, and a full pool would fail a sound cluster. Marking the records under a bad
 table as lost, which would get them destaged: it throws away a copy that can still be read, at the time when it may be the last.

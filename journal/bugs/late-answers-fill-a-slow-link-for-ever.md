@@ -18,3 +18,5 @@ and 723 MiB of traffic. I tried letting the patience before a hedge pass its lim
 took it out. The next thing to try is to hedge only when the first connection is bringing nothing.
 
 **Tests.** `RpcTest.WaitsWhileEarlierAnswersFillTheLink`. `GivesUpOnAnAnswerThatStopsArriving` and `LaterAnswersDoNotProlongACall` hold the other side.
+
+`KnownFaults.HedgesKeepToTheirBudgetOnAFullLink` is expected to fail: 477 of its 512 reads are hedged.

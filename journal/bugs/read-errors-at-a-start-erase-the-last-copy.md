@@ -16,3 +16,6 @@ for that sector. Before, the node served the rest.
 
 **Tried or rejected.** Setting the chunk aside and serving the rest. If its ends cannot be read, its generation is unknown, so the
 log might go on behind its real head.
+
+**Still open.** The cost above: `KnownFaultsOfLargeLogs.ADriveStartsWithABadSectorInItsLog` is expected to fail, though its sector
+holds nothing.

@@ -17,3 +17,6 @@ most. Damage to what was written in the last 100 ms before a crash still passes.
 
 **Tried or rejected.** Calling a last batch with a good header and bad data lost. A power cut tears batches in just that way, so
 with one node lost as well a disk would stay down with nothing missing.
+
+**Still open.** `BothCopies.RotInALastWriteIsReportedAfterACrashAtOnce` is expected to fail. `RotInALastWriteIsReportedAfterAPause`
+is the same fault 150 ms later, and passes.

@@ -17,3 +17,7 @@ With 524,292 records and the host killed, another host served reads 3.2 s after 
 A host that has never heard of any placement group never reaches its commit, and keeps the usual bound.
 
 **Test.** `tests/unit/host/long_tails_test.cc`: `WritesPassTheUsualBoundWhileNoManagerAnswers`.
+
+**Still open.** `KnownFaultsOfLargeLogs.SmallWritesGoOnWithoutTheMetadataUntilALogFills` is expected to fail. Its host has 64 MiB,
+and stops after about 24,000 writes for want of memory for entries. To pass it must take 600,000, which is past the tail's bound
+too.

@@ -1,0 +1,24 @@
+# A late mount hid acknowledged writes, and the disk opened without them
+
+**Found by.** A model, while it fixed [the loss of pool data](a-log-that-is-mounted-late-loses-pool-data.md) from the same event.
+
+**How it showed.** Nodes started before their logs' file system was mounted, and made new logs. A guest wrote. The real logs were
+mounted, the host restarted too, and the disk opened with the bytes from before.
+
+**Cause.** A takeover believes restarted members that a record is absent once all have answered and one is undamaged. The real logs
+were undamaged, but they were not the ones that the epoch had used.
+
+**Fix.** A log has an id, made from the secret that it draws when it is formatted. An epoch records each member's, and the answer of
+another log counts as a damaged one's. With one such member the others prove the history. With two the disk stays down, and serves
+again by itself once the hidden logs are back. The writes are then destaged, an orderly stop settles them, and the mount loses
+nothing.
+
+**Cost.** Five bytes for each member of an epoch, and a field in two replies. Such a disk stays down even if nothing was written,
+since nobody can know that. Epochs that a host or a node of 0.3.0 took part in have no ids, and are judged as before.
+
+**Test.** `tests/unit/host/both_copies_test.cc`: `WritesThatAMountHidesKeepTheDiskDownUntilTheyAreBack` fails without the fix.
+`OneLateMountHidesNothing` and `AMountUnderARunningHostGivesNoOldBytes` hold the other side.
+
+**Rejected.** Refusing a blank log beside a used pool: that is also a replaced log, which must recover unaided. Having the pool
+remember its last log, and calling any other damaged: the real logs would then be no witnesses for their own epochs, and a late
+mount with no writes would take every attached disk down.
