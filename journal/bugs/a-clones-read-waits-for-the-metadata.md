@@ -11,4 +11,4 @@ has heard.
 **What a fix needs.** Deletion would have to wait for every host that may read the image. One that is cut off would then stop
 reclaiming for as long as that lasts.
 
-**Test.** `KnownFaults.ACloneWhoseHostMissedAMoveReadsWithoutTheMetadata`, expected to fail.
+**Test.** `MovedBlocks.AreReadWithoutAManagerByAHostThatMissedTheMove`, expected to fail.

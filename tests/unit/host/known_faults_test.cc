@@ -53,34 +53,6 @@ TEST_P(KnownFaults, ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored) {
   expect_to_fail("the flip does no harm", survives_a_flip_in_a_write_of(64, true));
 }
 
-TEST_P(KnownFaults, ACloneWhoseHostMissedAMoveReadsWithoutTheMetadata) {
-  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
-  snapshot("d@old");
-  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 128)));
-  snapshot("d@image");
-  make_clone("d@image", "clone");
-  const std::unique_ptr<Client> guest = open(1, "clone");
-  ASSERT_EQ(guest->read(0), 2);
-
-  const ProbeCount orders("cleaner.by_manager");
-  wires.cut(host(1), manager());
-  pb::RemoveRequest removal;
-  removal.add_names("d@old");
-  admin::require_success(command(admin::kRemoveSnapshots, removal));
-  world.run_for(2min);
-  ASSERT_GT(orders(), 0);
-  manager().kill();
-  wires.heal_all();
-  ASSERT_EQ(guest->read(100), 2) << "what has not moved is read";
-
-  const Client::Ticket read = guest->send_read(200);
-  const bool is_answered = guest->succeeds(read);
-  cluster.start(*cluster.members(sim::Role::kManager)[0]);
-  ASSERT_TRUE(guest->succeeds(read));
-  ASSERT_EQ(guest->read(200), 1);
-  expect_to_fail("the read needs no manager", is_answered);
-}
-
 // So small a host runs out of memory for entries before the tail's own bound.
 TEST_P(KnownFaultsOfLargeLogs, SmallWritesGoOnWithoutTheMetadataUntilALogFills) {
   constexpr uint64_t kWrites = 600'000;

@@ -1,19 +1,25 @@
 // Disks whose snapshots and images are cleaned under them.
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
 
-using MovedBlocks = Site;
+class MovedBlocks : public Site {
+ protected:
+  void clone_the_second_snapshot() {
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
+    snapshot("d@old");
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 128)));
+    snapshot("d@image");
+    make_clone("d@image", "clone");
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, MovedBlocks, kSeeds);
 
 TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
-  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
-  snapshot("d@old");
-  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 128)));
-  snapshot("d@image");
-  make_clone("d@image", "clone");
+  clone_the_second_snapshot();
   const std::unique_ptr<Client> guest = open(1, "clone");
 
   const ProbeCount orders("cleaner.by_manager");
@@ -27,6 +33,31 @@ TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
   EXPECT_EQ(guest->read(200), 1);
   EXPECT_EQ(guest->read(100), 2);
   EXPECT_EQ(client->read(201), 1);
+}
+
+// An open bug.
+TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
+  clone_the_second_snapshot();
+  const std::unique_ptr<Client> guest = open(1, "clone");
+  ASSERT_EQ(guest->read(0), 2);
+
+  const ProbeCount orders("cleaner.by_manager");
+  wires.cut(host(1), manager());
+  pb::RemoveRequest removal;
+  removal.add_names("d@old");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  world.run_for(2min);
+  ASSERT_GT(orders(), 0);
+  manager().kill();
+  wires.heal_all();
+  ASSERT_EQ(guest->read(100), 2) << "what has not moved is read";
+
+  const Client::Ticket read = guest->send_read(200);
+  const bool is_answered = guest->succeeds(read);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  ASSERT_TRUE(guest->succeeds(read));
+  ASSERT_EQ(guest->read(200), 1);
+  expect_to_fail("the read needs no manager", is_answered);
 }
 
 // Each removal has the cleaner move block 200, while a destage that needs it is held up.
