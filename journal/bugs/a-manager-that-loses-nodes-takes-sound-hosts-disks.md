@@ -12,6 +12,10 @@ a node that did not hear the host. A log that the host had left minutes before c
 span too few failure domains, or if the host itself reports too few logs. If unheard nodes could be serving it, and its heartbeat says
 that they do, it is not silent.
 
+**A second round.** A test of this fix, by another model, cut a manager from the host as well as from its three logs. A log that the host had left then
+attested its silence, a second before the manager learnt that a peer heard more. I had seen that case, and judged that it came to the same in the end.
+Now only a log that the host was still using can attest: `Witnesses.ThatAHostHasLeftDoNotHurryTheVerdictOnIt`.
+
 **Not chosen.** Counting only the unheard nodes that had once known the host. That needs a memory which a new manager lacks, and which
 lapses after ten minutes. Believing the host's heartbeat always would delay the failover of a crowded host, which keeps a silent log for 10 s.
 

@@ -51,6 +51,7 @@ Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint
   };
   if (length <= kOvertakenPieceBytes) co_return co_await read_piece(offset, length);
   try {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the source's may be replaced
     const std::shared_ptr<const LayerView> view = source.view();
     co_return co_await read(*view, offset, length);
   } catch (const Error& error) {

@@ -183,7 +183,10 @@ Liveness::Testimony Liveness::testimony_on(const Renewals& renewals) const {
       testimony.hearers.insert(node->domain);
     }
     if (witness(key) == nullptr) continue;
-    if (heard->last - heard->since >= kSilence) attested = std::max(attested, heard->last);
+    // A log that the host had already left says nothing of its silence.
+    if (heard->last - heard->since >= kSilence && renewals.latest - renewed < kSilence) {
+      attested = std::max(attested, heard->last);
+    }
     reports_due = reports_due || heard->last - renewed < kGap;
   }
   testimony.known = attested != Time::min();

@@ -51,7 +51,7 @@ void take_holds(pb::Disk& disk, const std::string& unless_on = "");
 template <class Predicate>
 void erase_holds(pb::Disk& disk, Predicate doomed) {
   auto& holds = *disk.mutable_holds();
-  holds.erase(std::remove_if(holds.begin(), holds.end(), doomed), holds.end());
+  holds.erase(std::remove_if(holds.begin(), holds.end(), std::move(doomed)), holds.end());
 }
 
 // Those whom the next disk of this name must keep out. A token needs no entry: it fits no other.

@@ -80,6 +80,19 @@ TEST_P(Witnesses, ThatAHostHasLeftDoNotSpeakForThoseThatTheManagerHasLost) {
   expect_undisturbed(20s);
 }
 
+TEST_P(Witnesses, ThatAHostHasLeftDoNotHurryTheVerdictOnIt) {
+  add_nodes(3);
+  logs[2]->pause();
+  world.run_for(3s);
+  logs[2]->resume();
+  world.run_for(10s);
+  const ProbeCount moves("manager.failover");
+  for (sim::Process* lost : {logs[0], logs[1], logs[2], &host(0)}) wires.cut(manager(), *lost);
+  // By then a manager that has a peer knows that the trouble is its own.
+  world.run_for(4s);
+  EXPECT_EQ(moves(), 0);
+}
+
 TEST_P(Witnesses, OnOneMachineCountAsOne) {
   for (sim::Member* node : nodes()) cluster.add_drive(*node);
   world.run_for(10s);
