@@ -12,7 +12,8 @@ others that run says so, and `start-without` applies to those too.
 
 **Cost.** If the leader stops during such a cut all the same, etcd still waits for the link or for an operator.
 
-**Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`.
+**Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`. `OneThatAloneReachesBothOthersMakesAQuorum`
+expects the wait as a failure, and shows that `start-without` ends it.
 
 **Tried.** Starting unasked, once the member's log covers what the others know to be committed, was rejected on paper. A running
 member tells its commit index but not its last entry, so an old disk could pass and help the laggard win.

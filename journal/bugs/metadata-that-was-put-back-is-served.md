@@ -14,4 +14,4 @@ reads anything else. Unless a backup was restored, no disk opens until `resume-d
 start. A copy that lacks only the last second before a power cut is not noticed.
 
 **Test.** `tests/cluster/test_restore.py`: `test_a_folder_that_was_put_back_serves_no_disk_unasked`, and
-`tests/unit/meta/lineage_test.cc`.
+`tests/unit/meta/lineage_test.cc`. `test_a_folder_that_lacks_only_the_last_moment_is_noticed` is expected to fail.

@@ -13,4 +13,4 @@ half alone left the find's script failing: settling lets go of the pins only at 
 **Cost.** Records that such disks had not destaged are still kept until `resume-deletion`. After a power cut, so is all
 that follows the oldest chunk that the pool had pinned, which can still fill a log. A stop may take a second longer.
 
-**Test.** `tests/cluster/test_restore.py`: `test_the_logs_are_empty_after_a_restore`.
+**Test.** `tests/cluster/test_restore.py`: `test_the_logs_are_empty_after_a_restore`. Its case with a power cut is expected to fail.

@@ -5,12 +5,22 @@ import os
 import shutil
 import struct
 from pathlib import Path
+from signal import SIGTERM
 from typing import Callable
 
 import nbd
 import pytest
 
 from cluster import MIB, Cluster, assert_same, wait_until
+
+
+class OpenBug(AssertionError):
+    """The one failure that a test of an open bug may have."""
+
+
+def require(holds: bool, otherwise: str) -> None:
+    if not holds:
+        raise OpenBug(otherwise)
 
 
 def start(cluster: Cluster) -> None:
@@ -31,6 +41,21 @@ def fill(cluster: Cluster, disk: str, data: bytes, offset: int = 0) -> None:
     cluster.cli("disk", "detach", disk)
 
 
+def churn(cluster: Cluster, disk: str, size: int) -> None:
+    """Writes that are small enough to go through the logs."""
+    client = cluster.open(disk)
+    for at in range(0, size, 65536):
+        client.pwrite(os.urandom(65536), at)
+    client.shutdown()
+
+
+def is_whole_or_down(cluster: Cluster, disk: str, data: bytes) -> bool:
+    try:
+        return cluster.read(disk, 0, len(data)) == data
+    except nbd.Error:
+        return bool(wait_until(lambda: cluster.json("disk", "info", disk)["loss"], "the loss"))
+
+
 def used_bytes(cluster: Cluster, part: str) -> dict[str, int]:
     return {node["name"]: node[part]["used_bytes"] for node in cluster.status()["nodes"]}
 
@@ -43,6 +68,22 @@ def remembered(cluster: Cluster, node: str) -> tuple[int, ...]:
     """The revision and the leap: see docs/formats/pool.md."""
     with open(cluster.dir / node / "pool", "rb") as pool:
         return struct.unpack("<8xq16xI", os.pread(pool.fileno(), 36, 2 * 4096))
+
+
+def copy_of_etcd(cluster: Cluster) -> Path:
+    cluster.freeze("etcd0")
+    copy = cluster.save("etcd0")
+    cluster.thaw("etcd0")
+    return copy
+
+
+def wait_for_nodes_to_see_etcd(cluster: Cluster) -> None:
+    revision = present_revision(cluster)
+    wait_until(lambda: remembered(cluster, "node0")[0] >= revision, "a node seeing that")
+
+
+def is_alarmed(cluster: Cluster) -> bool:
+    return "no backup was restored" in str(cluster.status()["problems"])
 
 
 def test_groups_that_moved_since_the_backup_are_found(
@@ -87,10 +128,7 @@ def test_a_disk_whose_logged_writes_were_released_stays_down(
     cluster.write("a", 0, b"n" * 4096)
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.cli("disk", "detach", "a")
-    client = cluster.open("busy")
-    for at in range(0, 48 * MIB, 65536):
-        client.pwrite(os.urandom(65536), at)
-    client.shutdown()
+    churn(cluster, "busy", 48 * MIB)
 
     restore(cluster, tmp_path / "backup")
     wait_until(lambda: cluster.json("disk", "info", "a")["loss"], "the loss being named")
@@ -98,6 +136,49 @@ def test_a_disk_whose_logged_writes_were_released_stays_down(
         cluster.read("a", 0, 4096)
     cluster.cli("disk", "accept-loss", "a")
     cluster.open("a")
+
+
+def test_logs_that_were_replaced_since_the_backup_vouch_for_nothing(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("a")
+    cluster.write("a", 0, b"n" * 4096)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.cli("disk", "detach", "a")
+    for node in cluster.processes("node"):
+        cluster.kill(node, number=SIGTERM)
+        (cluster.dir / node / "log").unlink()
+        cluster.start(node)
+        cluster.wait_for_health("ok")
+
+    restore(cluster, tmp_path / "backup")
+    assert is_whole_or_down(cluster, "a", b"n" * 4096)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OpenBug, reason="an old copy of a log cannot know what it lacks"
+)
+def test_a_log_that_was_put_back_does_not_vouch_after_a_restore(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(nodes=2, hosts=1, log_size="16M")
+    cluster.create("a")
+    cluster.create("busy")
+    cluster.write("a", 0, b"o" * 4096)
+    cluster.freeze("node0")
+    old = cluster.save("node0")
+    cluster.thaw("node0")
+    cluster.write("a", 0, b"n" * 4096)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.cli("disk", "detach", "a")
+    churn(cluster, "busy", 48 * MIB)
+    cluster.down()
+    cluster.restore("node0", old)
+
+    cluster.cli("metadata", "restore", tmp_path / "backup")
+    start(cluster)
+    require(is_whole_or_down(cluster, "a", b"n" * 4096), "older bytes, and no loss is named")
 
 
 def test_logged_writes_come_back_up_to_the_restored_size(cluster: Cluster, tmp_path: Path) -> None:
@@ -142,22 +223,25 @@ def test_a_second_restore_leaps_past_the_first(
     assert cluster.status()["health"] == "degraded"
 
 
+@pytest.mark.parametrize("stop", [
+    pytest.param(Cluster.down, id="in order"),
+    pytest.param(Cluster.kill_all, id="by a power cut", marks=pytest.mark.xfail(
+        strict=False, raises=OpenBug, reason="a start reads all that follows a pinned chunk")),
+])
 def test_the_logs_are_empty_after_a_restore(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster], tmp_path: Path, stop: Callable[[Cluster], None]
 ) -> None:
     """They would keep the records of a disk that the backup lacks, if those came back."""
     cluster = make_cluster(hosts=1, log_size="32M")
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.create("later")
-    client = cluster.open("later")
-    for at in range(0, 8 * MIB, 65536):
-        client.pwrite(os.urandom(65536), at)
-    client.shutdown()
+    churn(cluster, "later", 8 * MIB)
     cluster.cli("disk", "detach", "later")
-    cluster.down()
+    stop(cluster)
     cluster.cli("metadata", "restore", tmp_path / "backup")
     start(cluster)
-    assert max(used_bytes(cluster, "log").values()) < 4 * MIB
+    used = used_bytes(cluster, "log")
+    require(max(used.values()) < 4 * MIB, f"the logs hold {used}")
 
 
 def test_a_folder_that_was_put_back_serves_no_disk_unasked(
@@ -166,20 +250,17 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     cluster = make_cluster(hosts=1)
     cluster.create("a")
     fill(cluster, "a", b"1" * MIB)
-    cluster.freeze("etcd0")
-    old = cluster.save("etcd0")
-    cluster.thaw("etcd0")
+    old = copy_of_etcd(cluster)
     fill(cluster, "a", b"2" * MIB)
     cluster.create("later")
     fill(cluster, "later", b"3" * MIB)
-    revision = present_revision(cluster)
-    wait_until(lambda: remembered(cluster, "node0")[0] >= revision, "a node seeing that")
+    wait_for_nodes_to_see_etcd(cluster)
     cluster.down()
     newest = cluster.save("etcd0")
     cluster.restore("etcd0", old)
 
     start(cluster)
-    wait_until(lambda: "no backup was restored" in str(cluster.status()["problems"]), "the alarm")
+    wait_until(lambda: is_alarmed(cluster), "the alarm")
     assert cluster.status()["health"] == "unavailable"
     with pytest.raises(nbd.Error):
         cluster.read("a", 0, MIB)
@@ -193,3 +274,74 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     assert cluster.read("a", 0, MIB) == b"2" * MIB
     assert cluster.read("later", 0, MIB) == b"3" * MIB
     cluster.wait_for_health("ok")
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="nodes look at etcd only once a second")
+def test_a_folder_that_lacks_only_the_last_moment_is_noticed(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    # This makes that second last until the power cut.
+    cluster.freeze(*cluster.processes("node"))
+    old = copy_of_etcd(cluster)
+    cluster.create("last")
+    cluster.kill_all()
+    cluster.restore("etcd0", old)
+    start(cluster)
+    wait_until(lambda: is_alarmed(cluster) or cluster.status()["health"] == "ok", "a verdict")
+    require(is_alarmed(cluster), "a disk has gone, and health is ok")
+
+
+def test_logged_writes_outlast_a_start_with_an_old_folder(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("a")
+    old = copy_of_etcd(cluster)
+    churn(cluster, "a", 2 * MIB)
+    data = cluster.read("a", 0, 2 * MIB)
+    wait_for_nodes_to_see_etcd(cluster)
+    cluster.kill_all()
+    newest = cluster.save("etcd0")
+    cluster.restore("etcd0", old)
+    start(cluster)
+    wait_until(lambda: is_alarmed(cluster), "the alarm")
+
+    cluster.down()
+    cluster.restore("etcd0", newest)
+    start(cluster)
+    cluster.cli("resume-deletion")
+    assert_same(cluster.read("a", 0, 2 * MIB), data)
+
+
+@pytest.mark.parametrize("is_in_the_copy", [True, False])
+def test_an_owner_that_the_old_metadata_lacks_is_shut_out(
+    make_cluster: Callable[..., Cluster], is_in_the_copy: bool
+) -> None:
+    cluster = make_cluster(hosts=1)
+    if is_in_the_copy:
+        cluster.create("a")
+    old = copy_of_etcd(cluster)
+    if not is_in_the_copy:
+        cluster.create("a")
+    guest = cluster.open("a")
+    guest.pwrite(b"1" * 4096, 0)
+    wait_for_nodes_to_see_etcd(cluster)
+    cluster.kill("etcd0")
+    cluster.restore("etcd0", old)
+    cluster.start("etcd0")
+    wait_until(lambda: is_alarmed(cluster), "the alarm")
+
+    def is_cut_off() -> bool:
+        try:
+            guest.pread(4096, 0)
+        except nbd.Error:
+            return True
+        return False
+
+    wait_until(is_cut_off, "the guest being cut off", timeout=30)
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+    if is_in_the_copy:
+        fill(cluster, "a", b"2" * 4096)
+        assert cluster.read("a", 0, 4096) == b"2" * 4096

@@ -46,6 +46,7 @@ Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {
     Found found = co_await read_records(env_, device_, index_, std::move(step));
     for (Stored& record : found.records) {
       probe("log.copied_forward");
+      record.listing.entry.copied = 1;
       writer_.submit({record.listing, std::move(record.data), Claim::kCopy, nullptr});
     }
     co_await writer_.settle();

@@ -5,9 +5,10 @@ namespace millpond::logstore {
 bool Continuity::has_all_after(DiskId id, Seq after) const {
   if (const Index::Disk* disk = index_.find(id)) {
     // Records are released in order, so only a chunk that was freed can have taken later ones.
+    // A copy shows nothing: it is younger than those, or in an epoch that the metadata may lack.
     for (const auto& [epoch, entries] : disk->epochs) {
       const auto next = entries.find(after + 1);
-      if (next != entries.end() &&
+      if (next != entries.end() && !next->recovery && !next->copied &&
           space_.chunk(layout_.chunk_at(next->position())).generation >= unbroken_from_) {
         return true;
       }

@@ -34,6 +34,12 @@ Time Fences::fence(DiskId disk, uint32_t successor) {
   return leases.latest_term < successor ? std::max(until, leases.latest_until) : until;
 }
 
+std::vector<DiskId> Fences::leased() const {
+  std::vector<DiskId> disks;
+  for (const auto& [disk, leases] : leases_) disks.push_back(disk);
+  return disks;
+}
+
 void Fences::forget_expired(Time now) {
   absl::erase_if(leases_, [now](const auto& disk) {
     return std::max(disk.second.latest_until, disk.second.earlier_until) < now;

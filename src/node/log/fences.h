@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
 #include "runtime/base/ids.h"
 #include "runtime/base/units.h"
 
@@ -19,6 +21,8 @@ class Fences {
   bool grant(DiskId disk, uint32_t term, Time now);
   // Fences every term below `successor`, and returns when the last of their leases runs out.
   Time fence(DiskId disk, uint32_t successor);
+  // Those with a lease that has not been forgotten.
+  std::vector<DiskId> leased() const;
   void forget_expired(Time now);
 
  private:

@@ -41,7 +41,8 @@ struct Entry {
   uint64_t recovery : 1 = 0;
   uint64_t lost : 1 = 0;  // its data was found damaged
   uint64_t pointer : 1 = 0;
-  uint64_t unused : 4 = 0;
+  uint64_t copied : 1 = 0;  // forward, so it may lie after later records
+  uint64_t unused : 3 = 0;
   uint32_t data_checksum = 0;
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 
@@ -24,6 +25,15 @@ constexpr Duration kQuietAfter = 5s;
 constexpr Duration kShortestAuditGap = 1s;
 constexpr Duration kLongestAuditGap = 30s;
 constexpr size_t kMaxAuditsPerRound = 4UL * meta::kMaxOperations;
+
+// Its terms have leapt past every epoch, and its newest state may yet be put back, which needs
+// them.
+Task<bool> went_back_unasked(meta::Reader& reader) {
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || !cluster->record.deletion_stopped()) co_return false;
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  co_return lineage && lineage->record.unasked();
+}
 
 }  // namespace
 
@@ -140,14 +150,16 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   std::vector<meta::Key<pb::Disk>> keys;
   for (const DiskId disk : disks) keys.push_back(meta::disks() / disk);
   meta::Reader reader(meta);
-  auto records = co_await reader.get_all(keys);
+  const auto records = co_await reader.get_all(keys);
+  if (co_await went_back_unasked(reader)) co_return;
 
   // A disk's record is made before its first append, and this read began after one. So a disk with
   // no record has been deleted, unless it is the store that has lost it.
   bool trust_absence = false;
+  std::vector<std::optional<meta::Versioned<pb::Disk>>> confirmed;
   if (!std::ranges::all_of(records, [](const auto& record) { return record.has_value(); })) {
     meta::Reader certain = meta::Reader::certain(meta);
-    records = co_await certain.get_all(std::move(keys));
+    confirmed = co_await certain.get_all(std::move(keys));
     const auto cluster = co_await certain.get(meta::cluster_key());
     trust_absence = cluster && !cluster->record.deletion_stopped();
   }
@@ -155,7 +167,7 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   for (size_t i = 0; i < disks.size(); ++i) {
     if (records[i]) {
       index_.release(log::release_for(records[i]->record));
-    } else if (trust_absence) {
+    } else if (trust_absence && !confirmed[i]) {
       index_.release_all(disks[i]);
     }
   }

@@ -261,7 +261,8 @@ Task<Recovered> Recovery::run() {
   load(head.chunk, head.listings);
   Generation unbroken_from = head.generation;
   while (used.contains(unbroken_from - 1)) --unbroken_from;
-  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0, unbroken_from};
+  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0, unbroken_from,
+                      latest_.generation == 0 && !damaged_};
 }
 
 }  // namespace

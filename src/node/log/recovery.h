@@ -34,6 +34,7 @@ struct Recovered {
   // Records may be missing that nothing names. A log with no batch yet may replace a lost one.
   bool damaged = false;
   Generation unbroken_from = 1;  // no chunk of this generation or a later one has been given up
+  bool blank = false;            // no batch was found, and no damage
 };
 
 // Fills `space` and `index`, which are empty, restores the pins, and leaves the head's chunk open.

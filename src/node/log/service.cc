@@ -12,6 +12,7 @@
 #include "node/log/suspects.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
+#include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
 
@@ -47,6 +48,7 @@ class Service::State {
     co_return superblocks + co_await auditor_.audit();
   }
   Task<> catch_up(meta::Client meta);
+  Task<> fence_before(uint32_t leap, meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 
  private:
@@ -268,6 +270,18 @@ Task<> Service::State::catch_up(meta::Client meta) {
   co_await attempt(suspects_.refresh(meta));
 }
 
+Task<> Service::State::fence_before(uint32_t leap, meta::Client meta) {
+  // A disk that was made after the leap counts its terms from the start, so each record is read.
+  const std::vector<DiskId> leased = fences_.leased();
+  absl::flat_hash_set<DiskId> lost(leased.begin(), leased.end());
+  meta::Reader reader = meta::Reader::certain(meta);
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    fences_.fence(disk.id(), disk.term());
+    lost.erase(disk.id());
+  });
+  for (const DiskId disk : lost) fences_.fence(disk, meta::first_count(leap));
+}
+
 Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   storage_->device.drive().watch();
   TaskGroup upkeep(env_);
@@ -299,6 +313,9 @@ Service::~Service() = default;
 pb::LogReport Service::report() { return state_->report(); }
 Task<uint64_t> Service::audit() { return state_->audit(); }
 Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
+Task<> Service::fence_before(uint32_t leap, meta::Client meta) {
+  return state_->fence_before(leap, meta);
+}
 Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   return state_->serve(std::move(listener), meta);
 }

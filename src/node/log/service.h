@@ -36,6 +36,10 @@ class Service {
   // look full, so call it before owners hear of this boot.
   Task<> catch_up(meta::Client meta);
 
+  // Shuts out the owners from before a leap. Metadata that has gone back may not name their epochs,
+  // and then no takeover does.
+  Task<> fence_before(uint32_t leap, meta::Client meta);
+
   // Mends what only a start would read, and returns how much was bad.
   Task<uint64_t> audit();
 

@@ -20,8 +20,10 @@ Task<> Suspects::refresh(meta::Client meta) {
   if (!writer_.damaged()) co_return;
   meta::Reader reader = meta::Reader::certain(meta);
   // A blank log may have replaced a lost one, but not on a node that has never been registered.
+  // One that has been removed is not listed either, and its log may have been in use.
   const auto is_this_node = [this](const auto& node) { return node.record.id() == node_; };
-  if (!disks_ && std::ranges::none_of(co_await reader.list(meta::nodes()), is_this_node)) {
+  if (!disks_ && writer_.began_blank() &&
+      std::ranges::none_of(co_await reader.list(meta::nodes()), is_this_node)) {
     disks_.emplace();
     co_await writer_.clear_damage();
     co_return;

@@ -34,6 +34,7 @@ Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered s
       index_(index),
       head_(std::move(start.head)),
       damaged_(start.damaged),
+      began_blank_(start.blank),
       report_(std::move(report)),
       tasks_(env) {
   tasks_.spawn(write_batches());

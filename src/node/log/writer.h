@@ -62,6 +62,7 @@ class Writer {
   bool damaged() const { return damaged_; }
   // Returns once a batch says so, or at once if the log has no room for one.
   Task<> clear_damage();
+  bool began_blank() const { return began_blank_; }
 
  private:
   // Each lane keeps its order, and has its own share of a batch.
@@ -106,6 +107,7 @@ class Writer {
   Head head_;
   std::deque<uint64_t> in_flight_;  // the position of each batch that has not landed
   bool damaged_;
+  const bool began_blank_;
   bool is_vouched_for_ = false;  // a batch says that every record before it is durable
   Generation written_floor_ = 0;
   bool batch_wanted_ = false;  // even an empty one

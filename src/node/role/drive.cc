@@ -74,6 +74,21 @@ struct Drive::Plan {
   logstore::Pins pins{};  // known once the pool is open
 };
 
+namespace {
+
+// Owners from before the log's start name another boot, and are shut out by that.
+Task<> fence_after_leaps(Env& env, cluster::Directory& directory, Remote<OpenLog> log) {
+  while (directory.view().copies() == 0) co_await directory.changed().wait();
+  for (uint32_t leap = directory.view().leap();;) {
+    while (directory.view().leap() == leap) co_await directory.changed().wait();
+    leap = directory.view().leap();
+    const auto fence = [leap](OpenLog& open) { return open.service.fence_before(leap, open.meta); };
+    while (!co_await attempt(log.call_once_served(env, fence))) co_await env.sleep(100ms);
+  }
+}
+
+}  // namespace
+
 Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t number)
     : surroundings_(surroundings),
       env_(surroundings.env),
@@ -181,6 +196,7 @@ Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
   std::vector<Task<>> tasks;
   tasks.push_back(log_thread.run(std::bind_front(serve_log, std::move(plan), id)));
   tasks.push_back(announce());
+  tasks.push_back(fence_after_leaps(env_, surroundings_.uplink.directory(), log_));
   co_await run_all(env_, std::move(tasks));
 }
 

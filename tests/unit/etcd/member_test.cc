@@ -4,6 +4,7 @@
 #include "manager/etcd/roll_call.h"
 #include "runtime/io/task_group.h"
 #include "unit/etcd/cluster.h"
+#include "unit/known_bug.h"
 
 namespace millpond::etcd {
 namespace {
@@ -180,6 +181,27 @@ Task<> cut_the_followers_apart(Env& env) {
   EXPECT_EQ(unreached, wanted);
 }
 TEST(Members, AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
+
+Task<> restart_between_cut_followers(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await store->commit(change("a", 0, "kept"));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  for (size_t i = 1; i < 3; ++i) cluster.spawn(i, {"--peer-cert-allowed-cn=other"});
+  MemberOptions between = cluster.member(0);
+  between.credentials = cluster.other_credentials();
+  TaskGroup starting(env);
+  starting.spawn(cluster.launch_as(0, between));
+  co_await env.sleep(6s);
+  expect_to_fail("it starts by itself", cluster.is_running(0));
+
+  for (size_t i = 1; i < 3; ++i) {
+    co_await start_without(cluster.network(), between.members, cluster.member(i).name);
+  }
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, OneThatAloneReachesBothOthersMakesAQuorum) { os::run(restart_between_cut_followers); }
 
 Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
   co_await env.sleep(2s);

@@ -1,3 +1,4 @@
+#include "protocol/meta/lineage.h"
 #include "rig.h"
 #include "runtime/base/probe.h"
 
@@ -164,6 +165,26 @@ TEST_F(ReclaimTest, AStoreThatWentBackInTimeDeletesNoDisk) {
   append({});
   world.run_for(1min);
   EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{}));
+}
+
+TEST_F(ReclaimTest, AStoreThatWentBackUnaskedSupersedesNothingUntilItIsAccepted) {
+  pb::Cluster cluster;
+  cluster.set_deletion_stopped(true);
+  put(meta::cluster_key().text, cluster);
+  pb::Lineage lineage;
+  lineage.set_unasked(true);
+  put(meta::lineage_key().text, lineage);
+  pb::Disk leapt = put_disk(1);
+  leapt.clear_epochs();
+  leapt.set_term(meta::first_count(11));
+  put(leapt);
+  append({});
+  world.run_for(1min);
+  EXPECT_THAT(names_in(survey(1)), ElementsAre(Name{}));
+
+  put(meta::cluster_key().text, pb::Cluster());
+  world.run_for(1min);
+  EXPECT_THAT(names_in(survey(1)), IsEmpty());
 }
 
 TEST_F(ReclaimTest, AStaleReadDeletesNoDisk) {

@@ -231,6 +231,16 @@ TEST_F(DamageTest, AWipedLogAdmitsWhatItMayHaveHeld) {
   EXPECT_FALSE(survey(4).damaged());
 }
 
+TEST_F(DamageTest, ANodeThatWasRemovedStillAdmitsIt) {
+  append_through(3);
+  spoil_header_of({.seq = 2});
+  pb::CommitRequest removal;
+  removal.add_erases((meta::nodes() / "node").text);
+  store.commit_now(removal);
+  restart();
+  EXPECT_TRUE(survey(1).damaged());
+}
+
 TEST_F(DamageTest, ARestartReadsSummariesAndTheOpenChunkOnly) {
   append_through(30, 64 * kKiB);
   const uint64_t read_before = drive().counts().bytes_read;

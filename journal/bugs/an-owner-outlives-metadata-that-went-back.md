@@ -1,0 +1,20 @@
+# A VM that ran while etcd went back lost its later writes, and its disk got two writers
+
+**Found by.** An independent test of the fixes to restores, by a model.
+
+**How it showed.** Only etcd restarted, from a copy made before the VM started. After `resume-deletion`, with health `ok`, the VM's
+writes were still acknowledged. Another host opened the disk and read older bytes.
+
+**Cause.** A leap raises terms only in etcd. An owner finds out at its next commit, and a successor fences only the logs of the
+epochs that the record lists. The old record listed none.
+
+**Fix.** When a node hears of a new leap, its log reads every disk's record and fences the terms below it. A disk that has a lease
+and no record is fenced too. The logs do this, and not the host, since the host may be paused or reach no manager.
+
+**Cost.** Each drive lists all disks once for each leap. A running VM is cut off at the alarm. Writes are still acknowledged until
+the nodes have heard of the leap, which takes a pulse and a read; `resume-deletion` does not wait for that.
+
+**Test.** `tests/cluster/test_restore.py`: `test_an_owner_that_the_old_metadata_lacks_is_shut_out`.
+
+**Tried.** Fencing every term below the leap's first count needs no read, but a disk that is made after a leap counts from the start.
+The first version watched the directory of the log's thread, which is never filled.
