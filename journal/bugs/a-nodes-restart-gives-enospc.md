@@ -20,3 +20,6 @@ manager of 0.3.0, such writes wait until the node returns or is removed.
 not hold that, so the logs stayed full, and the next write waited there with no ENOSPC. What was admitted before a node stopped can
 exceed what the others hold. It ends when the node returns or room is made. Preventing it would limit the logs to the room that the
 worst stop leaves, at all times.
+
+**Health.** That wait was first called `unavailable`. `test_a_full_pool_stays_degraded_says_why_and_serves` then failed whenever it looked within the
+repair delay. It is `degraded`, as every other lack of room is: disks still serve reads and trims, and the problem says that writes are waiting.

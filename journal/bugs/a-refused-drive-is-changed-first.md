@@ -16,3 +16,6 @@ the metadata, and registers, only after that.
 stage that race passed without the fix.
 
 **Tried or rejected.** Holding every log back until then. Hosts read from a restarted log while no manager runs.
+
+**What the fix broke.** A node with the wrong key then waited for ever for the cluster's id, where it had stopped at its first call and said why.
+`test_the_wrong_key_is_fatal_even_with_a_manager_down` caught that. A drive now makes one read of the metadata at its start, only to meet the refusal.

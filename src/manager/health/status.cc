@@ -143,7 +143,7 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
     return add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
   }
   if (room->is_spent()) {
-    return add(status, Problem::UNAVAILABLE, "writes are waiting",
+    return add(status, Problem::DEGRADED, "writes are waiting for room",
                "the pool has no room left without the nodes that are out of reach",
                "bring back the nodes named below, or make room");
   }

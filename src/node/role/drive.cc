@@ -76,6 +76,13 @@ struct Drive::Plan {
 
 namespace {
 
+// A drive waits for a view of the cluster, which managers with another key never give.
+Task<> fail_if_refused(meta::Client meta) {
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto read = co_await attempt(reader.get(meta::cluster_key()));
+  if (!read && read.error().code() == Code::kDenied) throw Error(read.error());
+}
+
 // Owners from before the log's start name another boot, and are shut out by that.
 Task<> fence_after_leaps(Env& env, cluster::Directory& directory, Remote<OpenLog> log) {
   while (directory.view().copies() == 0) co_await directory.changed().wait();
@@ -182,6 +189,7 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   std::vector<Task<>> tasks;
   tasks.push_back(pool_thread.run(std::bind_front(serve_pool, plan)));
   tasks.push_back(follow_pool(plan, log_thread));
+  tasks.push_back(fail_if_refused(surroundings_.uplink.meta()));
   co_await run_all(env_, std::move(tasks));
 }
 

@@ -1,0 +1,17 @@
+# A narrow link is called sound for some seconds
+
+Open.
+
+**Found by** the simulator's drill `narrow-link-named`, which missed once when other fixes had shifted its timing: the node was named in 76% of the
+polls, not all. Thirteen other draws met the bound.
+
+**How it showed.** The node was called slow, and hosts left its log. It was then sound for 12 s, until they came back.
+
+**Cause,** by reading. Only a host that has suspected a node times a long call to it, and a crowded host suspects nobody. Once the node is spared,
+small calls pass it quickly.
+
+**Tried.** Timing long calls to any node that the managers have named. That met the bound on the run that had missed. But where every link is full,
+the calls themselves took it over the edge: `narrow-nodes-killed` missed on 8 seeds of 8, against 2 of 8. I took it out. The calls would have to wait
+until the host is no longer crowded.
+
+**Test.** The drill, which shows it only on some draws. Only a warning is missing; health and data are not affected.
