@@ -345,3 +345,24 @@ def test_an_owner_that_the_old_metadata_lacks_is_shut_out(
     if is_in_the_copy:
         fill(cluster, "a", b"2" * 4096)
         assert cluster.read("a", 0, 4096) == b"2" * 4096
+
+
+@pytest.mark.parametrize("stopped", ["all", "etcd"])
+def test_a_folder_from_before_deletion_resumed_is_not_taken_for_a_restore(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, stopped: str
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    restore(cluster, tmp_path / "backup")
+    old = copy_of_etcd(cluster)
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+    cluster.create("a")
+    wait_for_nodes_to_see_etcd(cluster)
+    cluster.kill(*cluster.processes(None if stopped == "all" else stopped))
+    cluster.restore("etcd0", old)
+    if stopped == "all":
+        start(cluster)
+    else:
+        cluster.start("etcd0")
+    wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)

@@ -191,8 +191,13 @@ Task<> WatchedStore::plan_leap(Found found) {
   const pb::Cluster& cluster = found.cluster.record;
   pb::Lineage lineage;
   lineage.set_leaping(true);
+  // A store that is put back to before `resume-deletion` looks like one that has just been
+  // restored.
+  const bool was_resumed =
+      !cluster.deletion_stopped() || (cluster_.id() != 0 && !cluster_.deletion_stopped() &&
+                                      seen_.origin() == found.lineage.record.origin());
   lineage.set_unasked(found.cluster.revision != 0 && cluster.store_id() == found.store_id &&
-                      (found.lineage.record.unasked() || !cluster.deletion_stopped()));
+                      (found.lineage.record.unasked() || was_resumed));
   lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
   meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), found.lineage.revision);

@@ -19,11 +19,13 @@ struct Note {
   uint64_t start_number = 0;
   uint32_t leap = 0;
   uint32_t checksum = 0;  // of the whole, with this field zero
+  uint64_t origin = 0;
 };
-static_assert(sizeof(Note) == 40);
+static_assert(sizeof(Note) == 48);
 
 Bytes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
+  note.origin = sight.origin();
   note.checksum = checksum(bytes_of(note));
   Bytes block = Bytes::allocate_aligned(kBlockBytes);
   std::memset(block.mutable_data(), 0, kBlockBytes);
@@ -41,6 +43,7 @@ pb::Sight decode(const Bytes& block) {
   sight.set_start(note.start);
   sight.set_start_number(note.start_number);
   sight.set_leap(note.leap);
+  sight.set_origin(note.origin);
   return sight;
 }
 
@@ -98,6 +101,9 @@ Task<> Witness::look() {
                 sight_->revision());
   *cleared_ = false;
   lineage.record.set_refuted(sight_->leap());
+  // It has gone back since its own last leap, so this is not a restore that leapt too short.
+  if (sight_->origin() != 0 && sight_->origin() == lineage.record.origin())
+    lineage.record.set_unasked(true);
   meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), lineage.revision);
   transaction.put(meta::lineage_key(), lineage.record);

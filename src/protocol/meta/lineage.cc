@@ -12,6 +12,7 @@ pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
   sight.set_cluster(lineage.cluster());
   sight.set_leap(lineage.leap());
   sight.set_revision(revision);
+  sight.set_origin(lineage.origin());
   if (!lineage.starts().empty()) {
     sight.set_start(lineage.starts().rbegin()->id());
     sight.set_start_number(lineage.forgotten() + lineage.starts_size() - 1);
@@ -35,6 +36,7 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
 pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id) {
   auto& starts = *lineage.record.mutable_starts();
   if (!starts.empty()) starts.rbegin()->set_revision(lineage.revision);
+  if (lineage.record.origin() == 0) lineage.record.set_origin(id);
   starts.Add()->set_id(id);
   if (starts.size() > kStartsKept) {
     starts.erase(starts.begin());
