@@ -24,6 +24,18 @@ Now there is one state. A segment with a bad block stays in the catalog like any
 - **Marking after a copy with holes is stored.** A crash between the two leaves holes that nothing knows of. The mark goes out
   with the data, and a start frees a mark that has no segment.
 
+## What counts as proof of a loss
+
+Only destage writes a loss down, and only when a guest writes into a block whose patch it cannot read. Three things once passed for
+proof and are none: a shard's zero seal, since a shard knows nothing of flaws; "no such segment" from a pool that has not read its
+whole index; and a failed read. So a pool that cannot tell refuses, and destage asks the pools themselves before it gives a patch up.
+
+A block has one patch, so destage can only wait for one that may come back. Patches that stack would end the wait, at the price of a
+new map format.
+
 ## What is left
+
+If every member of a group has been removed or replaced under a new id, its patches count as lost, though an operator may still
+have the drives.
 
 A hopeless flaw on a live block does not show in `status`. Only `check` reports it.

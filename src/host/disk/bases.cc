@@ -78,12 +78,41 @@ Task<> survey_run(const LayerView& view, const map::Chain& image, map::BlockRang
   }
 }
 
+// An ordinary read refuses a block that has lost sectors. Under a patch it would stay in use, and
+// count as a loss, after the guest had written them all again.
+Task<std::vector<Remains>> read_with_losses(const Below& below, const Ground& ground) {
+  std::vector<pool::Step> steps;
+  steps.reserve(ground.reads.size());
+  for (const auto& read : ground.reads) steps.push_back({read.address, read.count});
+  const auto runs = co_await below.pool.fetch(std::move(steps), pool::Purpose::kDestage);
+  std::vector<Remains> blocks;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    for (uint32_t slot = 0; slot < runs[i].count(); ++slot) {
+      const pool::Seal seal = runs[i].seal(slot);
+      blocks.push_back(
+          {runs[i].data.slice(slot * kBlockBytes, kBlockBytes), pool::lost_in(seal.tag())});
+      if (pool::block_of(seal.tag()) != ground.reads[i].tag + slot ||
+          !is_intact(ground.reads[i].address + slot, seal, blocks.back().data)) {
+        throw Error(Code::kDamaged, "a block is not the one that its map names");
+      }
+    }
+  }
+  co_return blocks;
+}
+
 // Nothing if they are to stay where they are.
-Task<std::optional<Rope>> read_data(const Below& below, const Ground& ground) {
+Task<std::optional<std::vector<Remains>>> read_data(const Below& below, const Ground& ground) {
   Result<Rope> data = co_await attempt(below.pool.read_scattered(ground.reads));
   if (data || !below.may_patch ||
       (data.error().code() == Code::kStale && below.missing == Missing::kStale)) {
-    co_return unwrap(std::move(data));
+    std::vector<Remains> blocks;
+    for (Bytes& block : unwrap(std::move(data))) blocks.push_back({std::move(block)});
+    co_return blocks;
+  }
+  if (data.error().code() == Code::kDamaged) {
+    if (auto blocks = co_await attempt(read_with_losses(below, ground))) {
+      co_return std::move(*blocks);
+    }
   }
   probe("disk.base_left_unread");
   co_return std::nullopt;
@@ -104,7 +133,7 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
                             .is_unread = true,
                             .patched = static_cast<pool::Sectors>(~patch.lacking)};
   }
-  std::optional<Rope> data = co_await read_data(below, ground);
+  std::optional<std::vector<Remains>> data = co_await read_data(below, ground);
 
   const auto base_of = [&](uint64_t block) -> Remains& {
     return bases[std::ranges::lower_bound(blocks, block) - blocks.begin()];
@@ -114,7 +143,7 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
   size_t next = 0;
   for (const pool::Client::Short& read : ground.reads) {
     for (Remains& base : std::span(&base_of(read.tag), read.count)) {
-      if (data) base = {std::move((*data)[next++])};
+      if (data) base = std::move((*data)[next++]);
       base.is_unread = !data;
     }
   }
@@ -127,8 +156,24 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
     }
     probe("disk.patch_completed");
     const auto lacking = static_cast<pool::Sectors>(~patch.patched);
-    base = {with_patches({base.data}, block * kBlockBytes, {{block, lacking, patch.data}})};
+    base = {with_patches({base.data}, block * kBlockBytes, {{block, lacking, patch.data}}),
+            static_cast<pool::Sectors>(base.lost & lacking)};
   }
+}
+
+// To give a patch up cannot be undone, so the pools themselves must have read every copy and found
+// it wrong. The shards, which ordinary reads go to, do not know that a log is missing.
+Task<> require_proof_of_loss(const Below& below, map::Extent patch) {
+  const pool::Address address = *patch.address;
+  const auto read = co_await attempt(below.pool.read_blocks(address, 1));
+  if (read ? pool::block_of(read->front().tag) != patch.blocks.first
+           : means_lost(read.error(), below.missing)) {
+    co_return;
+  }
+  probe("disk.patch_awaited");
+  throw Error(Code::kStale,
+              "the block at byte {} is partly in {}, on a log or pool that may come back",
+              map::patched_by(patch.blocks).first * kBlockBytes, describe(address.segment));
 }
 
 // With patches, a block is lost only with the patch that it has: nothing else says which sectors
@@ -145,6 +190,7 @@ Task<> salvage_into(const Below& below, uint64_t block, Remains& base) {
   Ground ground;
   co_await survey_run(below.view, below.image, {block, 1}, ground);
   if (ground.patches.empty()) throw Error(read.error());
+  co_await require_proof_of_loss(below, ground.patches.front());
 }
 
 Task<> salvage_rest(const Below& below, std::span<const uint64_t> blocks,

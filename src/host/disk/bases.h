@@ -21,7 +21,7 @@ struct Below {
 
 // The contents of `blocks`, which are in order. It works through them a few hundred at a time, and
 // lets the loop turn in between. It gives a block up only if it can be neither read nor patched,
-// and has had no good copy for some seconds.
+// and has had no good copy for some seconds. Throws kStale while a copy of a patch may come back.
 Task<std::vector<Remains>> read_bases(const Below& below, std::span<const uint64_t> blocks);
 
 }  // namespace millpond::disk

@@ -9,22 +9,29 @@ namespace {
 
 constexpr size_t kSalvagedAtOnce = 16;
 
-Task<Bytes> salvage_part(pool::Client& pool, const LayerView& view, uint64_t offset,
-                         uint64_t length, Missing missing) {
-  const Remains remains = co_await salvage_block(pool, view, offset / kBlockBytes, missing);
-  if ((remains.lost & pool::sectors_of(offset, length)) != 0) {
-    throw Error(Code::kDamaged, "no good copy is left of the block at byte {}",
-                round_down(offset, kBlockBytes));
-  }
-  co_return remains.data.slice(offset % kBlockBytes, length);
-}
-
 // Nothing if no copy is good.
 Task<std::optional<Remains>> read_entry(pool::Client& pool, map::Extent entry, Missing missing) {
   const auto read = co_await attempt(pool.read_blocks(*entry.address, 1));
   if (!read && !means_lost(read.error(), missing)) throw Error(read.error());
   if (!read || pool::block_of(read->front().tag) != entry.blocks.first) co_return std::nullopt;
   co_return Remains{read->front().data, pool::lost_in(read->front().tag)};
+}
+
+Task<Bytes> salvage_part(pool::Client& pool, const LayerView& view, uint64_t offset,
+                         uint64_t length, Missing missing) {
+  // What a patch has does not wait for the block under it.
+  for (const map::Extent& entry : co_await view.locate_patches({offset / kBlockBytes, 1})) {
+    const std::optional<Remains> patch = co_await read_entry(pool, entry, missing);
+    if (patch && (patch->lost & pool::sectors_of(offset, length)) == 0) {
+      co_return patch->data.slice(offset % kBlockBytes, length);
+    }
+  }
+  const Remains remains = co_await salvage_block(pool, view, offset / kBlockBytes, missing);
+  if ((remains.lost & pool::sectors_of(offset, length)) != 0) {
+    throw Error(Code::kDamaged, "no good copy is left of the block at byte {}",
+                round_down(offset, kBlockBytes));
+  }
+  co_return remains.data.slice(offset % kBlockBytes, length);
 }
 
 }  // namespace

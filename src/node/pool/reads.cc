@@ -16,6 +16,12 @@ Task<pool::SealedRuns> or_zeros(Task<pool::SealedRuns> read, uint32_t count) {
       pool::SealedRun{Bytes::zeros(count * sizeof(pool::Seal)), Bytes::zeros(count * kBlockBytes)}};
 }
 
+// Readers take "no such segment" for proof.
+void require_knowledge_of(const Store& store, const Name& name) {
+  if (store.knows_all_segments() || store.blocks_in(name) > 0) return;
+  throw Error(Code::kUnavailable, "{}", store.failure());
+}
+
 }  // namespace
 
 Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest request) {
@@ -56,6 +62,7 @@ void Reads::route(rpc::Router& router) {
 }
 
 std::shared_ptr<const Location> Reads::locate(const Name& name) const {
+  require_knowledge_of(store_, name);
   return store_.locate(name);
 }
 
@@ -85,13 +92,16 @@ Task<Rope> Reads::read_steps(pb::ReadStepsRequest request) {
 }
 
 Task<pool::SealedRuns> Reads::read_for_guest(pool::Address address, uint32_t count) {
-  if (address.slot + count > store_.blocks_in({address.group, address.segment})) co_return {};
+  const Name name{address.group, address.segment};
+  require_knowledge_of(store_, name);
+  if (address.slot + count > store_.blocks_in(name)) co_return {};
   co_return co_await (shards_ ? shards_(store_.id(), address, count) : scan(address, count));
 }
 
 // In pieces, so that guests' reads and the log get their turns.
 Task<pool::SealedRuns> Reads::scan(pool::Address address, uint32_t count) {
   const Name name{address.group, address.segment};
+  require_knowledge_of(store_, name);
   if (address.slot + count > store_.blocks_in(name)) co_return {};
   const Semaphore::Permit turn = co_await scans_.acquire();
   pool::SealedRuns runs;

@@ -20,6 +20,7 @@ constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
 constexpr size_t kMostHopelessReported = 1024;
 constexpr size_t kMostHollowReported = 256;
+constexpr Duration kLongestLogStart = 20s;
 
 // The requests of one run of Service::serve.
 class Handlers {
@@ -170,6 +171,7 @@ struct Service::State {
   BootId boot;
   std::unique_ptr<Store> store;
   Remote<Settler> settler{};
+  bool serves = false;
 };
 
 Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -188,8 +190,20 @@ NodeId Service::id() const { return state_->store->id(); }
 logstore::Pins Service::pins() const { return state_->store->pins(); }
 
 Task<> Service::finish_settling() const {
-  return state_->settler.call(state_->network.env(),
-                              [](Settler& settler) { return settler.finish(); });
+  State& state = *state_;
+  Env& env = state.network.env();
+  if (state.serves) {
+    co_return co_await state.settler.call(env, [](Settler& settler) { return settler.finish(); });
+  }
+  // Settling needs no manager, and none may have answered since the start.
+  if (state.store->unsettled().empty()) co_return;
+  Borrower borrower(env, *state.store, state.options.lender, state.options.log_path);
+  co_await with_timeout(env, kLongestLogStart, borrower.reconcile());
+  Settler settler(env, *state.store, state.options.lender, [](const Name& /*damaged*/) {});
+  TaskGroup background(env);
+  background.spawn(borrower.return_pins());
+  background.spawn(settler.run());
+  co_await settler.finish();
 }
 
 pb::PoolReport Service::report() const {
@@ -242,6 +256,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   Settler settler(meta.env, *state.store, state.options.lender,
                   std::bind_front(&Mender::suspect, &handlers.mender()));
   const Remote<Settler>::Home settler_home(state.settler, meta.env, settler);
+  state.serves = true;
   state.store->drive().watch();
   cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {

@@ -52,7 +52,8 @@ std::vector<Name> Settler::due(bool quiet) {
   std::vector<std::pair<Time, Name>> by_age;
   for (const auto& [name, segment] : store_.unsettled()) {
     const bool is_ripe = finishing_ || now - segment.since >= (quiet ? kLeastAge : kLongestWait);
-    if (is_ripe && !put_off_.contains(name) && !store_.flaws().contains(name)) {
+    // One with a flaw is the mender's, but it may be whole, and a stop cannot wait to hear.
+    if (is_ripe && !put_off_.contains(name) && (finishing_ || !store_.flaws().contains(name))) {
       by_age.emplace_back(segment.since, name);
     }
   }
@@ -71,6 +72,7 @@ Task<> Settler::settle(Name name) {
   if (!blocks || !store_.unsettled().contains(name)) co_return;
   if (!is_complete(*blocks)) {
     probe("poolstore.settling_found_damage");
+    if (finishing_) found_bad_.insert(name);
     co_return suspect_(name);
   }
   ++storing_;
@@ -87,10 +89,11 @@ Task<> Settler::settle(Name name) {
 // Hosts send values from now on, so there is an end to it however busy they are.
 Task<> Settler::finish() {
   finishing_ = true;
+  put_off_.clear();
   co_await with_timeout(env_, kStalledAfter,
                         lender_.call(env_, [](logstore::Lender& log) { log.stop_lending(); }));
   const auto can_be_settled = [this](const auto& each) {
-    return !store_.flaws().contains(each.first);
+    return !store_.flaws().contains(each.first) || !found_bad_.contains(each.first);
   };
   Time progressed = env_.now();
   while (store_.unsettled_bytes() > 0 && store_.failure().empty() &&

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "node/pool/store.h"
 #include "runtime/io/remote.h"
@@ -42,6 +43,7 @@ class Settler {
   std::function<void(const Name&)> suspect_;
   admission::Flow intake_;
   std::map<Name, Time> put_off_;  // until then, after a failure
+  std::set<Name> found_bad_;      // since `finish` began
   uint64_t settled_ = 0;
   int storing_ = 0;
   bool finishing_ = false;

@@ -115,6 +115,8 @@ class Store {
   uint64_t bytes_written() const { return device_.bytes_written(); }
   drive::WatchedFile& drive() const { return *file_; }
   const std::string& failure() const { return failure_; }
+  // False if the start could not read all: the device may have segments that the catalog lacks.
+  bool knows_all_segments() const { return knows_all_segments_; }
 
  private:
   // What a segment held until it left the catalog.
@@ -187,6 +189,7 @@ class Store {
   Condition sync_wanted_;
   Condition sync_done_;
   std::string failure_;
+  bool knows_all_segments_ = false;
   bool writing_again_ = false;
 
   Time file_system_full_until_ = Time::min();

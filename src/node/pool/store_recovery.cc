@@ -87,6 +87,7 @@ Task<> Store::recover() {
     if (!adopt_mark(slot)) abandoned.push_back(slot);
   }
   if (!failure_.empty()) co_return;
+  knows_all_segments_ = true;
 
   for (const Slot slot : abandoned) {
     probe("poolstore.entry_abandoned");

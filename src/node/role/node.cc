@@ -21,6 +21,17 @@ Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::strin
   return shards.serve(index, place.network, listen_in_run(place.network.env(), first_port, index));
 }
 
+Task<> settle_or_warn(const Bay& bay) {
+  const std::string name = bay.options().name;
+  std::string why = "it has failed";
+  if (!bay.has_failed()) {
+    const Result<> settled = co_await attempt(bay.drive()->finish_settling());
+    if (settled) co_return;
+    why = settled.error().what();
+  }
+  spdlog::warn("drive {} could not settle what its log may hold ({}): keep the log", name, why);
+}
+
 class Process final : public Controls {
  public:
   Process(rpc::Network& network, Options options)
@@ -53,11 +64,10 @@ class Process final : public Controls {
   }
 
   Task<> prepare_to_stop() override {
-    std::vector<Task<Result<>>> drives;
-    for (const auto& [number, bay] : bays_) {
-      if (!bay.has_failed()) drives.push_back(attempt(bay.drive()->finish_settling()));
-    }
-    co_await gather(env_, std::move(drives));
+    std::vector<Task<>> drives;
+    drives.reserve(bays_.size());
+    for (const auto& [number, bay] : bays_) drives.push_back(settle_or_warn(bay));
+    co_await run_all(env_, std::move(drives));
   }
 
   std::vector<pb::Node> records() const override {

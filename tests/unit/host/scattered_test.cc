@@ -206,6 +206,19 @@ TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
   EXPECT_EQ(hollow(), 0);
 }
 
+TEST_P(Scattered, SoDoesOneThatHasReachedNoManagerSinceItsStart) {
+  write_clone();
+  destage();
+  manager().kill();
+  for (sim::Member* node : {first, second}) restart(*node);
+  world.run_for(8s);
+  for (sim::Member* node : {first, second}) EXPECT_LT(prepare_to_stop(*node), 5s);
+  EXPECT_EQ(settled(), 2);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  replace_both_logs();
+  expect_written(1);
+}
+
 TEST_P(Scattered, AStuckPoolDoesNotHoldUpAStopForLong) {
   write_clone();
   destage();
