@@ -22,10 +22,12 @@ PROMPT = b"qemu-io> "
 class Vm:
     """It waits two seconds for a lost connection, and then fails the request."""
 
-    def __init__(self, socket: object, export: str, delay: int = 2) -> None:
+    def __init__(
+        self, socket: object, export: str, delay: int = 2, read_only: bool = False
+    ) -> None:
         options = f"driver=nbd,server.type=unix,server.path={socket},export={export}"
         self.process = subprocess.Popen(
-            ["qemu-io", "--image-opts", f"{options},reconnect-delay={delay}"],
+            ["qemu-io", *["-r"] * read_only, "--image-opts", f"{options},reconnect-delay={delay}"],
             stdin=PIPE,
             stdout=PIPE,
             stderr=STDOUT,

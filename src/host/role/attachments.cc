@@ -224,6 +224,8 @@ Task<> Attachments::close_connections(std::shared_ptr<Attachment> attachment,
     co_await disk.refresh();
     throw in_use(disk.record(), context_.host, nullptr, true, order.overtaken());
   }
+  // Another host erases its own clients' holds without telling the owner.
+  if (order.has_meant() && attachment->serving()) co_await disk.refresh();
   // Before a client is cut off, so that a command which fails here has disturbed nobody.
   if (order.force() && attachment->serving()) {
     probe("host.evicting");

@@ -158,7 +158,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, Arrival 
 }
 
 Task<std::shared_ptr<Holds::Use>> Exports::begin_use(pb::Disk disk, Arrival arrival) {
-  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival.who);
+  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival);
   if (arrival.is_remote) co_await use->take_seat(std::move(disk));
   co_return use;
 }

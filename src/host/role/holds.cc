@@ -16,6 +16,11 @@ const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
   return slot;
 }
 
+// Its process may be a proxy.
+bool is_unseen_with_token(const Arrival& arrival) {
+  return !arrival.is_remote && arrival.who.program().empty() && arrival.who.client().token() != 0;
+}
+
 }  // namespace
 
 // A connection that merely ends may be the doing of a proxy that we do not know.
@@ -24,12 +29,14 @@ bool Holds::Presence::has_let_go() const {
   return connections == 0 && (parting == nbd::Parting::kGoodbye || hung_up);
 }
 
-Holds::Use::Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who)
+Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
     : holds_(holds),
       disk_(disk.id()),
       tenants_(made(holds.disks_[disk.id()])),
-      is_proxy_(is_proxy(who)),
-      is_qemu_(is_qemu(who)) {
+      is_proxy_(is_proxy(arrival.who)),
+      is_exclusive_(is_proxy_ || is_unseen_with_token(arrival)),
+      is_qemu_(is_qemu(arrival.who)) {
+  const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
       present, [&](const auto& other) { return meta::is_same(other->who.client(), who.client()); });
@@ -45,7 +52,9 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who)
   presence_->away |= presence_->connections == 0 && presence_->stays();
   ++presence_->connections;
   for (const Use* other : tenants_->uses) {
-    if (other->presence_ == presence_ && (is_proxy_ || other->is_proxy_)) other->ousted_.set();
+    if (other->presence_ != presence_ || !(is_exclusive_ || other->is_exclusive_)) continue;
+    other->ousted_.set();
+    has_ousted_ = presence_->away = true;
   }
   tenants_->uses.push_back(this);
 }
@@ -92,9 +101,20 @@ Task<> Holds::Use::outlast_ousted() {
   }
 }
 
+// A goodbye may be from a QEMU's second drive, or from a tool that was given a VM's token.
+bool Holds::Use::may_speak_for_another() const {
+  if (has_ousted_) return true;
+  if (!is_qemu_ && !is_exclusive_) return false;
+  const std::shared_ptr<Attachment> attachment = holds_.attachments_.find(disk_);
+  if (!attachment) return true;
+  const pb::Hold* own = meta::find_hold(attachment->disk->record(), presence_->who.client());
+  return own != nullptr && may_have_written(*own, attachment->disk->numbered());
+}
+
 void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
-  // A QEMU that closes some other drive on this disk may still come back on the one that we broke.
-  const bool stays = parting == nbd::Parting::kGoodbye ? is_qemu_ && presence_->away : is_proxy_;
+  // The client may still come back on the connection that we broke.
+  const bool stays =
+      parting == nbd::Parting::kGoodbye ? presence_->away && may_speak_for_another() : is_proxy_;
   presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
   presence_->away |= presence_->parting == nbd::Parting::kCutOff;
   presence_->yielded = yielded;
@@ -131,11 +151,29 @@ void Holds::tidy(pb::Disk& disk) const {
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {
     const Presence* presence = find(disk.id(), hold.client());
-    const bool has_exited = hold.client().host() == context_.host && hold.has_witness() &&
-                            (presence == nullptr || presence->connections == 0) &&
-                            !context_.env.age_of(meta::from_record(hold.witness()));
-    if (has_exited || (presence != nullptr && !presence->stays())) meta::suspend(disk, hold);
+    if (presence != nullptr && !presence->stays()) meta::suspend(disk, hold);
   }
+  forget_exited_witnesses(disk);
+}
+
+// A token outlives its QEMU, so one that was taken is remembered still.
+void Holds::forget_exited_witnesses(pb::Disk& disk) const {
+  const auto has_exited = [&](const pb::Hold& hold) {
+    return hold.client().host() == context_.host && hold.has_witness() &&
+           !context_.env.age_of(meta::from_record(hold.witness()));
+  };
+  const auto is_connected = [&](const pb::Hold& hold) {
+    return whereabouts(disk.id(), hold.client()) == pb::Whereabouts::CONNECTED;
+  };
+  for (pb::Hold& hold : *disk.mutable_holds()) {
+    if (!has_exited(hold) || !meta::is_live(disk, hold)) continue;
+    // An empty witness leaves the place to whoever is opening the disk: see add_hold.
+    is_connected(hold) ? hold.mutable_witness()->Clear() : meta::suspend(disk, hold);
+  }
+  meta::erase_holds(disk, [&](const pb::Hold& hold) {
+    return has_exited(hold) && (hold.state() == pb::Hold::PARDONED ||
+                                (meta::is_live(disk, hold) && !is_connected(hold)));
+  });
 }
 
 Attachments::Edit Holds::tidying(Attachments::Edit edit) {

@@ -22,7 +22,7 @@ class Holds {
   // One connection's share in its client's hold, from before the hold is granted.
   class Use {
    public:
-    Use(Holds& holds, const pb::Disk& disk, const pb::Hold& who);
+    Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival);
     Use(const Use&) = delete;
     ~Use();
 
@@ -30,7 +30,7 @@ class Holds {
     // kBusy if the disk has another, unless that one only reads and this is the disk's writer.
     Task<> take_seat(pb::Disk disk);
     // A proxy's newest connection ousts the client's others, since a dead tunnel may never close.
-    bool is_exclusive() const { return is_proxy_; }
+    bool is_exclusive() const { return is_exclusive_; }
     bool is_ousted() const { return ousted_.settled(); }
     Task<> until_ousted_or(Task<> event);
     // Returns once no ousted connection can add a record to the disk.
@@ -46,14 +46,18 @@ class Holds {
 
    private:
     friend class Holds;
+    bool may_speak_for_another() const;
+
     Holds& holds_;
     const DiskId disk_;
     const std::shared_ptr<Tenants> tenants_;
     std::shared_ptr<Presence> presence_;
     const bool is_proxy_;
+    const bool is_exclusive_;
     const bool is_qemu_;
     bool seated_ = false;
     bool changes_ = false;
+    bool has_ousted_ = false;
     Promise<> ousted_;
   };
 
@@ -110,6 +114,7 @@ class Holds {
   };
 
   const Presence* find(DiskId disk, const pb::Client& client) const;
+  void forget_exited_witnesses(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence);
   const pb::Hold* find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const;

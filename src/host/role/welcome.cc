@@ -19,6 +19,8 @@ void check_identifiable(const pb::Disk& disk, const pb::Hold& who) {
   const pb::Client& client = who.client();
   if (client.token() != 0 || client.has_process() || !client.address().empty()) return;
   if (live_hold(disk, client) != nullptr) return;
+  // Only its import knows that name, and a token's hold would outlive an import that is killed.
+  if (disk.made_temporary() && disk.name().starts_with("importing-")) return;
   probe("host.nameless_client_refused");
   throw Error(Code::kDenied,
               "{0} cannot be told from other VMs, so it needs a token. Open the name that "
@@ -116,8 +118,14 @@ std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& c
 pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last) {
   if (live_hold(disk, who.client()) != nullptr) {
     pb::Hold& hold = *meta::find_hold(disk, who.client());
-    hold.clear_witness();
-    if (who.has_witness()) *hold.mutable_witness() = who.witness();
+    // A witness's exit ends the hold, so there is none once two processes have shared the token.
+    const bool is_vacant = hold.has_witness() && hold.witness().pid() == 0;
+    if (is_vacant && who.has_witness()) {
+      *hold.mutable_witness() = who.witness();
+    } else if (is_vacant ||
+               hold.witness().SerializeAsString() != who.witness().SerializeAsString()) {
+      hold.clear_witness();
+    }
     return hold;
   }
   meta::erase_holds(

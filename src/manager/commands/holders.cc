@@ -109,8 +109,10 @@ void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool 
 void let_tokens_return(pb::Disk& disk, const pb::Disk& seen, const std::string& host) {
   meta::pardon_moved_tokens(disk);
   meta::erase_holds(disk, [&, was_held = held_when(seen)](const pb::Hold& hold) {
+    // A VM that was replaced may still run. One with a witness is forgotten when that exits.
+    const bool has_migrated = hold.migration() != 0 && !hold.has_witness();
     return hold.client().host() == host && hold.client().token() != 0 &&
-           hold.state() == pb::Hold::PARDONED && !was_held(hold);
+           hold.state() == pb::Hold::PARDONED && has_migrated && !was_held(hold);
   });
 }
 

@@ -112,13 +112,19 @@ void pardon_moved_tokens(pb::Disk& disk) {
 void suspend(pb::Disk& disk, pb::Hold& hold) { demote(disk, hold, pb::Hold::SUSPENDED); }
 
 void take(pb::Disk& disk, pb::Hold& hold) {
+  const bool was_live = is_live(disk, hold);
   demote(disk, hold, pb::Hold::TAKEN);
+  // From here on it names the migration that the hold gave way to, if any.
+  if (was_live) hold.clear_migration();
   pardon_moved_tokens(disk);
 }
 
 void take_holds(pb::Disk& disk, const std::string& unless_on) {
   for (pb::Hold& hold : *disk.mutable_holds()) {
-    if (hold.client().host() != unless_on) take(disk, hold);
+    if (hold.client().host() == unless_on || !is_live(disk, hold)) continue;
+    take(disk, hold);
+    // Only a migration spares a host: its destination.
+    if (!unless_on.empty()) hold.set_migration(disk.migration().id());
   }
 }
 

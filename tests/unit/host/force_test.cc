@@ -37,6 +37,18 @@ class Force : public Holding {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Force, kSeeds);
 
+TEST_P(Force, IsNotHeldUpByAVisitorThatHasGone) {
+  ASSERT_EQ(migrate(1), "");
+  auto visitor = open(1, "d", newcomer());
+  snapshot("d@now");
+  world.run_for(2s);
+  visitor->say_goodbye();
+  world.run_for(3s);
+  pb::DetachRequest request;
+  request.set_force(true);
+  EXPECT_EQ(run(admin::kDetach, request), "");
+}
+
 TEST_P(Force, AResetSparesAVmThatStartsAfterItBegan) {
   pb::ResetRequest request;
   request.set_snapshot("d@s");

@@ -2,6 +2,7 @@
 #include "protocol/meta/keys.h"
 #include "protocol/meta/migration.h"
 #include "unit/host/holding.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -397,6 +398,27 @@ TEST_P(Holding, OutlastsTheClosingOfASecondDriveOfItsQemu) {
   client = open(0, "d", qemu);
   client->flush();
   client->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Holding, ShouldOutlastTheClosingOfAWritableSecondDrive) {
+  stop_vm();
+  const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
+  client = open(0, "d", qemu);
+  client->write(0, 3);
+  restart_host(0);
+  const auto second = open(0, "d", qemu);
+  second->flush();
+  second->say_goodbye();
+  expect_to_fail("the first drive holds the disk still", !reset().empty());
+}
+
+TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
+  stop_vm();
+  const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
+  client = open(0, "d", qemu);
+  restart_host(0);
+  open(0, "d", qemu)->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 

@@ -2,6 +2,7 @@
 #include "protocol/meta/migration.h"
 
 #include "unit/host/holding.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -90,6 +91,15 @@ TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   stop_vm();
   EXPECT_FALSE(try_open(0, "d", newcomer()));
   EXPECT_THAT(refusal, HasSubstr("in use on host1"));
+}
+
+TEST_P(Migrating, AnUnusedLeaveShouldLapseInTimeThoughTheOwnerRestarts) {
+  ASSERT_EQ(migrate(1), "");
+  world.run_for(100s);
+  restart_host(0);
+  client = open(0, "d", vm->name());
+  world.run_for(30s);
+  expect_to_fail("the leave has lapsed", try_open(1, "d", newcomer()) == nullptr);
 }
 
 TEST_P(Migrating, NeedsNoClocksThatAgree) {

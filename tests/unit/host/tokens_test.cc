@@ -1,5 +1,6 @@
 // Clients that a host cannot know by their processes: behind proxies, or remote.
 #include "unit/host/holding.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -13,6 +14,7 @@ class Tokens : public Holding {
   }
 
   const ProcessName& proxy() { return newcomer({.program = "socat"}); }
+  const ProcessName& qemu() { return newcomer({.program = "qemu-system-x86"}); }
   const ProcessName& remote() { return newcomer({.address = "10.0.0.9"}); }
 
   std::string name;
@@ -126,6 +128,135 @@ TEST_P(Tokens, ALocalQemuThatExitsUnseenLetsGo) {
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
   stop_vm();
   open(1, "d", newcomer())->write(0, 4);
+}
+
+TEST_P(Tokens, ALeaveDoesNotLetAReplacedVmBack) {
+  for (const bool is_local : {true, false}) {
+    vm = start({.program = is_local ? "qemu-system-x86" : "socat"});
+    ASSERT_EQ(reset(/*force=*/true), "");
+    name = name_with_token(0);
+    client = open(0, name, vm->name());
+    client->write(0, 3);
+    host(0).kill();
+    client = open(1, name, newcomer());
+    client->write(0, 4);
+    restart_host(0);
+    ASSERT_EQ(migrate(0), "");
+    EXPECT_FALSE(try_open(0, name, vm->name()));
+    client->write(0, 5);
+    if (!is_local) continue;
+    vm.reset();
+    open(0, name, qemu())->write(0, 6);
+  }
+}
+
+TEST_P(Tokens, AToolThatIsGivenOneLeavesItsQemuTheHold) {
+  client = open(0, name, qemu());
+  client->write(0, 3);
+  for (int look = 0; look < 2; ++look) {
+    const Process tool = start({.program = "qemu-img"});
+    open(0, name, tool->name())->say_goodbye();
+  }
+  restart_host(0);
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+}
+
+TEST_P(Tokens, AToolBehindItsProxyLeavesAVmTheHold) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  for (int look = 0; look < 2; ++look) {
+    open(0, name, proxy())->say_goodbye();
+    EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  }
+}
+
+TEST_P(Tokens, AReaderThatCameBackBehindAProxyLetsGo) {
+  client = open(0, name, proxy());
+  restart_host(0);
+  open(0, name, proxy())->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Tokens, AVmThatHasNotWrittenShouldKeepItsHoldThroughTwoTools) {
+  client = open(0, name, proxy());
+  open(0, name, proxy())->say_goodbye();
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  open(0, name, proxy())->say_goodbye();
+  expect_to_fail("the VM holds the disk still", !reset().empty());
+}
+
+TEST_P(Tokens, AProcessThatCannotBeSeenMayBeATunnel) {
+  const auto old = open(0, name, newcomer({}));
+  old->write(0, 3);
+  client = open(0, name, newcomer({}));
+  client->write(0, 4);
+  EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
+  EXPECT_EQ(client->read(0), 4);
+}
+
+TEST_P(Tokens, AQemuRetriesAMigrationThatFailed) {
+  client = open(0, name, qemu());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  vm = start({.program = "qemu-system-x86"});
+  open(1, name, vm->name());
+  vm.reset();
+  world.run_for(2s);
+  EXPECT_FALSE(try_open(1, name, qemu()));
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, qemu())->write(0, 4);
+}
+
+TEST_P(Tokens, OneOutlastsItsQemusCrashAndAReaderElsewhere) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  client->write(0, 3);
+  stop_vm();
+  world.run_for(1s);
+  open(1, "d", newcomer())->say_goodbye();
+  open(1, name, qemu())->write(0, 4);
+}
+
+TEST_P(Tokens, ADiskFollowsItsVmFromAQemuThatIsKilled) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, name, qemu());
+  stop_vm();
+  EXPECT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
+}
+
+TEST_P(Tokens, ADiskShouldFollowItsVmFromARemoteSourceThatIsKilled) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, name, remote());
+  client.reset();
+  world.run_for(1min);
+  expect_to_fail("the disk has moved", record().owner() == host(1).name());
+}
+
+TEST_P(Tokens, ARemoteVmShouldRetryAMigrationThatFailed) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, remote());
+  world.run_for(2s);
+  ASSERT_EQ(migrate(1), "");
+  expect_to_fail("the new destination is let in", try_open(1, name, remote()) != nullptr);
+}
+
+TEST_P(Tokens, AnImportNeedsNoneThoughItsProcessCannotBeSeen) {
+  pb::CreateDiskRequest request;
+  request.set_name("importing-1");
+  request.set_size(record().size());
+  request.set_temporary(true);
+  command(admin::kCreateDisk, request);
+  open(0, "importing-1", ProcessName())->write(0, 3);
+  world.run_for(1s);
+  ASSERT_EQ(rename("importing-1", "e"), "");
+  EXPECT_FALSE(try_open(0, "e", ProcessName()));
 }
 
 TEST_P(Tokens, ARemoteWriterTakesItsSeatBack) {
