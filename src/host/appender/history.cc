@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/appender/loss.h"
 #include "protocol/meta/lineage.h"
 
 namespace millpond::appender {
@@ -71,6 +72,34 @@ History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
   return history;
 }
 
+// For when absence cannot be proved. A log that only failed to give some records is a witness
+// again once it gives them.
+Loss loss_of_witnesses(const pb::Disk& disk, int copies, Testimonies testimonies) {
+  Loss loss;
+  for (auto& [node, testimony] : testimonies) {
+    loss.through = std::max(loss.through, testimony.unread);
+    if (testimony.unread > 0) testimony.damaged = false;
+  }
+  loss.logs = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    return !epoch.has_end() && prove_absence(epoch, copies, testimonies) == Proof::kImpossible;
+  });
+  return loss;
+}
+
+// That a survey finds nothing wrong is not enough: what showed the loss may have gone too. Where
+// nobody knows which records are missing, every log that the epoch names by its id must be back.
+bool is_over(const Loss& loss, const pb::Disk& disk, Seq last, const Testimonies& testimonies) {
+  const auto is_back = [&](const pb::Member& member) {
+    const auto found = testimonies.find(member.node());
+    return member.log() != 0 && found != testimonies.end() && !is_useless(member, found->second);
+  };
+  const auto is_witnessed = [&](const pb::Epoch& epoch) {
+    return epoch.has_end() || std::ranges::all_of(epoch.members(), is_back);
+  };
+  return !loss.reused && last >= loss.through &&
+         (!loss.logs || std::ranges::all_of(disk.epochs(), is_witnessed));
+}
+
 }  // namespace
 
 bool is_restored(const pb::Disk& disk, log::EpochId epoch) {
@@ -98,16 +127,17 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   History history = longest_sequence(disk, testimonies);
   const Seq last = disk.destaged() + history.records.size();
   const auto has_testified = [&](NodeId node) { return testimonies.contains(node); };
-  if ((last < history.mark || released) && !std::ranges::all_of(members_of(disk), has_testified)) {
+  const bool is_complete = std::ranges::all_of(members_of(disk), has_testified);
+  if ((last < history.mark || released) && !is_complete) return std::nullopt;
+  Loss loss{.through = last < history.mark ? history.mark : 0, .reused = provable && released};
+  if (!provable) loss.add(loss_of_witnesses(disk, copies, testimonies));
+
+  const Loss recorded = Loss::from_words(disk.loss());
+  if ((recorded.logs || last < recorded.through) && loss == Loss{} && !is_complete) {
     return std::nullopt;
   }
-  if (last < history.mark) {
-    history.loss = fmt::format("no node has acknowledged write {} of {}", last + 1, history.mark);
-  } else if (!provable) {
-    history.loss = "every log that may have held its last writes is damaged or gone";
-  } else if (released) {
-    history.loss = "it was attached when the metadata was backed up, and the logs have been reused";
-  }
+  if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
+  history.loss = loss.words();
   return history;
 }
 

@@ -19,6 +19,8 @@ struct Testimony {
   uint32_t log = 0;  // see RenewReply
   bool damaged = false;
   bool unbroken = false;  // see SurveyReply
+  Seq unread =
+      0;  // if it is `damaged` only in that it did not give records that it lists, the last
   std::vector<log::RecordHeader> headers;
 };
 using Testimonies = std::map<NodeId, Testimony>;
@@ -44,7 +46,8 @@ bool is_restored(const pb::Disk& disk, log::EpochId epoch);
 std::set<NodeId> members_of(const pb::Disk& disk);
 
 // Nothing while a node that has not answered could hold an acknowledged record that the others
-// lack, or could still help the old owner to acknowledge one.
+// lack, or could still help the old owner to acknowledge one. A loss that `disk` has on record
+// stands until what was missing is back.
 std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies);
 
 }  // namespace millpond::appender

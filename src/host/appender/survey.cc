@@ -37,6 +37,7 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));
     if (inquiry.unreadable.contains({node, header.seq})) {
       testimony.damaged = true;
+      if (!reply.damaged()) testimony.unread = std::max(testimony.unread, header.seq);
     } else {
       testimony.headers.push_back(header);
     }

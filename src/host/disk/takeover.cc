@@ -180,7 +180,8 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
 }
 
 Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era) {
-  const pb::Disk found = tenure.record();
+  pb::Disk found = tenure.record();
+  if (accept_loss) found.clear_loss();
   uint64_t bytes_read = 0;
   Settled settled =
       co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);

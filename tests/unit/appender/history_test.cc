@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "protocol/meta/lineage.h"
+
 namespace millpond::appender {
 namespace {
 
@@ -130,6 +132,72 @@ TEST(History, AnEndOrACutProvesThatRecordsExisted) {
   add_epoch(cut, 1, 3);
   cut.add_cuts()->set_through(1);
   EXPECT_NE(judge(cut, 2, empty)->loss, "");
+}
+
+// A disk whose epoch knows its three logs, all of which have restarted since.
+class RecordedLoss : public testing::Test {
+ protected:
+  RecordedLoss() {
+    for (pb::Member& member : *add_epoch(disk, 1, 3).mutable_members()) member.set_log(5);
+  }
+  static Testimony sound(std::vector<log::RecordHeader> headers = {}) {
+    return {.boot = "a later boot", .log = 5, .unbroken = true, .headers = std::move(headers)};
+  }
+  // Records the verdict, as a takeover does.
+  bool stays_down(Testimony first, Testimony second, Testimony third = sound()) {
+    disk.set_loss(judge(disk, 2, {{0, first}, {1, second}, {2, third}}).value().loss);
+    return !disk.loss().empty();
+  }
+
+  pb::Disk disk;
+  const Testimony gone{.gone = true};
+};
+
+TEST_F(RecordedLoss, OutlastsTheRecordThatShowedIt) {
+  ASSERT_TRUE(stays_down(sound({header(1, 3, 2)}), sound()));
+  EXPECT_TRUE(stays_down(gone, sound()));
+  EXPECT_TRUE(stays_down(gone, sound({header(1, 1)})));
+  EXPECT_FALSE(stays_down(gone, sound({header(1, 1), header(1, 2)})));
+}
+
+TEST_F(RecordedLoss, OfLogsEndsOnlyWhenAllAreBack) {
+  ASSERT_TRUE(stays_down(gone, gone));
+  EXPECT_TRUE(stays_down(sound(), gone));
+  EXPECT_FALSE(judge(disk, 2, {{0, sound()}, {2, holding({})}}));
+  EXPECT_FALSE(stays_down(sound(), sound()));
+}
+
+TEST_F(RecordedLoss, IsNotEndedByLogsThatTheEpochCannotTellFromOthers) {
+  for (pb::Member& member : *disk.mutable_epochs(0)->mutable_members()) member.clear_log();
+  ASSERT_TRUE(stays_down(gone, gone));
+  EXPECT_TRUE(stays_down(sound(), sound()));
+}
+
+TEST_F(RecordedLoss, OfAnUnreadRecordEndsWithThatRecord) {
+  Testimony failing = sound();
+  failing.damaged = true;
+  failing.unread = 1;
+  ASSERT_TRUE(stays_down(failing, gone));
+  EXPECT_TRUE(stays_down(sound(), gone));
+  EXPECT_FALSE(stays_down(sound({header(1, 1)}), gone));
+}
+
+TEST_F(RecordedLoss, OfReusedLogsIsForGood) {
+  disk.set_term(meta::first_count(1));
+  Testimony reused = sound({header(1, 1)});
+  reused.unbroken = false;
+  ASSERT_TRUE(stays_down(reused, reused));
+  EXPECT_TRUE(stays_down(gone, gone));
+  EXPECT_TRUE(stays_down(sound({header(1, 1)}), sound({header(1, 1)})));
+}
+
+TEST_F(RecordedLoss, IsUnderstoodInTheWordsOfEveryVersion) {
+  for (const char* words :
+       {"no node has acknowledged write 1 of 2", "no node can produce acknowledged write 2"}) {
+    disk.set_loss(words);
+    EXPECT_TRUE(stays_down(sound({header(1, 1)}), sound()));
+    EXPECT_FALSE(stays_down(sound({header(1, 1), header(1, 2)}), sound()));
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -217,6 +218,46 @@ TEST_P(Checking, ADiskComesBackByItselfOnceItsLogsHave) {
   ASSERT_TRUE(eventually([&] { return record().loss().empty(); }, 30s));
   await_health();
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, AnOldCopyOfOneLogDoesNotEndALoss) {
+  const sim::Drive::Image old = first->log().save();
+  log_noise();
+  const sim::Drive::Image whole = second->log().save();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  restart(*first, [&] { first->log().restore(old); });
+  world.run_for(1min);
+  EXPECT_FALSE(try_open(1));
+  ASSERT_NE(record().loss(), "");
+  restart(*second, [&] { second->log().restore(whole); });
+  ASSERT_TRUE(eventually([&] { return record().loss().empty(); }, 30s));
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
+  log_noise();
+  const sim::Drive::Image whole = first->log().save();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  restart(*first, [&] { first->log().restore(whole); });
+  world.run_for(1min);
+  ASSERT_NE(record().loss(), "");
+  accept_loss();
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+// An open bug: nothing on a log shows that it is an old copy.
+TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
+  const std::array old{first->log().save(), second->log().save()};
+  log_noise();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  for (size_t i = 0; i < old.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(old[i]); });
+  }
+  world.run_for(1min);
+  expect_to_fail("the disk stays down", !record().loss().empty());
 }
 
 TEST_P(Checking, TheLossOfARemovedImageCanBeAccepted) {
