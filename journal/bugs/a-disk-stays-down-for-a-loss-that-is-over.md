@@ -9,7 +9,7 @@ command told the operator to give the writes up. And for an image that had been 
 the reaper refused any disk with a loss.
 
 **Fix.** The host that recorded the loss takes the disk over again, after 1 to 2 s and then at least every 20 s, for as long as it is the owner and the loss stands. That is just what a
-client's opening does, so it accepts nothing new. `accept-loss` takes a removed disk, and the reaper erases one that no clone needs, loss or not.
+client's opening does, which proved to be too lax: see `a-loss-ends-when-its-evidence-goes.md`. `accept-loss` takes a removed disk, and the reaper erases one that no clone needs, loss or not.
 
 **Cost.** A disk that really has lost writes costs two commits and a reading of its log every 10 to 20 s. Commands still refuse it for up to 20 s after its logs are back.
 

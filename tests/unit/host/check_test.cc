@@ -204,6 +204,32 @@ TEST_P(Checking, SectorsThatAreStoredAsLostCountToo) {
   EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 0"));
 }
 
+// An open bug: the audit does not look at the patch that lies over a block.
+TEST_P(Checking, ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed) {
+  const auto write_and_settle = [&](const std::string& disk, uint64_t sector, const Bytes& data) {
+    open(0, disk)->write_bytes(sector * kSectorBytes, data);
+    pb::DetachRequest request;
+    request.add_names(disk);
+    admin::require_success(command(admin::kDetach, request));
+    world.run_for(1min);
+  };
+  client->write_bytes(0, noise(1, 64 * kBlockBytes));
+  snapshot("d@s");
+  make_clone("d@s", "image");
+  settle();
+  write_and_settle("image", 0, noise(10, kSectorBytes));
+  rot_in_every_pool(noise(10));
+  write_and_settle("image", 1, noise(11, kSectorBytes));
+  snapshot("image@s");
+  make_clone("image@s", "desk");
+  write_and_settle("desk", 0, noise(12, kSectorBytes));
+  write_and_settle("desk", 2, noise(13, 6 * kSectorBytes));
+  EXPECT_EQ(open(0, "desk")->read_bytes(0).slice(kSectorBytes, kSectorBytes).text(),
+            noise(11, kSectorBytes).text());
+  expect_to_fail("the clone is not named",
+                 !testing::Value(victims(), Contains(HasSubstr("disk desk"))));
+}
+
 TEST_P(Checking, ADiskComesBackByItselfOnceItsLogsHave) {
   log_noise();
   const std::array logs{first->log().save(), second->log().save()};
