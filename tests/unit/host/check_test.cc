@@ -222,7 +222,7 @@ TEST_P(Checking, ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed) {
   write_and_settle("image", 1, noise(11, kSectorBytes));
   snapshot("image@s");
   make_clone("image@s", "desk");
-  write_and_settle("desk", 0, noise(12, kSectorBytes));
+  open(0, "desk")->write_bytes(0, noise(12, kSectorBytes));
   write_and_settle("desk", 2, noise(13, 6 * kSectorBytes));
   EXPECT_EQ(open(0, "desk")->read_bytes(0).slice(kSectorBytes, kSectorBytes).text(),
             noise(11, kSectorBytes).text());
