@@ -55,7 +55,7 @@ TEST_P(TrueRoom, AWriteWaitsForTheRoomOfANodeThatRestarts) {
   first->process.kill();
   world.run_for(3s);
   const Client::Ticket waiting = fill();
-  EXPECT_TRUE(says("writes are waiting"));
+  EXPECT_TRUE(says("writes are waiting for room"));
   restart(*first);
   EXPECT_TRUE(big->succeeds(waiting));
   EXPECT_EQ(refused(), 0);
