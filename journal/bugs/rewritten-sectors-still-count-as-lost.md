@@ -14,3 +14,6 @@ the map.
 the alarm lasts until a later write to the block.
 
 **Test.** `AbsentPatches.ThatAreLostLeaveNoFaultOnceEverySectorIsWritten`.
+
+**Still open.** The audit does not look at a patch. A clone that has written just the lost sectors of its image's block reads right, and
+is still named. `Checking.ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed` is expected to fail.
