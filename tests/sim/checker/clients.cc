@@ -52,7 +52,8 @@ bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
     return access.kind == History::Kind::kWrite && access.time.start < by &&
            other.disk == session.disk && other.host == session.host &&
            other.client != session.client &&
-           (is_proxied(other) || !had_exited(other, history_.clients[*session.client].life.start));
+           ((is_proxied(other) && !history_.clients[*other.client].let_go) ||
+            !had_exited(other, history_.clients[*session.client].life.start));
   });
 }
 

@@ -60,6 +60,8 @@ struct History {
     Interval life;
     bool steady = true;    // it closes no connection of its own accord before it exits
     bool proxied = false;  // it has a token, and its host cannot see it exit
+    // Behind a proxy: it said goodbye, on a connection that had acknowledged a write.
+    bool let_go = false;
   };
 
   // An NBD connection whose handshake succeeded.

@@ -102,10 +102,14 @@ Task<> remove_all(Stage& stage) {
   pb::RemoveRequest snapshots;
   pb::DetachRequest behind_proxies;
   behind_proxies.set_force(true);
-  const auto has_token = [](const pb::ClientInfo& one) { return one.hold().client().token() != 0; };
+  // A token's upper half numbers its guest.
+  const auto may_hold_unseen = [&](const pb::ClientInfo& one) {
+    const uint64_t token = one.hold().client().token();
+    return token != 0 && !stage.history.clients.at((token >> 32) - 1).let_go;
+  };
   for (const pb::DiskInfo& disk : list.disks()) {
     disks.add_names(disk.name());
-    if (std::ranges::any_of(disk.clients(), has_token)) behind_proxies.add_names(disk.name());
+    if (std::ranges::any_of(disk.clients(), may_hold_unseen)) behind_proxies.add_names(disk.name());
     pb::DiskInfoRequest query;
     query.set_name(disk.name());
     const pb::SnapshotList taken = co_await stage.admin.call(admin::kListSnapshots, query);

@@ -14,6 +14,25 @@ bool changes_data(uint16_t command) {
   return command == nbd::kCmdWrite || command == nbd::kCmdWriteZeroes || command == nbd::kCmdTrim;
 }
 
+// A goodbye is lost with a host that dies before it has erased the hold.
+Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Process& host,
+                      int deaths) {
+  const auto is_held = [token](const pb::Disk& disk) {
+    return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+      return hold.client().token() == token && meta::is_live(disk, hold);
+    });
+  };
+  stage.history.clients[client].let_go = true;
+  while (std::ranges::any_of(stage.cluster.store().records(meta::disks()), is_held)) {
+    if (host.deaths() != deaths) {
+      stage.history.clients[client].let_go = false;
+      co_return;
+    }
+    co_await stage.env.sleep(50ms);
+  }
+  probe("sim.tunnelled_guest_let_go");
+}
+
 }  // namespace
 
 Guest::Guest(Stage& stage, Target target)
@@ -31,10 +50,22 @@ Guest::Guest(Stage& stage, Target target)
 
 Guest::~Guest() {
   tasks_.cancel();
-  if (target_.proxied && client_ && stage_.random.chance(0.8)) {
-    client_->send({.command = nbd::kCmdDisconnect}, {});
-  }
   hang_up();
+}
+
+Task<> Guest::shut_down() {
+  if (!target_.proxied || !client_ || !pending_.empty() || !stage_.random.chance(0.8)) co_return;
+  tasks_.cancel();
+  const auto is_own_write = [&](const History::Access& access) {
+    return access.session == session_ && access.kind == History::Kind::kWrite &&
+           access.outcome == History::Outcome::kDone;
+  };
+  const bool wrote = std::ranges::any_of(stage_.history.accesses, is_own_write);
+  const Process& host = stage_.cluster.members(Role::kHost)[target_.host]->process;
+  const int deaths = host.deaths();
+  const Result<bool> heard = co_await attempt(with_timeout(stage_.env, 1s, client_->say_goodbye()));
+  if (!wrote || !heard || !*heard) co_return;
+  stage_.process.spawn(follow_goodbye(stage_, target_.machine->index(), token_, host, deaths));
 }
 
 std::string Guest::export_name() {

@@ -49,9 +49,10 @@ struct Request {
 class Guest {
  public:
   Guest(Stage& stage, Target target);
-  // Closes the connection at once, as if the virtual machine were killed. Behind a proxy that would
-  // keep the disk held, so there it mostly says goodbye.
+  // Closes the connection at once, as if the virtual machine were killed.
   ~Guest();
+  // Behind a proxy that would keep the disk held, so there it mostly says goodbye first.
+  Task<> shut_down();
 
   // Waits for the first connection, and gives the export's size; or gives nothing at `deadline`.
   Task<std::optional<uint64_t>> connected(Time deadline);

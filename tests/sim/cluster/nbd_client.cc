@@ -47,6 +47,12 @@ void NbdClient::send(const nbd::Request& request, Bytes payload) {
   stream_->write(std::move(payload));
 }
 
+Task<bool> NbdClient::say_goodbye() {
+  send({.command = nbd::kCmdDisconnect}, {});
+  co_await stream_->hung_up();
+  co_return !stream_->lost_peer();
+}
+
 nbd::Request NbdClient::answered(uint64_t cookie) {
   const auto request = unanswered_.extract(cookie);
   CHECK(!request.empty());

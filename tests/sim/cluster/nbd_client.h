@@ -31,6 +31,8 @@ class NbdClient {
   void send(const nbd::Request& request, Bytes payload);
   // Throws kUnavailable once the connection has ended.
   Task<Reply> receive();
+  // Waits for the server to close. False if the connection broke instead.
+  Task<bool> say_goodbye();
   void close() { stream_->close(); }
 
  private:

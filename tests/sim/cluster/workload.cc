@@ -82,6 +82,7 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
                                       random.between(0ns, 2 * stage.plan.burst_gap));
   }
   co_await guest.settle(0, stage.env.now() + (random.chance(0.3) ? random.between(0ms, 1ms) : 1s));
+  co_await guest.shut_down();
 }
 
 }  // namespace millpond::sim

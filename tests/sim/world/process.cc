@@ -105,6 +105,7 @@ void Process::kill() {
   for (auto& [path, drive] : drives_) drive.close();
   tasks_.cancel();
   paused_ = false;
+  ++deaths_;
 }
 
 void Process::cut_power() {

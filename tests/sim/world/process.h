@@ -71,6 +71,7 @@ class Process {
   void cut_power();
   void restore_power() { powered_ = true; }
   bool powered() const { return powered_; }
+  int deaths() const { return deaths_; }
 
   // A paused process runs nothing. Its clock, its kernel's sockets and its disks carry on.
   void pause() { paused_ = true; }
@@ -104,6 +105,7 @@ class Process {
   std::string name_;
   bool powered_ = true;
   bool paused_ = false;
+  int deaths_ = 0;
   double drift_ = 0;
   Duration clock_set_at_{};
   Time clock_set_to_;
