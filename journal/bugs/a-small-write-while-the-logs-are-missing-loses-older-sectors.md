@@ -24,3 +24,6 @@ logs that stand in, so the real ones must be put back one at a time.
 **Tried or rejected.** Having shards give hollow blocks as unreadable: every guest's read of data that is truly lost would take 30 s
 to fail. Guests still get EIO at once, which writes nothing down. A check for blank members of the group was written and taken out:
 `AreKeptWhileThePoolsAreNotMounted` passes without it.
+
+**Not settled.** On real processes a guest's read of data in such a log was seen to get EIO at once. I staged it for a test that would be expected to fail, and
+it got no error there: `AbsentPatches.AndWholeBlocksGiveNoErrorWhileTheLogsAreNotMounted`. What differs is not known.

@@ -99,6 +99,22 @@ TEST_P(AbsentPatches, AreKeptWhileTheLogsAreNotMounted) {
   expect_model();
 }
 
+TEST_P(AbsentPatches, AndWholeBlocksGiveNoErrorWhileTheLogsAreNotMounted) {
+  client->write(kPatched, 9);
+  ASSERT_TRUE(destages());
+  detach_clone();
+  const auto logs = unmount(&sim::Member::log);
+  reopen();
+  const Client::Ticket read = client->send_read(kPatched);
+  world.run_for(10s);
+  for (size_t i = 0; i < logs.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(logs[i]); });
+    world.run_for(20s);
+  }
+  EXPECT_TRUE(client->succeeds(read) || !client->is_open());
+  EXPECT_EQ(open(1, "c")->read(kPatched), 9);
+}
+
 TEST_P(AbsentPatches, DoNotStopDestageOnceTheirBlockIsWrittenWhole) {
   detach_clone();
   unmount(&sim::Member::log);
