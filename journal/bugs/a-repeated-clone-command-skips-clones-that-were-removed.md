@@ -11,6 +11,6 @@ since [commands now stop when their operator leaves](an-interrupted-command-take
 **Fix.** A new command keeps the batch's intent, by which it knows the clones that remain, and starts its own receipts. A clone command also goes on
 without its operator, as it did before: it harms nothing by being late.
 
-**Cost.** If the second command is refused on the way, it takes back only its own clones.
+**Cost.** A second command that was refused on the way took back only its own clones, until [a further fix](a-refused-repeat-of-clone-leaves-the-earlier-clones.md).
 
 **Tests.** `Making.TheSameCommandMakesAgainTheClonesThatWereTidiedAway` and `Making.AllClonesAreMadeThoughTheOperatorLeaves`.

@@ -70,6 +70,7 @@ class Batch {
     refused_before_ = !batch_.refusal().empty();
     if (!refused_before_) {
       // An earlier command's receipts do not speak for this one, which has asked for every name.
+      if (batch_.runner() != 0) batch_.add_earlier_ids(batch_.id());
       batch_.set_id(casting_.id = meta::new_id(context_.env()));
       co_await unmade_pieces(reader, casting_);
     }
@@ -102,7 +103,12 @@ class Batch {
   Task<bool> undo(bool& begun) {
     probe("manager.clones_undone");
     begun = true;
-    if (const size_t kept = co_await melt_down(context_, casting_); kept != 0) {
+    size_t kept = co_await melt_down(context_, casting_);
+    for (Casting earlier = casting_; const uint64_t id : batch_.earlier_ids()) {
+      earlier.id = id;
+      kept += co_await melt_down(context_, earlier);
+    }
+    if (kept != 0) {
       const Error partial(Code::kBusy, "{}; {} had been used by then, and stayed", batch_.refusal(),
                           count_text(kept, "clone"));
       batch_.set_refusal(left_open(partial).what());

@@ -136,6 +136,19 @@ TEST_F(Making, TheSameCommandMakesAgainTheClonesThatWereTidiedAway) {
   EXPECT_EQ(clones(), kManyDesks);
 }
 
+TEST_F(Making, ARefusedRepeatTakesBackTheClonesOfTheCommandThatItTookOver) {
+  const auto first = begin_desks();
+  process("m0").kill();
+  ASSERT_TRUE(says_left_open(error_of(first)));
+  start_manager("m0");
+  const size_t before = clones();
+  const auto second = begin(admin::kClone, desks());
+  world.run_until([&] { return clones() > before; });
+  take_name("desk-2000");
+  EXPECT_THAT(error_of(second), testing::HasSubstr("exists"));
+  EXPECT_EQ(clones(), 0U);
+}
+
 TEST_F(Making, AllClonesAreMadeThoughTheOperatorLeaves) {
   begin_desks();
   store.latency = {500ms, 500ms};
