@@ -267,15 +267,29 @@ def test_no_disk_in_an_archive_is_passed_over(bench: Bench) -> None:
     bench.gives(bench.file("vm.tar", tar_of(with_cds)), disk=NOISE)
 
 
-@pytest.mark.parametrize("pack", [
-    pytest.param(bytes, id="raw"),
-    pytest.param(gzip.compress, id="compressed", marks=pytest.mark.xfail(
-        strict=True, reason="it is taken for a kernel or a document, and left out"))])
+@pytest.mark.parametrize(
+    "pack",
+    [bytes, gzip.compress, lambda disk: gzip.compress(tar_of({"disk": disk}))],
+    ids=["raw", "compressed", "in an archive"],
+)
 def test_a_smaller_disk_with_no_mark_is_not_passed_over(
     bench: Bench, pack: Callable[[bytes], bytes]
 ) -> None:
     members = {"system.img": DISK, "data": pack(b"private ".ljust(64 * KIB))}
     bench.refuses(bench.file("vm.tar", tar_of(members)), "holds 2 disks")
+
+
+def test_what_boots_or_describes_a_disk_is_no_second_disk(bench: Bench) -> None:
+    initrd = gzip.compress(b"070701".ljust(512) + NOISE + NOISE)
+    members = {
+        "system.img": NOISE,
+        "initrd.gz": initrd,
+        "initrd.img": initrd,
+        "Image.gz": gzip.compress(bytes(0x38) + b"ARM\x64".ljust(128 * KIB - 0x38)),
+        "vmlinuz": (bytes(0x202) + b"HdrS").ljust(128 * KIB),
+        "manual.tar.gz": gzip.compress(tar_of({"manual.txt": b"words " * 50_000})),
+    }
+    bench.gives(bench.file("vm.tar", tar_of(members)), disk=NOISE)
 
 
 @pytest.mark.parametrize("ending", ["gz", "zip"])

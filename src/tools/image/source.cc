@@ -26,10 +26,19 @@ struct Found {
   std::vector<FilePtr> members;
 };
 
-// What comes with a VM and may look like a disk: a CD, its firmware, its memory.
+// A program or a kernel, for any firmware, or the files that a kernel starts with.
+bool is_for_booting(const File& member) {
+  constexpr auto kMarks = std::to_array<std::pair<size_t, std::string_view>>(
+      {{0, "\177ELF"}, {0x202, "HdrS"}, {0x38, "ARM\x64"}, {0x38, "RSC\5"}, {0, "07070"}});
+  return std::ranges::any_of(kMarks, [&](const auto& mark) {
+    return member.peek(mark.first, mark.second.size()) == mark.second;
+  });
+}
+
+// What comes with a VM and may look like a disk: a CD, its firmware, its memory, its kernel.
 bool is_accessory(const File& member) {
   constexpr std::array kEndings{"iso", "fd", "nvram", "vmem", "vmss", "vmsn"};
-  return std::ranges::count(kEndings, ending_of(member.path())) != 0;
+  return std::ranges::count(kEndings, ending_of(member.path())) != 0 || is_for_booting(member);
 }
 
 bool looks_like_a_disk(const File& member) {
@@ -42,13 +51,23 @@ bool looks_like_a_disk(const File& member) {
   return !is_accessory(member) && length_claimed_by_contents(member) != 0;
 }
 
-// A raw disk need have no mark and no ending. A small compressed file is rather a kernel or a text.
-bool may_be_another_disk(const File& member, const File& disk) {
+// A raw disk need have no mark and no ending. What is packed is judged by what it holds.
+bool may_be_another_disk(const File& member, const File& disk, int depth = 0) {
   constexpr uint64_t kLeastDiskBytes = 64 * kKiB;
   if (is_accessory(member)) return false;
-  if (kind_of(member).is_wrapper()) return member.size() > disk.size();
-  return member.size() >= std::min(kLeastDiskBytes, disk.size() + 1) &&
-         member.size() % kSectorBytes == 0;
+  const Kind kind = kind_of(member);
+  if (!kind.is_wrapper()) {
+    return looks_like_a_disk(member) ||
+           (member.size() >= std::min(kLeastDiskBytes, disk.size() + 1) &&
+            member.size() % kSectorBytes == 0);
+  }
+  if (depth == kMostWrappers) return true;
+  const OnProgress quietly = [](double /*part*/) {};
+  const std::vector<FilePtr> inside = kind.family == Kind::Family::kCompressed
+                                          ? std::vector{decompress(member, kind, quietly)}
+                                          : extract(member, kind, quietly);
+  return std::ranges::any_of(
+      inside, [&](const FilePtr& each) { return may_be_another_disk(*each, disk, depth + 1); });
 }
 
 // The one that looks like a disk, and is not a part of another.
