@@ -15,7 +15,5 @@ each name.
 
 **Test.** `tests/cluster/test_node_commands.py`: `test_a_machine_is_not_taken_for_a_drive_of_another`.
 
-**Tried, or set aside.** The machine's name in each node's record would be exact, but nodes of earlier releases would still need
-this rule. Left open: if there is no machine `a`, and `a.b` has a label, `a` still means it.
-
-**Still open.** `test_a_name_that_no_machine_has_drains_nothing` is expected to fail.
+**A second fix.** If there was no machine `a`, and `a.b` had a label, `a` still meant it. Each node's record now names its machine, which is exact.
+The guess above is left for nodes before 0.5.0, which an upgrade's `node away` meets. Test: `test_a_name_that_no_machine_has_drains_nothing`.

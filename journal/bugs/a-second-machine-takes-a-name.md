@@ -15,8 +15,8 @@ its host follows.
 
 **Test.** `Registration.AMachineThatIsAwayKeepsItsNamesUntilItIsRemoved`.
 
-**Tried, or set aside.** The name of a host on a machine with no node can still be taken while it is away: refusing every new
-address would stop a host whose address has changed. `status` does not show refused processes; their logs say why.
+**A second fix.** The name of a host on a machine with no node could still be taken. Refusing every new address would stop a host whose address has changed,
+and a host need not have a drive on which to keep an id. Its record now holds a checksum of `/etc/machine-id`. A host with another address
+and another id is refused until `host remove`. Test: `Registration.AMachineWithOnlyAHostKeepsItsNameWhileItIsAway`.
 
-**Still open.** `KnownNameFaults.AMachineWithOnlyAHostKeepsItsNameWhileItIsAway` is expected to fail. A fix needs an identity that a
-host keeps on its machine, and would change the end of `Registration.ANameIsRefusedWhileItsHolderIsUpAndFreeOnceItIsNot`.
+**Limits.** A machine that has no id, or shares one with the newcomer, has only the first rule. `status` does not show refused processes; their logs say why.

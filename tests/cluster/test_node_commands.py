@@ -36,15 +36,11 @@ def test_a_machine_is_not_taken_for_a_drive_of_another(
     assert away(cluster) == ["node0", "node0.b.1"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no record says which machine a drive is in"
-)
 def test_a_name_that_no_machine_has_drains_nothing(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(hosts=1)
     add_machine(cluster, "a.b", "rack")
-    cluster.cli("node", "drain", "a", status=None)
-    if draining := [node["name"] for node in cluster.json("node", "ls") if node["draining"]]:
-        pytest.fail(f"{draining} are draining")
+    cluster.refused("node", "drain", "a")
+    assert not any(node["draining"] for node in cluster.json("node", "ls"))
 
 
 def test_no_node_is_called_drained_while_etcd_is_down(make_cluster: Callable[..., Cluster]) -> None:

@@ -162,11 +162,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   transaction.expect(meta::disks() / disk.id(), claim.disk.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   meta::expect_era(transaction, era);
-
-  pb::DiskRef owned;
-  owned.set_disk(disk.id());
-  owned.set_owner_session(context.session);
-  transaction.put(meta::owned_by(context.host) / disk.id(), owned);
+  meta::list_as_owned(transaction, disk);
 
   VersionedLayer& filling = claim.layers.front();
   meta::next_term(filling.record);

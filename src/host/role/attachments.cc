@@ -63,6 +63,10 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order) {
     (order.bar() ? meta::take : meta::suspend)(disk, hold);
 }
 
+Task<> catch_up(std::shared_ptr<Attachment> attachment) {
+  co_await attempt(attachment->disk->refresh());
+}
+
 }  // namespace
 
 void Attachments::add_figures(pb::Figures& figures) const {
@@ -315,9 +319,13 @@ Task<> Attachments::reclaim() {
     co_return;
   }
   std::vector<Task<>> takeovers;
-  for (const auto& ref : *refs) {
-    if (ref.record.owner_session() == context_.session) continue;
-    takeovers.push_back(take_back(ref.record.disk(), ref.record.owner_session()));
+  for (const auto& [ref, revision] : *refs) {
+    if (ref.owner_session() != context_.session) {
+      takeovers.push_back(take_back(ref.disk(), ref.owner_session()));
+    } else if (const auto held = find(ref.disk()); held && held->disk->revision() < revision) {
+      // A command has changed the record, and could not say so.
+      tasks_.spawn(catch_up(held));
+    }
   }
   co_await run_all(context_.env, std::move(takeovers), kReclaimsAtOnce);
 }

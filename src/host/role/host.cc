@@ -62,6 +62,7 @@ class Host {
     if (!options_.remote_address.empty()) remote = env.listen(options_.remote_address);
     pb::Host record;
     record.set_name(options_.name);
+    record.set_machine(options_.machine);
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);

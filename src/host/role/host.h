@@ -13,6 +13,7 @@ namespace millpond::host {
 
 struct Options {
   std::string name;
+  uint32_t machine = 0;  // differs between machines; 0 if unknown
   std::vector<std::string> managers;
   std::string address;  // for managers and other hosts
   std::string socket;   // for NBD clients

@@ -129,7 +129,8 @@ Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
 Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
   exports_.recheck_snapshots();
   if (const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk())) {
-    co_await attempt(attachment->disk->refresh());
+    const Result<> read = co_await attempt(attachment->disk->refresh());
+    if (!attachment->disk->has_ended()) unwrap(read);
   }
   co_return {};
 }

@@ -17,10 +17,12 @@ Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
   meta::Transaction transaction(context.meta);
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
+  if (!disk.owner().empty()) meta::list_as_owned(transaction, disk);
   co_return (co_await transaction.commit()).has_value();
 }
 
-// An owner has no other reason to read the record again. Whoever takes the disk over reads it.
+// A silent owner is not waited for. Whoever takes the disk over reads the record, and an owner that
+// returns first finds its list of disks changed.
 Task<> tell_owner(Context& context, const pb::Disk& disk) {
   constexpr Duration kTellingTimeout = 2s;
   if (disk.owner().empty() || context.hosts.is_silent(disk.owner_session())) co_return;

@@ -28,6 +28,7 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
   node.set_domain(record.domain());
   node.set_draining(record.draining());
   node.set_drive(record.drive());
+  node.set_machine(record.machine());
   node.set_log_address(record.log_address());
   node.set_pool_address(record.pool_address());
   if (view.up() && view.ailment() != pb::SOUND) node.set_ailment(cluster::word_for(view.ailment()));

@@ -104,6 +104,7 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
   record_.set_name(options_.name);
   record_.set_boot(draw_boot(env_));
   record_.set_domain(surroundings.options.domain);
+  record_.set_machine(surroundings.options.name);
   record_.set_drive(options_.pool_path);
   record_.set_level(cluster::kOwnLevel);
   for (const std::string& address : surroundings.shard_addresses) {

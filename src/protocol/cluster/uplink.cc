@@ -46,11 +46,26 @@ Task<pb::Heartbeat> at_once(pb::Heartbeat heartbeat) { co_return heartbeat; }
 
 // A machine that is only restarting must find its names free.
 [[noreturn]] void refuse_stranger(std::string_view role, const std::string& name,
-                                  const pb::Node& resident) {
+                                  const std::string& machine, const std::string& removal) {
   throw Error(Code::kExists,
               "the {} {} is that of the machine at {}: choose another name, or, if that machine is "
-              "gone for good, run `millpond node remove {}`",
-              role, name, host_of(resident.log_address()), resident.name());
+              "gone for good, run `millpond {}`",
+              role, name, machine, removal);
+}
+
+// The same address, or the same machine at another, may have a host's name.
+Task<> check_is_no_stranger(meta::Reader& reader, const pb::Host& host, const pb::Host& old) {
+  const std::string before = host_of(old.address());
+  if (before == host_of(host.address())) co_return;
+  // Machines that are copies of one image can share a mark, but not a node.
+  for (const auto& node : co_await reader.list(meta::nodes())) {
+    if (host_of(node.record.log_address()) == before) {
+      refuse_stranger("host", host.name(), before, "node remove " + node.record.name());
+    }
+  }
+  if (old.machine() != 0 && old.machine() != host.machine()) {
+    refuse_stranger("host", host.name(), before, "host remove " + host.name());
+  }
 }
 
 }  // namespace
@@ -90,9 +105,10 @@ Task<> Uplink::register_node(pb::Node node) {
       if ((co_await insist(*managers_, meta(), kIncumbent, query)).up()) {
         refuse("node", node.name(), old.record.log_address());
       }
-      const bool elsewhere = host_of(old.record.log_address()) != host_of(node.log_address());
-      if (elsewhere && old.record.id() != node.id())
-        refuse_stranger("node", node.name(), old.record);
+      const std::string before = host_of(old.record.log_address());
+      if (before != host_of(node.log_address()) && old.record.id() != node.id()) {
+        refuse_stranger("node", node.name(), before, "node remove " + node.name());
+      }
     }
     node.set_draining(old.record.id() == node.id() && old.record.draining());
     if (co_await claim(*managers_, meta(), meta::nodes() / node.name(), old.revision, node)) break;
@@ -112,14 +128,7 @@ Task<> Uplink::register_host(pb::Host host) {
       query.set_listen(old.record.address() != host.address());
       const pb::IncumbentReply incumbent = co_await insist(*managers_, meta(), kIncumbent, query);
       if (incumbent.up()) refuse("host", host.name(), old.record.address());
-      if (const std::string before = host_of(old.record.address());
-          before != host_of(host.address())) {
-        // A host keeps nothing that tells it from another. Its machine's node does.
-        for (const auto& node : co_await reader.list(meta::nodes())) {
-          if (host_of(node.record.log_address()) == before)
-            refuse_stranger("host", host.name(), node.record);
-        }
-      }
+      co_await check_is_no_stranger(reader, host, old.record);
       const pb::HostReport& last = incumbent.last_report();
       totals.set_written_bytes(totals.written_bytes() + last.written_bytes());
       totals.set_destaged_bytes(totals.destaged_bytes() + last.destaged_bytes());

@@ -138,6 +138,13 @@ void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& d
   transaction.put(temporaries() / intent, mark);
 }
 
+void list_as_owned(Transaction& transaction, const pb::Disk& disk) {
+  pb::DiskRef owned;
+  owned.set_disk(disk.id());
+  owned.set_owner_session(disk.owner_session());
+  transaction.put(owned_by(disk.owner()) / disk.id(), owned);
+}
+
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
   const pb::FormerClients former = clients_to_keep_out(disk);

@@ -58,6 +58,10 @@ void take_name(Transaction& transaction, pb::Disk& disk,
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
                     const std::string& snapshot = {});
 
+// Has `transaction`, which expects the record of `disk`, put it on its owner's list. The owner
+// reads the record again if that entry is newer than its own copy.
+void list_as_owned(Transaction& transaction, const pb::Disk& disk);
+
 // Has `transaction` free the name of `disk`, whose record it expects. A temporary disk stops being
 // one. The clients that know it by that name will be kept from the next disk that has it.
 void give_up_name(Transaction& transaction, const pb::Disk& disk);

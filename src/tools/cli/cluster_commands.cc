@@ -55,13 +55,15 @@ void add_listing(CLI::App& family, Context& context, const std::string& key,
 }
 
 bool is_of_machine(const pb::NodeStatus& node, const std::string& machine) {
+  if (!node.machine().empty()) return node.machine() == machine;
   return node.name() == machine ||
          (!node.drive().empty() && node.name().starts_with(machine + "."));
 }
 
 // Every drive of the machine `name`. A name that nothing has is left for the manager to refuse.
 //
-// "a.b.1" may also be a drive of the machine "a.b". Its domain then says so, unless it has a label.
+// A node before 0.5.0 does not name its machine. "a.b.1" may then also be a drive of the machine
+// "a.b", and its domain says so, unless it has a label.
 std::vector<std::string> drive_names(const pb::ClusterStatus& status, const std::string& name) {
   std::vector<std::string> drives;
   std::set<std::pair<std::string, std::string>> places;

@@ -7,9 +7,11 @@
 #include <array>
 #include <climits>
 #include <cstdlib>
+#include <fstream>
 #include <map>
 
 #include "protocol/meta/catalog.h"
+#include "runtime/base/checksum.h"
 #include "runtime/os/cores.h"
 #include "runtime/os/files.h"
 #include "tools/config/limits.h"
@@ -20,6 +22,13 @@ namespace millpond::config {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Zero if the machine has no id. The id itself is not meant to leave the machine.
+uint32_t machine_mark() {
+  std::string id;
+  std::ifstream("/etc/machine-id") >> id;
+  return checksum(Bytes::copy(id));
+}
 
 constexpr int kPagePort = 7410;
 constexpr int kManagerMetricsPort = 7411;
@@ -184,6 +193,7 @@ class Loader {
                    "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
+    host.machine = machine_mark();
     host.address = own_address(section, "address");
     host.socket = section.path("socket", kUsualSocket);
     if (host.socket.size() > kMaxSocketPath) {

@@ -115,23 +115,5 @@ TEST_P(KnownFaults, HedgesKeepToTheirBudgetOnAFullLink) {
   expect_to_fail("a tenth of the reads is hedged at most", hedges() <= 128 + kReads / 10);
 }
 
-TEST_P(KnownFaults, ASilentHostThatKeepsItsDiskLearnsOfALimit) {
-  for (const size_t other : {1, 2}) host(other).kill();
-  host(0).pause();
-  world.run_for(10s);
-  limit(5);
-  host(0).resume();
-  world.run_for(10s);
-  const auto is_limited = [&] {
-    const Duration start = world.now();
-    for (int read = 0; read < 50; ++read) client->read(0);
-    return world.now() - start > 5s;
-  };
-  const bool has_learned = is_limited();
-  limit(5);
-  ASSERT_TRUE(is_limited()) << "a repeat tells it";
-  expect_to_fail("the limit is kept", has_learned);
-}
-
 }  // namespace
 }  // namespace millpond::host

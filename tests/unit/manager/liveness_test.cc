@@ -25,6 +25,24 @@ TEST_F(Registration, ANameIsRefusedWhileItsHolderIsUpAndFreeOnceItIsNot) {
   EXPECT_EQ(records(meta::hosts()).at(0).address(), "twin:1");
 }
 
+TEST_F(Registration, AMachineWithOnlyAHostKeepsItsNameWhileItIsAway) {
+  start(1, 3, 0);
+  const auto address_after_a_start = [&](const std::string& machine, uint32_t mark) {
+    start_host(machine, "h", mark);
+    world.run_for(5s);
+    process(machine).kill();
+    world.run_for(5s);
+    return records(meta::hosts()).at(0).address();
+  };
+  ASSERT_EQ(address_after_a_start("first", 1), "first:1");
+  EXPECT_EQ(address_after_a_start("stranger", 2), "first:1");
+  EXPECT_EQ(address_after_a_start("moved", 1), "moved:1");
+  EXPECT_EQ(address_after_a_start("moved", 3), "moved:1");
+  EXPECT_FALSE(hosts["moved"].refusal) << "it was reinstalled";
+  ask(admin::kRemoveHost, about<pb::MemberRequest>("h"));
+  EXPECT_EQ(address_after_a_start("stranger", 2), "stranger:1");
+}
+
 TEST_F(Registration, AMachineThatIsAwayKeepsItsNamesUntilItIsRemoved) {
   start(1, 4, 0);
   pb::Host beside;

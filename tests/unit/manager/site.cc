@@ -47,8 +47,8 @@ void Site::start_node(const std::string& machine, const std::string& name, NodeI
   node.process->spawn(run_node(node, name));
 }
 
-void Site::start_host(const std::string& machine, const std::string& name) {
-  Host& host = hosts[machine] = {.process = &process(machine)};
+void Site::start_host(const std::string& machine, const std::string& name, uint32_t mark) {
+  Host& host = hosts[machine] = {.process = &process(machine), .mark = mark};
   host.report.set_name(name);
   host.report.set_logs(3);
   host.report.set_session(host.process->env().random());
@@ -115,6 +115,7 @@ Task<> Site::run_host(Host& host) {
   pb::Host record;
   record.set_name(host.report.name());
   record.set_level(cluster::kOwnLevel);
+  record.set_machine(host.mark);
   record.set_session(host.report.session());
   record.set_address(host.process->name() + ":1");
   record.set_socket("/run/mill pond/" + record.name());

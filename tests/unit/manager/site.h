@@ -27,6 +27,7 @@ class Site : public testing::Test {
   };
   struct Host {
     sim::Process* process = nullptr;
+    uint32_t mark = 0;  // of its machine
     pb::HostReport report;
     cluster::Uplink* uplink = nullptr;  // while it runs and is registered
     std::optional<Error> refusal;
@@ -39,7 +40,7 @@ class Site : public testing::Test {
   void start_manager(const std::string& name);
   // `machine` also gives the address. An id of zero keeps the one that it had.
   void start_node(const std::string& machine, const std::string& name, NodeId id = 0);
-  void start_host(const std::string& machine, const std::string& name);
+  void start_host(const std::string& machine, const std::string& name, uint32_t mark = 0);
   sim::Process& process(const std::string& name) { return world.process(name); }
 
   template <class Request, class Reply>
