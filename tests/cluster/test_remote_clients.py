@@ -22,13 +22,14 @@ from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 class Port:
     """Has host0 serve remote clients, with a key that is in a folder as QEMU wants it."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, needs_token: bool = True) -> None:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             self.number = probe.getsockname()[1]
         self.key = cluster.dir / "keys.psk"
         self.key.touch(0o600)
         self.key.write_text(f"desks:{os.urandom(32).hex()}\n")
         settings = f'remote_address = "127.0.0.1:{self.number}"\nremote_key_file = "keys.psk"\n'
+        settings += "" if needs_token else "remote_needs_token = false\n"
         title = "[host.host0]\n"
         cluster.config.write_text(cluster.config.read_text().replace(title, title + settings))
         cluster.kill("host0", number=SIGTERM)
@@ -79,7 +80,7 @@ def vanish_before_a_reply(client: nbd.NBD) -> None:
 @pytest.fixture
 def port(cluster: Cluster) -> Port:
     cluster.create("d", "40M")
-    return Port(cluster)
+    return Port(cluster, needs_token=False)
 
 
 def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_path: Path) -> None:
@@ -123,17 +124,23 @@ def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> N
     assert port.open(port.uri("e")).pread(512, 0) == b"a" * 512
 
 
-@pytest.mark.xfail(strict=True, reason="with no token, a remote client is only an address")
-def test_remote_vms_of_one_machine_are_told_apart_with_no_token(
-    cluster: Cluster, port: Port
+def test_remote_vms_of_one_machine_are_told_apart_by_the_tokens_that_they_need(
+    cluster: Cluster
 ) -> None:
-    idle = port.open(port.uri("d"))
+    cluster.create("d", "1M")
+    first, second = (
+        cluster.json("disk", "attach", "d", "--host", "host0", "--token")[0]["export"]
+        for _ in range(2)
+    )
+    port = Port(cluster)
+    assert "--token" in run(*port.qemu_io("d"), "-c", "write 0 512", status=1).stderr
+    idle = port.open(port.uri(first))
     idle.pwrite(b"a" * 512, 0)
     cluster.kill("host0")
     cluster.start("host0")
-    second = port.open(port.uri("d"))
-    with pytest.raises(nbd.Error):
-        second.pwrite(b"b" * 512, 0)
+    with pytest.raises(nbd.Error, match="not permitted"):
+        port.open(port.uri(second)).pwrite(b"b" * 512, 0)
+    run(*port.qemu_io(first), "-c", "read -P 97 0 512", "-c", "write 0 512")
 
 
 def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
@@ -141,7 +148,7 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
 ) -> None:
     # Enough that neither large read waits for the other's memory, which is the next test.
     cluster = make_cluster(host_memory="2G")
-    port = Port(cluster)
+    port = Port(cluster, needs_token=False)
     names = ["idle", "awaiting", "full"]
     for name in [*names, "taken", "d"]:
         cluster.create(name, "40M")

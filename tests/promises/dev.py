@@ -185,7 +185,8 @@ class DevPond(Pond):
         self.remote_key.touch(0o600)
         self.remote_key.write_text(f"desks:{secrets.token_hex(32)}\n")
         self._set("host", host, f'remote_address = "{address[0]}:{address[1]}"\n'
-                                f'remote_key_file = "{self.remote_key}"')
+                                f'remote_key_file = "{self.remote_key}"\n'
+                                'remote_needs_token = false')
 
     def _signal(self, names: list[str], how: signal.Signals) -> None:
         deliver(how, [self._pids[name] for name in names if name in self._pids])

@@ -14,6 +14,8 @@ constexpr auto kProxies = std::to_array<std::string_view>(
     {"socat",      "socat1",     "ssh",    "sshd",  "sshd-session", "dropbear",       "dbclient",
      "nc",         "nc.openbsd", "netcat", "ncat",  "stunnel",      "stunnel4",       "spiped",
      "ghostunnel", "haproxy",    "nginx",  "envoy", "websocat",     "systemd-socket-"});
+constexpr auto kDirectTools = std::to_array<std::string_view>(
+    {"nbdcopy", "nbdinfo", "nbddump", "nbdfuse", "nbdublk", "fio", "millpond"});
 
 }  // namespace
 
@@ -26,7 +28,7 @@ pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token) {
   if (token != 0) {
     client.set_token(token);
     if (is_qemu(hold)) *hold.mutable_witness() = meta::to_record(peer.process);
-  } else if (peer.process.pid != 0 && !is_proxy(hold)) {
+  } else if (peer.process.pid != 0 && !is_known_proxy(hold)) {
     *client.mutable_process() = meta::to_record(peer.process);
   } else {
     client.set_address(peer.address);
@@ -34,7 +36,19 @@ pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token) {
   return hold;
 }
 
-bool is_proxy(const pb::Hold& who) { return std::ranges::count(kProxies, who.program()) != 0; }
+bool is_known_proxy(const pb::Hold& who) {
+  return std::ranges::count(kProxies, who.program()) != 0;
+}
+
+bool is_direct(const pb::Hold& who) {
+  return is_qemu(who) || std::ranges::count(kDirectTools, who.program()) != 0;
+}
+
+// A process with no name is hidden from this one, and may be a proxy.
+bool needs_token(const pb::Hold& who, bool trusts_addresses) {
+  if (!who.client().address().empty()) return !trusts_addresses;
+  return !who.client().has_process() || who.program().empty() || who.program() == "qemu-storage-da";
+}
 
 bool is_qemu(const pb::Hold& who) {
   return who.program().starts_with("qemu-") || who.program() == "kvm";

@@ -9,8 +9,13 @@ namespace millpond::host {
 // A hold with nothing in it but who `peer` is. `token` is zero for a plain name.
 pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token);
 
-// Its connections can end, or linger and deliver old requests, whatever the VM behind it does.
-bool is_proxy(const pb::Hold& who);
+// Its process says nothing of the VM behind it.
+bool is_known_proxy(const pb::Hold& who);
+// Its process is known to make the requests itself. Any other's connections may end, or linger and
+// deliver old requests, whatever a VM behind it does.
+bool is_direct(const pb::Hold& who);
+// Its address or its process may be that of several VMs, or of one connection of a VM.
+bool needs_token(const pb::Hold& who, bool trusts_addresses);
 // It reconnects by itself, and flushes as it closes a drive that it may write.
 bool is_qemu(const pb::Hold& who);
 

@@ -56,7 +56,9 @@ Task<nbd::ExportInfo> Exports::describe(std::string name) {
 Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
   const meta::ExportName parsed = meta::parse_export_name(name);
   const Arrival arrival{.who = identify(context_.host, peer, parsed.token),
+                        .as_process = identify(context_.host, peer, 0),
                         .is_remote = !peer.address.empty(),
+                        .trusts_addresses = trusts_addresses_,
                         .starts_afresh = peer.starts_afresh};
   while (parsed.path.snapshot.empty()) {
     Result<std::unique_ptr<nbd::Export>> opened =
@@ -131,21 +133,22 @@ Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
 
 // Throws kStale if it is to be tried again.
 Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, Arrival arrival) {
-  const pb::Client client = arrival.who.client();
   Found seen = co_await find_disk(name);
-  if (seen.from_memory && !opens_from_memory(seen.record, client)) {
+  if (seen.from_memory && !opens_from_memory(seen.record, arrival)) {
     probe("host.newcomer_waited_for_metadata");
     seen = co_await find_disk(name, /*or_from_memory=*/false);
   }
   holds_.tidy(seen.record);
   const pb::Disk& disk = seen.record;
   arrival = co_await holds_.greet(disk, arrival, seen.from_memory);
+  const pb::Client client = arrival.who.client();
   if (seen.from_memory) co_return co_await open_from_memory(disk, std::move(arrival));
   if (would_visit(disk, arrival, context_.env.unix_seconds())) {
     co_return co_await visit(seen, std::move(arrival));
   }
   pb::HoldsOrder order;
   order.set_disk(disk.id());
+  order.set_token(client.token());
   if (client.has_process()) *order.add_askers() = client.process();
   for (const std::string& host : hosts_in_the_way(disk, client)) {
     if (co_await ask_about_holds(network_, uplink_, disk, host, order) == Handover::kReleased) {
@@ -165,15 +168,17 @@ Task<std::shared_ptr<Holds::Use>> Exports::begin_use(pb::Disk disk, Arrival arri
 
 // Only if its hold is durable, and nothing needs committing. A hold that was only in this host's
 // memory could be lost, and its client let into whatever the disk has become.
-bool Exports::opens_from_memory(const pb::Disk& disk, const pb::Client& client) const {
+bool Exports::opens_from_memory(const pb::Disk& disk, Arrival arrival) const {
+  pb::Disk tidied = disk;
+  holds_.tidy(tidied);
+  tell_from_witness(tidied, arrival);
+  const pb::Client& client = arrival.who.client();
   const bool unsettled = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
     const bool is_own = meta::is_same(hold.client(), client);
     return hold.state() == pb::Hold::SUSPENDED || (is_own && hold.state() == pb::Hold::VISITING);
   });
   const bool displaces = std::ranges::any_of(
       disk.displaced(), [&](const std::string& host) { return host != client.host(); });
-  pb::Disk tidied = disk;
-  holds_.tidy(tidied);
   const pb::Hold* own = meta::find_hold(tidied, client);
   return own != nullptr && meta::is_live(tidied, *own) && !unsettled && !displaces &&
          hosts_in_the_way(disk, client).empty();

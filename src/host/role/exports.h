@@ -10,12 +10,13 @@ namespace millpond::host {
 class Exports : public nbd::Exports {
  public:
   Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context,
-          Attachments& attachments, Holds& holds)
+          Attachments& attachments, Holds& holds, bool trusts_addresses)
       : network_(network),
         uplink_(uplink),
         context_(context),
         attachments_(attachments),
-        holds_(holds) {}
+        holds_(holds),
+        trusts_addresses_(trusts_addresses) {}
 
   Task<std::vector<std::string>> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
@@ -36,7 +37,7 @@ class Exports : public nbd::Exports {
 
   Task<Found> find_disk(std::string name, bool or_from_memory = true);
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
-  bool opens_from_memory(const pb::Disk& disk, const pb::Client& client) const;
+  bool opens_from_memory(const pb::Disk& disk, Arrival arrival) const;
   Task<std::unique_ptr<nbd::Export>> open_disk(std::string name, Arrival arrival);
   Task<std::shared_ptr<Holds::Use>> begin_use(pb::Disk disk, Arrival arrival);
   Task<std::unique_ptr<nbd::Export>> open_from_memory(pb::Disk disk, Arrival arrival);
@@ -51,6 +52,7 @@ class Exports : public nbd::Exports {
   disk::Context& context_;
   Attachments& attachments_;
   Holds& holds_;
+  const bool trusts_addresses_;
   Condition snapshots_changed_;
 };
 

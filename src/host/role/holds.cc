@@ -16,14 +16,14 @@ const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
   return slot;
 }
 
-// Its process may be a proxy.
-bool is_unseen_with_token(const Arrival& arrival) {
-  return !arrival.is_remote && arrival.who.program().empty() && arrival.who.client().token() != 0;
+// Without a token, a process is taken for the client, unless an older release let a proxy in.
+bool may_be_proxy(const pb::Hold& who) {
+  return who.client().token() != 0 ? !is_direct(who) : is_known_proxy(who);
 }
 
 }  // namespace
 
-// A connection that merely ends may be the doing of a proxy that we do not know.
+// A token outlives the process whose connection has merely ended.
 bool Holds::Presence::has_let_go() const {
   const bool hung_up = parting == nbd::Parting::kHungUp && who.client().token() == 0;
   return connections == 0 && (parting == nbd::Parting::kGoodbye || hung_up);
@@ -33,8 +33,8 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
     : holds_(holds),
       disk_(disk.id()),
       tenants_(made(holds.disks_[disk.id()])),
-      is_proxy_(is_proxy(arrival.who)),
-      is_exclusive_(is_proxy_ || is_unseen_with_token(arrival)),
+      may_be_proxy_(may_be_proxy(arrival.who)),
+      is_exclusive_(may_be_proxy_ && !arrival.is_remote),
       is_qemu_(is_qemu(arrival.who)) {
   const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
@@ -50,11 +50,12 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
                   .untouched = true};
   }
   presence_->away |= presence_->connections == 0 && presence_->stays();
+  presence_->is_remote = arrival.is_remote;
   ++presence_->connections;
   for (const Use* other : tenants_->uses) {
-    if (other->presence_ != presence_ || !(is_exclusive_ || other->is_exclusive_)) continue;
+    if (other->presence_ != presence_ || !other->is_exclusive_) continue;
     other->ousted_.set();
-    has_ousted_ = presence_->away = true;
+    presence_->away = true;
   }
   tenants_->uses.push_back(this);
 }
@@ -103,18 +104,25 @@ Task<> Holds::Use::outlast_ousted() {
 
 // A goodbye may be from a QEMU's second drive, or from a tool that was given a VM's token.
 bool Holds::Use::may_speak_for_another() const {
-  if (has_ousted_) return true;
-  if (!is_qemu_ && !is_exclusive_) return false;
+  const bool is_own_process = presence_->who.client().has_process();
+  if (is_own_process && !is_qemu_) return false;
+  if (!is_own_process && presence_->who.client().token() == 0) return is_exclusive_;
   const std::shared_ptr<Attachment> attachment = holds_.attachments_.find(disk_);
   if (!attachment) return true;
   const pb::Hold* own = meta::find_hold(attachment->disk->record(), presence_->who.client());
-  return own != nullptr && may_have_written(*own, attachment->disk->numbered());
+  if (own == nullptr) return false;
+  // Only a QEMU that is the client itself can be trusted to close a drive that it never wrote.
+  const bool is_itself = is_own_process || (is_qemu_ && own->has_witness());
+  return !is_itself || may_have_written(*own, attachment->disk->numbered());
 }
 
 void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
-  // The client may still come back on the connection that we broke.
-  const bool stays =
-      parting == nbd::Parting::kGoodbye ? presence_->away && may_speak_for_another() : is_proxy_;
+  // The client may still come back on the connection that we broke, or that its proxy did. A remote
+  // one that vanishes lets go.
+  const bool hung_up = parting == nbd::Parting::kHungUp && may_be_proxy_;
+  const bool stays = parting == nbd::Parting::kGoodbye ? presence_->away && may_speak_for_another()
+                                                       : hung_up || is_exclusive_;
+  presence_->hung_up = hung_up && !is_ousted();
   presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
   presence_->away |= presence_->parting == nbd::Parting::kCutOff;
   presence_->yielded = yielded;
@@ -151,7 +159,13 @@ void Holds::tidy(pb::Disk& disk) const {
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {
     const Presence* presence = find(disk.id(), hold.client());
-    if (presence != nullptr && !presence->stays()) meta::suspend(disk, hold);
+    if (presence == nullptr || !meta::is_live(disk, hold)) continue;
+    hold.set_hung_up(presence->connections == 0 && presence->hung_up);
+    // Its source keeps the disk, and its leave must not wait for a second start.
+    const bool has_failed = hold.hung_up() && presence->is_remote &&
+                            hold.state() == pb::Hold::VISITING &&
+                            meta::has_attended_hold(disk, context_.host);
+    if (!presence->stays() || has_failed) meta::suspend(disk, hold);
   }
   forget_exited_witnesses(disk);
 }
@@ -185,6 +199,7 @@ Attachments::Edit Holds::tidying(Attachments::Edit edit) {
 
 Task<Arrival> Holds::greet(pb::Disk disk, Arrival arrival, bool without_metadata) {
   Env& env = context_.env;
+  tell_from_witness(disk, arrival);
   const pb::Client& client = arrival.who.client();
   if (client.has_process()) {
     const std::optional<Duration> age = env.age_of(meta::from_record(client.process()));
@@ -335,10 +350,11 @@ Task<> Holds::require_none(pb::HoldsOrder order) {
   };
   const auto excuse = [this, order, is_connected](pb::Disk& record) {
     for (pb::Hold& hold : *record.mutable_holds()) {
-      if (hold.client().host() == context_.host && !is_connected(hold) &&
-          meta::is_among(hold.client(), order.askers())) {
-        meta::suspend(record, hold);
-      }
+      if (hold.client().host() != context_.host || is_connected(hold)) continue;
+      // A VM that has crashed starts elsewhere. Behind a known proxy a crash is not likely enough.
+      const bool restarts = hold.hung_up() && !is_known_proxy(hold) && order.token() != 0 &&
+                            order.token() == hold.client().token();
+      if (restarts || meta::is_among(hold.client(), order.askers())) meta::suspend(record, hold);
     }
   };
   const std::optional<pb::Disk> disk = co_await attachments_.edit(id, tidying(excuse), true);

@@ -29,7 +29,7 @@ class Holds {
     // For a remote client, which may give a connection up while it still seems alive here. Throws
     // kBusy if the disk has another, unless that one only reads and this is the disk's writer.
     Task<> take_seat(pb::Disk disk);
-    // A proxy's newest connection ousts the client's others, since a dead tunnel may never close.
+    // It may be a tunnel, which can die and never close. So its client's next connection ousts it.
     bool is_exclusive() const { return is_exclusive_; }
     bool is_ousted() const { return ousted_.settled(); }
     Task<> until_ousted_or(Task<> event);
@@ -52,12 +52,11 @@ class Holds {
     const DiskId disk_;
     const std::shared_ptr<Tenants> tenants_;
     std::shared_ptr<Presence> presence_;
-    const bool is_proxy_;
+    const bool may_be_proxy_;
     const bool is_exclusive_;
     const bool is_qemu_;
     bool seated_ = false;
     bool changes_ = false;
-    bool has_ousted_ = false;
     Promise<> ousted_;
   };
 
@@ -97,6 +96,8 @@ class Holds {
     int partings = 0;  // whose commits are under way
     nbd::Parting parting = nbd::Parting::kCutOff;
     bool yielded = false;
+    bool hung_up = false;  // see pb::Hold
+    bool is_remote = false;
     bool away = false;       // it was cut off, and has not written or flushed since
     bool untouched = false;  // its hold is new, and it has not written
     bool wrote = false;

@@ -26,7 +26,7 @@ class Host {
         lookout_(network, uplink_.directory(), options_.name),
         attachments_(network, uplink_, context_),
         holds_(context_, attachments_),
-        exports_(network, uplink_, context_, attachments_, holds_),
+        exports_(network, uplink_, context_, attachments_, holds_, options_.trusts_addresses),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
     orders_.router().on(control::kSlowRequests,

@@ -91,6 +91,7 @@ Task<pb::Done> Orders::require_no_holds(pb::HoldsOrder order) {
 
 Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
   pb::Whereabouts found;
+  found.set_unix_seconds(context_.env.unix_seconds());
   for (const pb::ClientsQuery::Entry& entry : query.entries()) {
     found.add_answers(holds_.whereabouts(entry.disk(), entry.client()));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/role/client.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
@@ -14,10 +15,22 @@ const pb::Hold* live_hold(const pb::Disk& disk, const pb::Client& client) {
   return hold != nullptr && meta::is_live(disk, *hold) ? hold : nullptr;
 }
 
+bool borrows_token(const pb::Disk& disk, const Arrival& arrival) {
+  const uint64_t token = arrival.who.client().token();
+  const pb::Client& process = arrival.as_process.client();
+  if (token == 0 || !process.has_process() || !is_direct(arrival.who)) return false;
+  const pb::Hold* own = meta::find_hold(disk, process);
+  if (own != nullptr && own->borrowed_token() == token) return true;
+  const pb::Hold* lender = live_hold(disk, arrival.who.client());
+  return lender != nullptr && lender->witness().pid() != 0 &&
+         !meta::is_same_process(lender->witness(), process.process());
+}
+
 // One that an older release let in keeps its hold.
-void check_identifiable(const pb::Disk& disk, const pb::Hold& who) {
+void check_identifiable(const pb::Disk& disk, const Arrival& arrival) {
+  const pb::Hold& who = arrival.who;
   const pb::Client& client = who.client();
-  if (client.token() != 0 || client.has_process() || !client.address().empty()) return;
+  if (client.token() != 0 || !needs_token(who, arrival.trusts_addresses)) return;
   if (live_hold(disk, client) != nullptr) return;
   // Only its import knows that name, and a token's hold would outlive an import that is killed.
   if (disk.made_temporary() && disk.name().starts_with("importing-")) return;
@@ -42,6 +55,14 @@ void check_not_lost(const pb::Disk& disk, const Arrival& arrival) {
   if (hold == nullptr || meta::is_live(disk, *hold)) return;
   if (hold->state() == pb::Hold::RENAMED && arrival.knows_of_rename) return;
   probe("host.former_client_refused");
+  const bool is_left_behind = hold->state() == pb::Hold::PARDONED && hold->has_witness() &&
+                              !meta::is_same_process(hold->witness(), arrival.who.witness());
+  if (is_left_behind) {
+    throw Error(Code::kDenied,
+                "that token of disk {} has moved on from {}, where the QEMU that had it (pid {}) "
+                "still runs. Quit that QEMU, and try again",
+                disk.name(), client.host(), hold->witness().pid());
+  }
   throw Error(Code::kDenied,
               "the disk that {0} knew as {1} has been {2}. Start the client afresh, with what "
               "`millpond disk attach {1} --host {3}{4}` prints",
@@ -54,7 +75,7 @@ void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
   const pb::Client& client = arrival.who.client();
   const pb::Hold* own = live_hold(disk, client);
   for (const pb::Hold& hold : disk.holds()) {
-    if (own != nullptr || client.token() != 0) break;
+    if (own != nullptr) break;
     if (hold.client().host() != client.host() || !meta::bars_host(disk, hold)) continue;
     probe("host.barred_by_former_client");
     throw Error(Code::kDenied,
@@ -76,8 +97,9 @@ bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client&
   if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
   // The source may itself have come as a visitor, and not have written since.
   const auto is_source = [&](const pb::Hold& here) {
-    const bool counts =
-        meta::is_same(here.client(), client) ? meta::is_live(disk, here) : meta::stands(disk, here);
+    const bool counts = meta::is_same(here.client(), client)
+                            ? meta::is_live(disk, here)
+                            : meta::stands(disk, here) && !here.hung_up();
     return here.client().host() == client.host() && counts &&
            (here.state() != pb::Hold::VISITING || meta::is_pending(disk, hold.migration()));
   };
@@ -90,8 +112,16 @@ bool is_held_by_writer(const pb::Disk& disk, const pb::Hold& hold) {
 
 }  // namespace
 
+void tell_from_witness(const pb::Disk& disk, Arrival& arrival) {
+  if (!borrows_token(disk, arrival)) return;
+  probe("host.token_borrowed");
+  const uint64_t token = arrival.who.client().token();
+  (arrival.who = arrival.as_process).set_borrowed_token(token);
+}
+
 void check_welcome(const pb::Disk& disk, const Arrival& arrival) {
-  check_identifiable(disk, arrival.who);
+  if (borrows_token(disk, arrival)) throw Error(Code::kStale, "a QEMU has taken the token up");
+  check_identifiable(disk, arrival);
   check_not_lost(disk, arrival);
   check_host_not_barred(disk, arrival);
 }
@@ -101,8 +131,17 @@ bool would_visit(const pb::Disk& disk, const Arrival& arrival, int64_t now) {
   const pb::Migration& leave = disk.migration();
   if (leave.incoming_only() && arrival.starts_afresh) return false;
   if (leave.to() != client.host() || !meta::has_leave(disk, now)) return false;
+  if (leave.lapses_there() != 0 && now > leave.lapses_there() && !meta::is_visited(disk)) {
+    return false;
+  }
   const pb::Hold* own = live_hold(disk, client);
-  if (own != nullptr && own->state() != pb::Hold::VISITING) return false;
+  if (own != nullptr && own->state() != pb::Hold::VISITING) {
+    // Any client that is served elsewhere takes a suspended hold, unless that is a failed
+    // visitor's.
+    const bool retries = own->state() == pb::Hold::SUSPENDED && own->migration() != 0 &&
+                         !hosts_in_the_way(disk, client).empty();
+    if (!retries) return false;
+  }
   return !leave.has_client() || meta::is_same(leave.client(), client);
 }
 

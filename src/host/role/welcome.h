@@ -13,8 +13,10 @@ namespace millpond::host {
 // What a host knows of a client that opens a disk.
 struct Arrival {
   pb::Hold who;
+  pb::Hold as_process;  // who it is apart from its token
   bool is_remote = false;
-  bool starts_afresh = false;  // see Peer
+  bool trusts_addresses = false;  // see Options
+  bool starts_afresh = false;     // see Peer
   // It began after this host did. A bar on the host is against those that an older release may have
   // served with no hold, and so not against it.
   bool is_young = false;
@@ -23,6 +25,10 @@ struct Arrival {
   std::set<std::string> silent;  // hosts that cannot answer for their clients
   uint64_t migration = 0;        // the leave that it uses
 };
+
+// A local program that comes with the token of another QEMU which runs is a client of its own, from
+// then on. `disk` is tidy.
+void tell_from_witness(const pb::Disk& disk, Arrival& arrival);
 
 // Throws kDenied if the client has lost the disk, or cannot be told from others.
 void check_welcome(const pb::Disk& disk, const Arrival& arrival);

@@ -227,7 +227,8 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
 }
 
 // `under_way`: a visitor is connected, and goes on under the leave that it has.
-void give_leave(pb::Disk& disk, const pb::MigrateRequest& request, bool under_way, int64_t now) {
+void give_leave(pb::Disk& disk, const pb::MigrateRequest& request, bool under_way, int64_t now,
+                int64_t now_there) {
   const std::string& host = request.host();
   const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
     return meta::stands(disk, hold) && hold.client().host() != host;
@@ -240,7 +241,8 @@ void give_leave(pb::Disk& disk, const pb::MigrateRequest& request, bool under_wa
     leave.clear_client();
     leave.set_incoming_only(request.incoming_only());
   }
-  // Clocks need not agree, so an owner times it by its own.
+  // Clocks need not agree, so an owner times it by its own. The next owner would start again.
+  leave.set_lapses_there(now_there + meta::kLeaveSeconds);
   leave.set_lapses(disk.owner().empty() ? now + meta::kLeaveSeconds : 0);
 }
 
@@ -258,6 +260,7 @@ Task<bool> is_under_way(Context& context, pb::Disk disk, std::string host) {
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const std::string& host = request.host();
+  const int64_t now_there = host.empty() ? 0 : co_await time_on(context, host);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const bool under_way = co_await is_under_way(context, present.record, host);
   co_return co_await try_change(context, present, [&](pb::Disk& disk) {
@@ -268,7 +271,7 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     const bool was_there = meta::evicted_since(disk, host, seen.term());
     if (disk.migration().id() == seen.migration().id()) {
       was_there ? disk.mutable_migration()->clear_to()
-                : give_leave(disk, request, under_way, context.env().unix_seconds());
+                : give_leave(disk, request, under_way, context.env().unix_seconds(), now_there);
     }
     if (!was_there) meta::unbar(disk, host);
     pardon(disk, seen, host, false, request.askers());

@@ -12,12 +12,17 @@ constexpr Duration kSightingPatience = 1s;
 constexpr Duration kForgetInterval = 1min;
 constexpr size_t kParallelHosts = 64;
 
+Task<Result<pb::Whereabouts>> ask_briefly(Context& context, std::string host,
+                                          pb::ClientsQuery query) {
+  co_return co_await attempt(with_timeout(context.env(), kSightingPatience,
+                                          context.hosts.ask(host, control::kFindClients, query)));
+}
+
 Task<> ask_host(Context& context, std::string host, const pb::ClientsQuery& all,
                 std::vector<int> places, std::vector<Sighting>& sightings) {
   pb::ClientsQuery query;
   for (const int place : places) *query.add_entries() = all.entries(place);
-  const Result<pb::Whereabouts> found = co_await attempt(with_timeout(
-      context.env(), kSightingPatience, context.hosts.ask(host, control::kFindClients, query)));
+  const Result<pb::Whereabouts> found = co_await ask_briefly(context, host, query);
   if (!found || found->answers_size() != query.entries_size()) co_return;
   for (int i = 0; i < found->answers_size(); ++i) sightings[places[i]] = found->answers(i);
 }
@@ -142,6 +147,12 @@ Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery quer
   }
   co_await run_all(context.env(), std::move(questions), kParallelHosts);
   co_return sightings;
+}
+
+Task<int64_t> time_on(Context& context, std::string host) {
+  const Result<pb::Whereabouts> answer = co_await ask_briefly(context, std::move(host), {});
+  const bool has_said = answer && answer->unix_seconds() != 0;
+  co_return has_said ? answer->unix_seconds() : context.env().unix_seconds();
 }
 
 Task<> forget_former_clients(Context& context, std::function<bool()> is_mine) {

@@ -41,6 +41,9 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
 using Sighting = std::optional<pb::Whereabouts::Answer>;
 Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery query);
 
+// The Unix time by the host's clock, or by this manager's if the host does not say soon.
+Task<int64_t> time_on(Context& context, std::string host);
+
 // Runs for ever. Drops the former clients of free names, for which `is_mine`, once they have
 // exited.
 Task<> forget_former_clients(Context& context, std::function<bool()> is_mine);

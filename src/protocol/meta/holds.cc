@@ -9,10 +9,6 @@
 namespace millpond::meta {
 namespace {
 
-bool is_same_process(const pb::Process& a, const pb::Process& b) {
-  return a.pid() == b.pid() && a.started() == b.started() && a.boot() == b.boot();
-}
-
 // A new incarnation takes every hold, whoever made it.
 pb::Hold::State state_of(const pb::Disk& disk, const pb::Hold& hold) {
   const bool outdated = hold.state() < pb::Hold::TAKEN && hold.incarnation() != disk.intent();
@@ -46,6 +42,10 @@ pb::Process to_record(const ProcessName& process) {
 
 ProcessName from_record(const pb::Process& process) {
   return {process.boot(), process.pid(), process.started()};
+}
+
+bool is_same_process(const pb::Process& a, const pb::Process& b) {
+  return a.pid() == b.pid() && a.started() == b.started() && a.boot() == b.boot();
 }
 
 bool is_same(const pb::Client& a, const pb::Client& b) {
@@ -89,6 +89,12 @@ bool stands(const pb::Disk& disk, const pb::Hold& hold) {
   return state_of(disk, hold) < pb::Hold::SUSPENDED;
 }
 
+bool has_attended_hold(const pb::Disk& disk, const std::string& host) {
+  return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
+    return hold.client().host() != host && stands(disk, hold) && !hold.hung_up();
+  });
+}
+
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold) {
   return state_of(disk, hold) == pb::Hold::TAKEN && hold.client().token() == 0;
 }
@@ -112,10 +118,11 @@ void pardon_moved_tokens(pb::Disk& disk) {
 void suspend(pb::Disk& disk, pb::Hold& hold) { demote(disk, hold, pb::Hold::SUSPENDED); }
 
 void take(pb::Disk& disk, pb::Hold& hold) {
-  const bool was_live = is_live(disk, hold);
+  // From here on it names the migration that the hold gave way to, or that it failed in, if any.
+  const bool has_failed = hold.state() == pb::Hold::SUSPENDED && has_moved(disk, hold);
+  const bool forgets = is_live(disk, hold) && !has_failed;
   demote(disk, hold, pb::Hold::TAKEN);
-  // From here on it names the migration that the hold gave way to, if any.
-  if (was_live) hold.clear_migration();
+  if (forgets) hold.clear_migration();
   pardon_moved_tokens(disk);
 }
 

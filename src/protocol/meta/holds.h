@@ -21,6 +21,7 @@ using Processes = google::protobuf::RepeatedPtrField<pb::Process>;
 pb::Process to_record(const ProcessName& process);
 ProcessName from_record(const pb::Process& process);
 
+bool is_same_process(const pb::Process& a, const pb::Process& b);
 bool is_same(const pb::Client& a, const pb::Client& b);
 bool is_among(const pb::Client& client, const Processes& processes);
 // As "qemu-io (pid 7)".
@@ -33,6 +34,8 @@ pb::Hold* find_hold(pb::Disk& disk, const pb::Client& client);
 bool is_live(const pb::Disk& disk, const pb::Hold& hold);
 // It is live and not suspended, so it keeps others away while its host answers for it.
 bool stands(const pb::Disk& disk, const pb::Hold& hold);
+// Whether a hold on another host than `host` stands, and its client has not hung up.
+bool has_attended_hold(const pb::Disk& disk, const std::string& host);
 // Its client has lost the disk and may still run, so its host admits no newcomer without a token.
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold);
 

@@ -164,7 +164,10 @@ TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   killer.spawn(after(100ms, [&] { host(0).kill(); }));
   ASSERT_FALSE(try_open(0, "d", vm->name()));
   ASSERT_NE(meta::find_hold(record(), meta_client(*vm)), nullptr);
-  restart(*cluster.members(sim::Role::kHost)[0], [&] { wires.heal_all(); });
+  restart(*cluster.members(sim::Role::kHost)[0], [&] {
+    wires.reset_connections(host(0));
+    wires.heal_all();
+  });
   world.run_for(3s);
   client = open(0, "d", vm->name());
   ASSERT_EQ(client->read(0), 2);

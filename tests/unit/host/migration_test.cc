@@ -2,7 +2,6 @@
 #include "protocol/meta/migration.h"
 
 #include "unit/host/holding.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -93,13 +92,23 @@ TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   EXPECT_THAT(refusal, HasSubstr("in use on host1"));
 }
 
-TEST_P(Migrating, AnUnusedLeaveShouldLapseInTimeThoughTheOwnerRestarts) {
+TEST_P(Migrating, AnUnusedLeaveLapsesInTimeThoughTheOwnerRestarts) {
+  host(1).clock_lead = -1h;
   ASSERT_EQ(migrate(1), "");
   world.run_for(100s);
   restart_host(0);
   client = open(0, "d", vm->name());
   world.run_for(30s);
-  expect_to_fail("the leave has lapsed", try_open(1, "d", newcomer()) == nullptr);
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
+}
+
+TEST_P(Migrating, ALeaveOutlastsARestartOfTheOwnerWithinItsTime) {
+  host(1).clock_lead = 1h;
+  ASSERT_EQ(migrate(1), "");
+  restart_host(0);
+  world.run_for(100s);
+  open(1, "d", newcomer())->write(0, 3);
 }
 
 TEST_P(Migrating, NeedsNoClocksThatAgree) {

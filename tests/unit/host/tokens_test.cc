@@ -170,28 +170,57 @@ TEST_P(Tokens, AToolBehindItsProxyLeavesAVmTheHold) {
   }
 }
 
-TEST_P(Tokens, AReaderThatCameBackBehindAProxyLetsGo) {
+TEST_P(Tokens, AVmThatHasNotWrittenKeepsItsHoldThroughAnyTools) {
   client = open(0, name, proxy());
-  restart_host(0);
+  for (const char* tool : {"socat", "socat", "qemu-img", "nbdinfo"}) {
+    open(0, name, start({.program = tool})->name())->say_goodbye();
+    EXPECT_THAT(reset(), HasSubstr("in use on host0")) << tool;
+  }
+  client = open(0, name, proxy());
+  client->flush();
+  client->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Tokens, AReaderBehindAProxyLetsGoIfItsConnectionNeverBroke) {
   open(0, name, proxy())->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(Tokens, AVmThatHasNotWrittenShouldKeepItsHoldThroughTwoTools) {
-  client = open(0, name, proxy());
-  open(0, name, proxy())->say_goodbye();
-  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
-  open(0, name, proxy())->say_goodbye();
-  expect_to_fail("the VM holds the disk still", !reset().empty());
+TEST_P(Tokens, AnyProcessThatIsNotKnownMayBeATunnel) {
+  for (const char* program : {"", "tunnel"}) {
+    const ProcessName& tunnel = newcomer({.program = program});
+    const auto old = open(0, name, tunnel);
+    old->write(0, 3);
+    client = open(0, name, tunnel);
+    client->write(0, 4);
+    EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
+    EXPECT_EQ(client->read(0), 4);
+    client.reset();
+    world.run_for(10min);
+    EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  }
 }
 
-TEST_P(Tokens, AProcessThatCannotBeSeenMayBeATunnel) {
-  const auto old = open(0, name, newcomer({}));
-  old->write(0, 3);
-  client = open(0, name, newcomer({}));
-  client->write(0, 4);
-  EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
-  EXPECT_EQ(client->read(0), 4);
+TEST_P(Tokens, AKnownToolsProcessesShareOne) {
+  const auto one = open(0, name, newcomer({.program = "fio"}));
+  const auto other = open(0, name, newcomer({.program = "fio"}));
+  other->write(0, 3);
+  one->write(0, 4);
+}
+
+TEST_P(Tokens, AProcessThatIsHiddenOrMadeToBeSharedNeedsOne) {
+  for (const char* program : {"", "qemu-storage-da"}) {
+    const ProcessName& process = newcomer({.program = program});
+    EXPECT_FALSE(try_open(0, "d", process));
+    EXPECT_THAT(refusal, HasSubstr("disk attach d --host host0 --token"));
+    client = open(0, name, process);
+    client->write(0, 3);
+    const auto second = open(0, name_with_token(0), process);
+    EXPECT_FALSE(second->succeeds(second->send_write(0, 4)));
+    second->say_goodbye();
+    client->say_goodbye();
+  }
 }
 
 TEST_P(Tokens, AQemuRetriesAMigrationThatFailed) {
@@ -237,14 +266,95 @@ TEST_P(Tokens, ADiskShouldFollowItsVmFromARemoteSourceThatIsKilled) {
   expect_to_fail("the disk has moved", record().owner() == host(1).name());
 }
 
-TEST_P(Tokens, ARemoteVmShouldRetryAMigrationThatFailed) {
+TEST_P(Tokens, ARemoteVmRetriesAMigrationThatFailed) {
   client = open(0, name, remote());
   client->write(0, 3);
+  for (const bool source_reconnects : {false, true, false}) {
+    ASSERT_EQ(migrate(1), "");
+    open(1, name, remote());
+    world.run_for(2s);
+    EXPECT_FALSE(try_open(1, name, remote()));
+    if (!source_reconnects) continue;
+    restart_host(0);
+    client = open(0, name, remote());
+    client->write(0, 4);
+  }
   ASSERT_EQ(migrate(1), "");
-  open(1, name, remote());
-  world.run_for(2s);
+  open(1, name, remote())->write(0, 5);
+}
+
+TEST_P(Tokens, ARemoteClientNeedsOne) {
+  EXPECT_FALSE(try_open(0, "d", remote()));
+  EXPECT_THAT(refusal, HasSubstr("disk attach d --host host0 --token"));
+  EXPECT_EQ(open(0, "d@s", remote())->read(0), 1);
+}
+
+TEST_P(Tokens, ARemoteClientThatHangsUpKeepsItsHoldForItsToken) {
+  open(0, name, remote())->write(0, 3);
+  world.run_for(10min);
+  EXPECT_THAT(reset(), HasSubstr("detach d --force"));
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  client = open(1, name, remote());
+  client->write(0, 4);
+  EXPECT_FALSE(try_open(0, name, remote()));
+}
+
+TEST_P(Tokens, ARemoteVmThatHasComeBackIsNotReplacedByASecondStart) {
+  open(0, name, remote())->write(0, 3);
+  world.run_for(1s);
+  client = open(0, name, remote());
+  restart_host(0);
+  EXPECT_FALSE(try_open(1, name, remote()));
+  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
+}
+
+TEST_P(Tokens, ASecondQemuThatIsGivenOneNeverWrites) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  client->write(0, 3);
+  restart_host(0);
+  const ProcessName& second = qemu();
+  auto twin = open(0, name, second);
+  EXPECT_EQ(twin->read(0), 3);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+  open(0, name, vm->name())->write(0, 4);
+  stop_vm();
+  restart_host(0);
+  twin = open(0, name, second);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+  open(0, name, qemu())->write(0, 5);
+}
+
+TEST_P(Tokens, OfTwoQemusThatStartAtOnceWithOneOnlyOneWrites) {
+  cluster.store().latency = {20ms, 20ms};
+  const auto connect_as = [&](ProcessName process) -> Task<sim::NbdClient> {
+    const std::string socket = sim::Cluster::socket_of(host(0).name());
+    co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, process),
+                                            name, /*structured=*/true);
+  };
+  std::optional<Result<sim::NbdClient>> early;
+  Condition opened;
+  TaskGroup opening(stage.env);
+  opening.spawn(deliver(connect_as(qemu()), early, opened));
+  client = open(0, name, qemu());
+  ASSERT_TRUE(eventually([&] { return early.has_value(); }));
+  Client twin(stage, unwrap(std::move(*early)));
+  client->write(0, 3);
+  EXPECT_FALSE(twin.succeeds(twin.send_write(0, 9)));
+}
+
+TEST_P(Tokens, AVmThatMigratesBackIsToldToQuitItsOldSource) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  client->write(0, 3);
   ASSERT_EQ(migrate(1), "");
-  expect_to_fail("the new destination is let in", try_open(1, name, remote()) != nullptr);
+  const auto moved = open(1, name, qemu());
+  moved->write(0, 4);
+  ASSERT_EQ(migrate(0), "");
+  EXPECT_FALSE(try_open(0, name, qemu()));
+  EXPECT_THAT(refusal, HasSubstr(fmt::format("(pid {}) still runs. Quit", vm->name().pid)));
+  stop_vm();
+  open(0, name, qemu())->write(0, 5);
 }
 
 TEST_P(Tokens, AnImportNeedsNoneThoughItsProcessCannotBeSeen) {
