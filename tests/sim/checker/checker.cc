@@ -16,6 +16,9 @@ using Access = History::Access;
 using Outcome = History::Outcome;
 using Session = History::Session;
 
+// A longer write may be refused in its middle.
+constexpr uint32_t kRefusedWhole = 256 * kKiB / kSectorBytes;
+
 // An unanswered write of a closed connection lands before a restore, but may land after the command
 // was given. Only a read during the command can tell.
 enum class Pass : uint8_t {
@@ -59,6 +62,7 @@ class Checker {
                "was opened by a client that knew it before it was restored");
       }
     }
+    for (size_t client = 0; client < history_.clients.size(); ++client) check_goodbye(client);
     std::vector<const Access*> reads;
     for (const Access& access : history_.accesses) {
       check_answer(access);
@@ -109,6 +113,16 @@ class Checker {
     return time;
   }
 
+  void check_goodbye(size_t index) {
+    if (!clients_.lingered(index)) return;
+    const History::Client& client = history_.clients[index];
+    violations_.push_back(
+        {Guarantee::kOneWriter, client.lingered.end,
+         fmt::format("at {}, {} was held by a client that said goodbye at {}",
+                     seconds(client.lingered.end), history_.disks[client.disk].name,
+                     seconds(client.lingered.start))});
+  }
+
   // A host that still had a client cannot have given its disk up willingly.
   void check_not_barred(size_t index) {
     const Session& zombie = history_.sessions[index];
@@ -120,10 +134,15 @@ class Checker {
         if (back.host != zombie.host || !writes_same_disk(back, taker) || back.dialled < taken) {
           continue;
         }
-        // A token tells the two apart.
-        const bool is_no_threat = clients_.had_exited(zombie, back.opened) ||
-                                  clients_.is_proxied(zombie) || clients_.is_proxied(back);
-        if (back.client != zombie.client && is_no_threat) continue;
+        if (back.client == zombie.client && clients_.is_steady(zombie) &&
+            !visits_.may_be_visitor(index)) {
+          return report(Guarantee::kOneWriter, back.opened, back,
+                        fmt::format("was opened by the client that host{} took it from at {}",
+                                    taker.host, seconds(taken)));
+        }
+        // A client bars its own machine, which behind a proxy is not the host's.
+        const bool bars = !clients_.had_exited(zombie, back.opened) && !clients_.is_proxied(zombie);
+        if (back.client != zombie.client && (!bars || clients_.is_proxied(back))) continue;
         const auto lets_back = [&](const History::Attach& attach) {
           return !attach.refused && attach.disk == back.disk &&
                  attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&
@@ -176,6 +195,7 @@ class Checker {
   void add_write(const Access& access) {
     const Tick overtaken = overtaken_[access.session];
     if (access.outcome == Outcome::kDenied) return;
+    if (access.outcome == Outcome::kNoSpace && access.count <= kRefusedWhole) return;
     contents_.add_write(
         history_.sessions[access.session].disk, access.first, access.count,
         {.time = {access.time.start, std::min(access.time.end, overtaken)},

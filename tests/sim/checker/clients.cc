@@ -8,6 +8,9 @@ namespace {
 
 using Session = History::Session;
 
+// With no fault, a host has recorded a goodbye by then.
+constexpr Tick kLettingGo = 3'000'000'000;
+
 bool is_acknowledged_write(const History::Access& access) {
   return access.kind == History::Kind::kWrite && access.outcome == History::Outcome::kDone;
 }
@@ -16,9 +19,7 @@ bool is_acknowledged_write(const History::Access& access) {
 
 Clients::Clients(const History& history) : history_(history) {
   for (const Session& session : history.sessions) {
-    if (session.client && !session.snapshot && history.clients[*session.client].steady) {
-      held_since_.try_emplace(*session.client, session.opened);
-    }
+    if (is_steady(session)) held_since_.try_emplace(*session.client, session.opened);
   }
   // For each disk and client. Accesses are in the order of their sending.
   std::map<size_t, std::map<size_t, Tick>> first_written;
@@ -41,19 +42,62 @@ bool Clients::is_proxied(const Session& session) const {
   return session.client && history_.clients[*session.client].proxied;
 }
 
+bool Clients::is_steady(const Session& session) const {
+  return session.client && !session.snapshot && history_.clients[*session.client].steady;
+}
+
+bool Clients::may_hold_unseen(size_t client, Tick at) const {
+  const History::Client& gone = history_.clients[client];
+  if (!gone.proxied || gone.let_go) return false;
+  const auto is_since = [&](size_t disk, Interval time) {
+    return disk == gone.disk && gone.life.end < time.start && time.end < at;
+  };
+  const auto takes = [&](const auto& command) { return is_since(command.disk, command.time); };
+  return std::ranges::none_of(history_.evictions, takes) &&
+         std::ranges::none_of(history_.restores, takes) &&
+         std::ranges::none_of(history_.accesses, [&](const History::Access& access) {
+           return is_acknowledged_write(access) &&
+                  is_since(history_.sessions[access.session].disk, access.time);
+         });
+}
+
+std::set<std::string> Clients::disks_held_unseen(Tick at) const {
+  std::set<std::string> names;
+  for (size_t client = 0; client < history_.clients.size(); ++client) {
+    if (may_hold_unseen(client, at))
+      names.insert(history_.disks[history_.clients[client].disk].name);
+  }
+  return names;
+}
+
+bool Clients::lingered(size_t client) const {
+  const Interval held = history_.clients[client].lingered;
+  Tick quiet_since = held.start;
+  for (const Interval& fault : history_.faults) {
+    if (fault.start - quiet_since > kLettingGo) break;
+    quiet_since = std::max(quiet_since, fault.end);
+  }
+  return held.end - quiet_since > kLettingGo;
+}
+
 bool Clients::had_exited(const Session& session, Tick by) const {
   return session.client && history_.clients[*session.client].life.end < by;
 }
 
 bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
   if (!session.client) return false;
-  return std::ranges::any_of(history_.accesses, [&](const History::Access& access) {
-    const Session& other = history_.sessions[access.session];
-    return access.kind == History::Kind::kWrite && access.time.start < by &&
-           other.disk == session.disk && other.host == session.host &&
+  const Tick born = history_.clients[*session.client].life.start;
+  std::set<size_t> writers;
+  for (const History::Access& access : history_.accesses) {
+    if (access.kind == History::Kind::kWrite && access.time.start < by) {
+      writers.insert(access.session);
+    }
+  }
+  return std::ranges::any_of(writers, [&](size_t writer) {
+    const Session& other = history_.sessions[writer];
+    return other.disk == session.disk && other.host == session.host &&
            other.client != session.client &&
-           ((is_proxied(other) && !history_.clients[*other.client].let_go) ||
-            !had_exited(other, history_.clients[*session.client].life.start));
+           (!had_exited(other, born) || may_hold_unseen(*other.client, born));
   });
 }
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include <map>
-#include <vector>
+#include <set>
+#include <string>
 
 #include "sim/checker/history.h"
 
@@ -14,9 +15,16 @@ class Clients {
 
   bool is_proxied(const History::Session& session) const;
   bool had_exited(const History::Session& session, Tick by) const;
+  // The only ones that may need force, once every client has ended.
+  std::set<std::string> disks_held_unseen(Tick at) const;
+  // Whether its hold outlasted its goodbye for longer than faults can explain.
+  bool lingered(size_t client) const;
   // Whether another client has sent a write to the disk on the same host, in this one's life and by
   // then.
   bool may_have_had_a_rival(const History::Session& session, Tick by) const;
+
+  // Whether this is the connection of a client that closes no connection, and so keeps its hold.
+  bool is_steady(const History::Session& session) const;
 
   // Neither may be true of a client that has kept its hold. The first is of an opening, and the
   // second of an acknowledged write: its client wrote, and then another, and then this.
@@ -24,6 +32,9 @@ class Clients {
   bool follows_another_writer(const History::Access& write) const;
 
  private:
+  // Of one that ended behind a proxy with no goodbye, until something has surely taken its hold.
+  bool may_hold_unseen(size_t client, Tick at) const;
+
   const History& history_;
   // For each client that has surely had a hold from then on: when its first session was opened.
   std::map<size_t, Tick> held_since_;

@@ -55,13 +55,21 @@ struct History {
   // An operator's leave for a host to take a disk by writing to it. With no host, its withdrawal.
   using Migration = Attach;
 
+  // A detach or a forced attach that succeeded. No hold from before it stands.
+  struct Eviction {
+    size_t disk = 0;
+    Interval time;
+  };
+
   // A process that opens one disk.
   struct Client {
     Interval life;
+    size_t disk = 0;
     bool steady = true;    // it closes no connection of its own accord before it exits
     bool proxied = false;  // it has a token, and its host cannot see it exit
-    // Behind a proxy: it said goodbye, on a connection that had acknowledged a write.
+    // Behind a proxy: it wrote or flushed and then said goodbye, and its host did not die on that.
     bool let_go = false;
+    Interval lingered = {0, 0};  // from that goodbye until its hold was last seen
   };
 
   // An NBD connection whose handshake succeeded.
@@ -94,11 +102,13 @@ struct History {
   int copies = 2;
   bool pool_may_fill = false;
   std::deque<Interval> full_file_systems;  // until the hosts can know that there is room again
+  std::deque<Interval> faults;             // in the order of their starts
   std::deque<Disk> disks;
   std::deque<Snapshot> snapshots;
   std::deque<Restore> restores;
   std::deque<Attach> attaches;
   std::deque<Migration> migrations;
+  std::deque<Eviction> evictions;
   std::deque<Client> clients;
   std::deque<Session> sessions;
   std::deque<Access> accesses;

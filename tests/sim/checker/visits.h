@@ -20,6 +20,7 @@ class Visits {
   // Whether the session had made any claim that it will ever make. A visitor that was acknowledged
   // nothing has had its chance once it is closed and its migration is over.
   bool has_had_its_turn(size_t session, Tick by) const;
+  bool may_be_visitor(size_t session) const { return visitors_[session]; }
   // Whether a visitor on another host may have taken the session's disk by then.
   bool may_have_yielded(size_t session, Tick by) const;
 

@@ -4,6 +4,7 @@
 
 #include "protocol/images/images.h"
 #include "protocol/meta/keys.h"
+#include "sim/checker/clients.h"
 #include "sim/cluster/workload.h"
 
 namespace millpond::sim {
@@ -27,8 +28,9 @@ Task<> eventually(Stage& stage, std::function<Task<>()> check, Duration patience
 }
 
 bool mentions(const pb::ClusterStatus& status, std::string_view words) {
-  return std::ranges::any_of(status.problems(),
-                             [&](const pb::Problem& one) { return one.what().contains(words); });
+  return std::ranges::any_of(status.problems(), [&](const pb::Problem& one) {
+    return one.what().contains(words) || one.why().contains(words);
+  });
 }
 
 Task<> require_health(Stage& stage) {
@@ -44,10 +46,12 @@ Task<> require_health(Stage& stage) {
                 up(status.hosts()));
   }
   // A pool that is full has no room to rebuild lost copies in.
-  const bool lacks_room =
-      mentions(status, "no other node has room") || mentions(status, "writes are refused");
-  const bool excused = stage.plan.pool_may_fill && !stage.emptied && lacks_room &&
-                       !mentions(status, "are being rebuilt");
+  const bool lacks_room = mentions(status, "no other node has room") ||
+                          mentions(status, "writes are refused") ||
+                          (mentions(status, "the others have room for") &&
+                           mentions(status, "could not all be rebuilt"));
+  const bool excused = status.health() == "degraded" && stage.plan.pool_may_fill &&
+                       !stage.emptied && lacks_room && !mentions(status, "are being rebuilt");
   if (status.health() == "ok" || excused) co_return;
   std::string problems;
   for (const pb::Problem& problem : status.problems()) {
@@ -102,14 +106,10 @@ Task<> remove_all(Stage& stage) {
   pb::RemoveRequest snapshots;
   pb::DetachRequest behind_proxies;
   behind_proxies.set_force(true);
-  // A token's upper half numbers its guest.
-  const auto may_hold_unseen = [&](const pb::ClientInfo& one) {
-    const uint64_t token = one.hold().client().token();
-    return token != 0 && !stage.history.clients.at((token >> 32) - 1).let_go;
-  };
+  const std::set<std::string> held = Clients(stage.history).disks_held_unseen(stage.tick());
   for (const pb::DiskInfo& disk : list.disks()) {
     disks.add_names(disk.name());
-    if (std::ranges::any_of(disk.clients(), may_hold_unseen)) behind_proxies.add_names(disk.name());
+    if (held.contains(disk.name())) behind_proxies.add_names(disk.name());
     pb::DiskInfoRequest query;
     query.set_name(disk.name());
     const pb::SnapshotList taken = co_await stage.admin.call(admin::kListSnapshots, query);

@@ -14,6 +14,13 @@ bool changes_data(uint16_t command) {
   return command == nbd::kCmdWrite || command == nbd::kCmdWriteZeroes || command == nbd::kCmdTrim;
 }
 
+// Whether the host has surely heard it.
+Task<bool> close_disk(NbdClient& connection, bool flushes) {
+  if (flushes) connection.send({.command = nbd::kCmdFlush}, {});
+  if (flushes && (co_await connection.receive()).error != 0) co_return false;
+  co_return co_await connection.say_goodbye();
+}
+
 // A goodbye is lost with a host that dies before it has erased the hold.
 Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Process& host,
                       int deaths) {
@@ -22,12 +29,15 @@ Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Process
       return hold.client().token() == token && meta::is_live(disk, hold);
     });
   };
-  stage.history.clients[client].let_go = true;
+  History::Client& record = stage.history.clients[client];
+  record.let_go = true;
+  record.lingered.start = record.lingered.end = stage.tick();
   while (std::ranges::any_of(stage.cluster.store().records(meta::disks()), is_held)) {
     if (host.deaths() != deaths) {
-      stage.history.clients[client].let_go = false;
+      record.let_go = false;
       co_return;
     }
+    record.lingered.end = stage.tick();
     co_await stage.env.sleep(50ms);
   }
   probe("sim.tunnelled_guest_let_go");
@@ -43,7 +53,7 @@ Guest::Guest(Stage& stage, Target target)
   if (target_.machine) {
     stage.history.clients[target_.machine->index()].steady = false;
   } else {
-    target_.machine = std::make_shared<Machine>(stage, target_.proxied);
+    target_.machine = std::make_shared<Machine>(stage, target_.disk, target_.proxied);
   }
   tasks_.spawn(stay_connected());
 }
@@ -63,8 +73,9 @@ Task<> Guest::shut_down() {
   const bool wrote = std::ranges::any_of(stage_.history.accesses, is_own_write);
   const Process& host = stage_.cluster.members(Role::kHost)[target_.host]->process;
   const int deaths = host.deaths();
-  const Result<bool> heard = co_await attempt(with_timeout(stage_.env, 1s, client_->say_goodbye()));
-  if (!wrote || !heard || !*heard) co_return;
+  const Result<bool> heard =
+      co_await attempt(with_timeout(stage_.env, 1s, close_disk(*client_, !wrote)));
+  if (!heard || !*heard) co_return;
   stage_.process.spawn(follow_goodbye(stage_, target_.machine->index(), token_, host, deaths));
 }
 

@@ -15,11 +15,12 @@ namespace millpond::sim {
 // The process of a virtual machine, which exits when this is destroyed.
 class Machine {
  public:
-  explicit Machine(Stage& stage, bool proxied = false)
+  Machine(Stage& stage, size_t disk, bool proxied = false)
       : stage_(stage),
         program_(stage.world.wires(), {.program = proxied ? "socat" : "guest"}),
         index_(stage.history.clients.size()) {
-    stage.history.clients.push_back({.life = {.start = stage.tick()}, .proxied = proxied});
+    stage.history.clients.push_back(
+        {.life = {.start = stage.tick()}, .disk = disk, .proxied = proxied});
   }
   ~Machine() { stage_.history.clients[index_].life.end = stage_.tick(); }
 

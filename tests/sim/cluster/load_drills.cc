@@ -23,7 +23,7 @@ using Fault = std::function<void(World&, Member&)>;
 
 class Score {
  public:
-  Score(uint64_t drawn, bool verbose) : seed(drawn), by_second(verbose) {}
+  explicit Score(const DrillOptions& given) : options(given) {}
 
   void at_most(std::string_view what, double figure, double most) {
     note(what, figure, figure <= most, "at most", most);
@@ -33,13 +33,16 @@ class Score {
   }
   bool is_met() const { return met_; }
 
-  const uint64_t seed;
-  const bool by_second;
+  const DrillOptions options;
 
  private:
   void note(std::string_view what, double figure, bool met, std::string_view how, double bound) {
     fmt::print("  {:<58} {:>9.3f}  {} {:.3f}{}\n", what, figure, how, bound, met ? "" : "  MISSED");
-    met_ &= met;
+    const auto is_named = [&](std::string_view words) {
+      return !words.empty() && what.starts_with(words);
+    };
+    const bool is_near = is_named(options.may_miss) && std::abs(figure - bound) < 0.02 * bound;
+    met_ &= is_near || met != is_named(options.misses);
   }
 
   bool met_ = true;
@@ -63,7 +66,10 @@ Plan busy_plan(int nodes, int hosts, uint64_t log_bytes) {
 class Trial {
  public:
   Trial(const Score& score, const Plan& drawn, const std::vector<Habit>& habits)
-      : world(score.seed), plan_(drawn), by_second_(score.by_second), habits_(habits) {
+      : world(score.options.seed),
+        plan_(drawn),
+        by_second_(score.options.by_second),
+        habits_(habits) {
     world.run(stage.process, await_health(stage));
     for (const Habit& habit : habits) world.run(stage.process, crowd_.add(habit));
     world.run_for(10s);
@@ -425,7 +431,7 @@ void drill_takeover(Score& score) {
   Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {lost, asking("hog", 60, 2, kNodes)});
   trial.run_until(40s);
   trial.stage.cluster.members(Role::kHost).front()->process.kill();
-  trial.node(score.seed % kNodes).process.kill();
+  trial.node(score.options.seed % kNodes).process.kill();
   std::vector<Task<>> guests;
   guests.reserve(kLost);
   for (size_t i = 0; i < kLost; ++i) {
@@ -482,12 +488,12 @@ std::vector<std::string> load_drill_names() {
   return names;
 }
 
-bool run_load_drill(const std::string& name, uint64_t seed, bool by_second) {
+bool run_load_drill(const std::string& name, const DrillOptions& options) {
   const Drills drills = all_drills();
-  fmt::print("{}, seed {}\n", name, seed);
-  Score score(seed, by_second);
+  fmt::print("{}, seed {}\n", name, options.seed);
+  Score score(options);
   std::ranges::find(drills, name, &Drills::value_type::first)->second(score);
-  if (by_second) {
+  if (options.by_second) {
     for (const auto& [probe, passes] : probe_counts()) fmt::print("probe {} {}\n", probe, passes);
   }
   return score.is_met();

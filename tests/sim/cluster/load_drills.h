@@ -2,6 +2,7 @@
 // time is exact, so a drill gives the same figures on any machine. It has no cost of CPU in it.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -9,8 +10,15 @@ namespace millpond::sim {
 
 std::vector<std::string> load_drill_names();
 
-// Prints each figure beside its target, and returns whether all are met. `by_second` adds a line
-// for each second.
-bool run_load_drill(const std::string& name, uint64_t seed, bool by_second);
+// A target is named by its first words.
+struct DrillOptions {
+  uint64_t seed = 1;
+  bool by_second = false;  // adds a line for each second
+  std::string misses;      // a target that is known to be missed, and must be
+  std::string may_miss;    // one that may be, by 2% at most
+};
+
+// Prints each figure beside its target, and returns whether all are as expected.
+bool run_load_drill(const std::string& name, const DrillOptions& options);
 
 }  // namespace millpond::sim

@@ -50,18 +50,19 @@ int main(int argc, char** argv) try {
       ->capture_default_str();
 
   std::vector<std::string> drills = millpond::sim::load_drill_names();
-  uint64_t drill_seed = 1;
-  bool by_second = false;
+  millpond::sim::DrillOptions options;
   CLI::App* drill = app.add_subcommand("drill", "Hold a busy cluster against its targets");
   drill->add_option("name", drills, "All of them by default")->check(CLI::IsMember(drills));
-  drill->add_option("--seed", drill_seed)->capture_default_str();
-  drill->add_flag("--seconds", by_second,
+  drill->add_option("--seed", options.seed)->capture_default_str();
+  drill->add_option("--misses", options.misses, "A target that must be missed, by its first words");
+  drill->add_option("--may-miss", options.may_miss, "One that may be missed by 2%");
+  drill->add_flag("--seconds", options.by_second,
                   "Print each second's figures, and the rare paths reached");
 
   CLI11_PARSE(app, argc, argv);
   if (drill->parsed()) {
     const auto is_met = [&](const std::string& name) {
-      return millpond::sim::run_load_drill(name, drill_seed, by_second);
+      return millpond::sim::run_load_drill(name, options);
     };
     return std::ranges::count_if(drills, is_met) == std::ssize(drills) ? 0 : 1;
   }

@@ -77,7 +77,9 @@ Task<> Nemesis::strike_repeatedly(std::vector<Fault> enabled) {
     co_await stage_.idle(stage_.plan.fault_gap);
     co_await wait_for_cue();
     if (stage_.calm) co_return;
+    Interval& fault = stage_.history.faults.emplace_back(Interval{.start = stage_.tick()});
     co_await (this->*random_.pick(enabled))();
+    fault.end = stage_.tick();
   }
 }
 

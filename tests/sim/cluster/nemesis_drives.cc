@@ -176,8 +176,12 @@ Task<> Nemesis::mount_late() {
     member->process.cut_power();
   }
   std::vector<std::pair<Drive*, Drive::Image>> unmounted;
+  const std::vector<pb::Node> known = cluster_.store().records(meta::nodes());
   for (Member* node : nodes) {
     for (size_t i = 0; i < node->drives.size(); ++i) {
+      // One that has never registered holds nothing, and rightly stops at a pool that is not its
+      // own.
+      if (!logs && std::ranges::count(known, node->drives[i].name, &pb::Node::name) == 0) continue;
       Drive& drive = logs ? node->log(i) : node->pool(i);
       unmounted.emplace_back(&drive, drive.save());
       drive.wipe();

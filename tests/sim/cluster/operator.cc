@@ -125,6 +125,7 @@ Task<bool> Operator::attach(size_t disk, std::optional<size_t> host, bool force)
                                      "its snapshot is still in the log");
   if (fate != Fate::kUnknown) record.time.end = stage_.tick();
   record.refused = fate == Fate::kRefused;
+  if (force && fate == Fate::kDone) stage_.history.evictions.push_back({disk, record.time});
   co_return fate == Fate::kDone;
 }
 
@@ -253,8 +254,10 @@ Task<> Operator::detach() {
   pb::DetachRequest request;
   request.add_names(stage_.history.disks[disk].name);
   request.set_force(random_.chance(0.5));
-  co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy},
-                   request.force() ? "" : "its log cannot be destaged");
+  const Tick start = stage_.tick();
+  const Fate fate = co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy},
+                                     request.force() ? "" : "its log cannot be destaged");
+  if (fate == Fate::kDone) stage_.history.evictions.push_back({disk, {start, stage_.tick()}});
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }
@@ -298,7 +301,8 @@ Task<> Operator::migrate() {
   const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
   Target target{.disk = disk, .host = host};
   const uint64_t connections = random_.one_of({1, 1, 1, 2});
-  if (connections > 1 && random_.chance(0.7)) target.machine = std::make_shared<Machine>(stage_);
+  if (connections > 1 && random_.chance(0.7))
+    target.machine = std::make_shared<Machine>(stage_, disk);
   for (uint64_t i = 0; i < connections; ++i) {
     tasks_.spawn(live(stage_, target, stage_.env.now() + copying));
   }

@@ -1,7 +1,8 @@
 // What a host may still do with a disk that has been taken from it.
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
-#include "unit/host/site.h"
+#include "unit/host/holding.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -299,6 +300,46 @@ TEST_P(Barring, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
   wires.cut(host(0), manager());
   EXPECT_FALSE(try_open(0));
   EXPECT_EQ(client->read(0), 1);
+}
+
+// The same, with all that a manager does. A rename is refused until the VM's hold is suspended.
+TEST_P(Barring, NorAfterARenameThatItNeverHeardOf) {
+  client->write(0, 1);
+  pb::RenameRequest rename;
+  rename.set_name("d");
+  rename.set_new_name("e");
+  wires.reset_connections(host(0));
+  ASSERT_TRUE(eventually([&] { return record().holds(0).state() == pb::Hold::SUSPENDED; }));
+  world.run_for(5s);
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
+    if (!record("e").name().empty() && wires.reaches(host(0), manager())) {
+      wires.cut(host(0), manager());
+    }
+  };
+  command(admin::kRename, rename);
+  create("d");
+  EXPECT_FALSE(try_open(0));
+  cluster.store().on_commit = nullptr;
+}
+
+using BarringTokens = Holding;
+INSTANTIATE_TEST_SUITE_P(Seeds, BarringTokens, kSeeds);
+
+TEST_P(BarringTokens, ANewVmWithOneShouldWaitForTheOldVmToExit) {
+  const std::string name = name_with_token(0);
+  attach(1, /*force=*/true);
+  open(1, "d", newcomer())->say_goodbye();
+  ASSERT_FALSE(try_open(0, "d", newcomer()));
+  expect_to_fail("it is refused", !try_open(0, name, newcomer({.program = "qemu-system-x86"})));
+}
+
+TEST_P(BarringTokens, ANewVmShouldWaitForAnOldQemuWithOneToExit) {
+  stop_vm();
+  client = open(0, name_with_token(0), newcomer({.program = "qemu-system-x86"}));
+  client->write(0, 3);
+  attach(1, /*force=*/true);
+  open(1, "d", newcomer())->say_goodbye();
+  expect_to_fail("it is refused", !try_open(0, "d", newcomer()));
 }
 
 TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "runtime/base/units.h"
+#include "sim/checker/clients.h"
+#include "unit/known_bug.h"
 
 namespace millpond::sim {
 namespace {
@@ -22,8 +24,8 @@ class Story {
     history.sessions.push_back({disk, snapshot, host, ++now_, ++now_});
     return history.sessions.size() - 1;
   }
-  size_t start_client() {
-    history.clients.push_back({.life = {.start = ++now_}});
+  size_t start_client(bool proxied = false) {
+    history.clients.push_back({.life = {.start = ++now_}, .proxied = proxied});
     return history.clients.size() - 1;
   }
   void end_client(size_t client) { history.clients[client].life.end = ++now_; }
@@ -34,6 +36,7 @@ class Story {
   }
   void close(size_t session) { history.sessions[session].closed = ++now_; }
   void attach(size_t host) { history.attaches.push_back({0, host, {++now_, ++now_}}); }
+  void evict(size_t disk = 0) { history.evictions.push_back({disk, {++now_, ++now_}}); }
   void migrate(std::optional<size_t> host) {
     history.migrations.push_back({0, host, {++now_, ++now_}});
   }
@@ -169,6 +172,89 @@ TEST_F(ClientsTest, AHostIsBarredUntilItsOldClientHasExited) {
   end_client(client);
   open_as(start_client(), 0);
   EXPECT_EQ(verdict(), kAllowed);
+}
+
+TEST_F(ClientsTest, AHostIsBarredToANewcomerBehindAProxyToo) {
+  close(open_as(start_client(), 1));
+  close(vm);
+  Story invited = *this;
+  invited.attach(0);
+  invited.open_as(invited.start_client(true), 0);
+  EXPECT_EQ(invited.verdict(), kAllowed);
+  open_as(start_client(true), 0);
+  expect_to_fail("it is reported, once hosts refuse it", verdict() == kOneWriter);
+}
+
+TEST_F(ClientsTest, NoAttachLetsTheOldClientBack) {
+  close(open_as(start_client(), 1));
+  close(vm);
+  attach(0);
+  open_as(start_client(), 0);
+  EXPECT_EQ(verdict(), kAllowed);
+  open_as(client, 0);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+// A client behind a proxy has written, and has been killed.
+class TunnelTest : public testing::Test, public Story {
+ protected:
+  TunnelTest() {
+    write(vm, 1);
+    close(vm);
+    end_client(client);
+  }
+
+  // Whether a new client may be denied, and the last audit may use force. The two must agree.
+  static bool is_held(Story story) {
+    const bool forces = Clients(story.history).disks_held_unseen(kForever).contains("d0");
+    story.answer(story.send(story.open_as(story.start_client(), 0), 9), Outcome::kDenied);
+    EXPECT_EQ(story.verdict(), forces ? kAllowed : kOneWriter);
+    return forces;
+  }
+
+  size_t client = start_client(true);
+  size_t vm = open_as(client, 0);
+};
+
+TEST_F(TunnelTest, AGoodbyeEndsItsHold) {
+  EXPECT_TRUE(is_held(*this));
+  history.clients[client].let_go = true;
+  EXPECT_FALSE(is_held(*this));
+}
+
+TEST_F(TunnelTest, SoDoesForceOnItsDisk) {
+  evict(1);
+  EXPECT_TRUE(is_held(*this));
+  evict();
+  EXPECT_FALSE(is_held(*this));
+}
+
+TEST_F(TunnelTest, SoDoesARollback) {
+  const size_t taken = snapshot();
+  EXPECT_TRUE(is_held(*this));
+  roll_back(taken);
+  EXPECT_FALSE(is_held(*this));
+}
+
+TEST_F(TunnelTest, SoDoesAnotherClientsWrite) {
+  const size_t next = start_client();
+  History::Access& sent = send(open_as(next, 1), 2);
+  EXPECT_TRUE(is_held(*this));
+  answer(sent);
+  end_client(next);
+  EXPECT_FALSE(is_held(*this));
+}
+
+TEST_F(TunnelTest, OnlyFaultsExcuseAHoldThatOutlastsAGoodbye) {
+  constexpr Tick kSecond = 1'000'000'000;
+  history.clients[client].lingered = {10 * kSecond, 12 * kSecond};
+  EXPECT_EQ(verdict(), kAllowed);
+  history.clients[client].lingered.end = 30 * kSecond;
+  EXPECT_EQ(verdict(), kOneWriter);
+  history.faults = {{0, kSecond}, {12 * kSecond, 20 * kSecond}, {22 * kSecond, 28 * kSecond}};
+  EXPECT_EQ(verdict(), kAllowed);
+  history.faults.back().start = 24 * kSecond;
+  EXPECT_EQ(verdict(), kOneWriter);
 }
 
 TEST_F(CheckerTest, AVisitorTakesTheDiskOnlyByWriting) {
@@ -385,6 +471,17 @@ TEST_F(CheckerTest, AnExportsSnapshotExcusesTheTrimsAfterIt) {
   EXPECT_EQ(verdict(), kOverload);
   history.disks[0].exported = trim.start;
   EXPECT_EQ(verdict(), kAllowed);
+}
+
+TEST_F(CheckerTest, OnlyALongWriteThatIsRefusedMayChangeAnything) {
+  history.pool_may_fill = true;
+  History::Access& refused = send(vm, 1);
+  answer(refused, Outcome::kNoSpace);
+  refused.count = 256 * kKiB / kSectorBytes;
+  EXPECT_EQ(reading(vm, {kZeros}), kAllowed);
+  EXPECT_NE(reading(vm, {1}), kAllowed);
+  ++refused.count;
+  EXPECT_EQ(reading(vm, {1}), kAllowed);
 }
 
 TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
