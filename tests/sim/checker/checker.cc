@@ -142,7 +142,7 @@ class Checker {
         }
         // A client bars its own machine, which behind a proxy is not the host's.
         const bool bars = !clients_.had_exited(zombie, back.opened) && !clients_.is_proxied(zombie);
-        if (back.client != zombie.client && (!bars || clients_.is_proxied(back))) continue;
+        if (back.client != zombie.client && !bars) continue;
         const auto lets_back = [&](const History::Attach& attach) {
           return !attach.refused && attach.disk == back.disk &&
                  attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&

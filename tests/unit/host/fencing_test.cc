@@ -325,12 +325,12 @@ TEST_P(Barring, NorAfterARenameThatItNeverHeardOf) {
 using BarringTokens = Holding;
 INSTANTIATE_TEST_SUITE_P(Seeds, BarringTokens, kSeeds);
 
-TEST_P(BarringTokens, ANewVmWithOneShouldWaitForTheOldVmToExit) {
+TEST_P(BarringTokens, ANewVmWithOneWaitsForTheOldVmToExit) {
   const std::string name = name_with_token(0);
   attach(1, /*force=*/true);
   open(1, "d", newcomer())->say_goodbye();
   ASSERT_FALSE(try_open(0, "d", newcomer()));
-  expect_to_fail("it is refused", !try_open(0, name, newcomer({.program = "qemu-system-x86"})));
+  EXPECT_FALSE(try_open(0, name, newcomer({.program = "qemu-system-x86"})));
 }
 
 TEST_P(BarringTokens, ANewVmShouldWaitForAnOldQemuWithOneToExit) {

@@ -5,7 +5,6 @@
 
 #include "runtime/base/units.h"
 #include "sim/checker/clients.h"
-#include "unit/known_bug.h"
 
 namespace millpond::sim {
 namespace {
@@ -182,7 +181,7 @@ TEST_F(ClientsTest, AHostIsBarredToANewcomerBehindAProxyToo) {
   invited.open_as(invited.start_client(true), 0);
   EXPECT_EQ(invited.verdict(), kAllowed);
   open_as(start_client(true), 0);
-  expect_to_fail("it is reported, once hosts refuse it", verdict() == kOneWriter);
+  EXPECT_EQ(verdict(), kOneWriter);
 }
 
 TEST_F(ClientsTest, NoAttachLetsTheOldClientBack) {
