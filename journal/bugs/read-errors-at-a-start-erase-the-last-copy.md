@@ -7,15 +7,20 @@ segments that lay in it.
 
 **Cause.** Recovery put zeros for what three quick tries did not give. The chunk then counted as free.
 
-**Fix.** Recovery tries each read for 30 s and then stops the drive, which is started again. It never goes on without a block.
-
-**Cost.** One lasting bad sector in a part that a start reads keeps the drive down until its log is replaced, or copied with zeros
-for that sector. Before, the node served the rest.
+**Fix.** Recovery tries each read for 30 s and then stops the drive, which is started again.
 
 **Test.** `tests/unit/host/scattered_test.cc`: `ReadErrorsAtAStartDoNotCostTheLastCopy`.
 
 **Tried or rejected.** Setting the chunk aside and serving the rest. If its ends cannot be read, its generation is unknown, so the
 log might go on behind its real head.
 
-**Still open.** The cost above: `KnownFaultsOfLargeLogs.ADriveStartsWithABadSectorInItsLog` is expected to fail, though its sector
-holds nothing.
+**What that fix broke.** One lasting bad sector kept the drive down, even where nothing had been written, and the remedy was a new log:
+the loss of all of it. After the 30 s a start now reads block by block. A block that fails both before and after the superblock has
+been read counts as rotten, for which there are rules already: a chunk's generation is in every one of its headers. With more than 16, or no
+superblock, the drive stops as before. One rule is new. A last batch that cannot be read is damage, where a rotten one would pass for torn. The
+superblock's copies are read singly too, if the 256 KiB around them cannot be.
+
+**Cost.** Each start waits 30 s for each read that meets the sector. What lies in a block that fails for longer, and then heals, depends on its other copy.
+
+**Tests.** `RecoveryTest.AnyOneBlockThatCannotBeReadIsHarmlessOrAdmitted` tries every block of a log.
+`DamageTest.ABadSectorWhereNothingWasWrittenIsNoDamage`, `Scattered.ADriveStartsWithABadSectorInItsLog`.

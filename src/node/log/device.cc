@@ -1,5 +1,7 @@
 #include "node/log/device.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <cstddef>
@@ -18,6 +20,7 @@ constexpr uint64_t kChunksWanted = 256;
 constexpr uint64_t kMinLogBytes = 2 * kMiB;
 constexpr uint64_t kMaxLogBytes = 2 * kTiB;  // what Entry::sector can address
 constexpr int kReadAttempts = 3;
+constexpr size_t kMostBadBlocks = 16;
 
 // Written first. No other format keeps its only mark here, so a torn one may be written over.
 constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
@@ -53,6 +56,17 @@ Task<Bytes> read_patiently(File& file, uint64_t start, uint64_t size) {
 Superblock superblock_in(const Bytes& front) {
   const auto first = load<Superblock>(front, 0);
   return first.intact() ? first : load<Superblock>(front, kSpareAt);
+}
+
+// If a part of it cannot be read, an intact copy of the superblock will do.
+Task<Bytes> read_front(File& file) {
+  Result<Bytes> front = co_await attempt(read_patiently(file, 0, kBlankBytes));
+  for (const uint64_t at : {uint64_t{0}, kSpareAt}) {
+    if (front) break;
+    const Result<Bytes> block = co_await attempt(read_patiently(file, at, kBlockBytes));
+    if (block && load<Superblock>(*block).intact()) front = block;
+  }
+  co_return unwrap(std::move(front));
 }
 
 Superblock new_superblock(Env& env, uint64_t size, NodeId node) {
@@ -95,7 +109,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     throw Error(Code::kInvalid, "{} is too small for a log: it needs {} MiB or more", path,
                 kMinLogBytes / kMiB);
   }
-  const Bytes front = co_await read_patiently(*file, 0, kBlankBytes);
+  const Bytes front = co_await read_front(*file);
   Superblock superblock = superblock_in(front);
   if (!superblock.intact()) {
     const Bytes back = co_await read_patiently(*file, size - kBlankBytes, kBlankBytes);
@@ -127,7 +141,7 @@ Task<uint64_t> Device::audit() { return drive::mend_twins(*file_, {kSpareAt, 0},
 Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
   if (file->size() < kMinLogBytes) co_return 0;
-  const Superblock superblock = superblock_in(co_await read_patiently(*file, 0, kBlankBytes));
+  const Superblock superblock = superblock_in(co_await read_front(*file));
   co_return superblock.intact() ? superblock.node : 0;
 }
 
@@ -135,6 +149,29 @@ Task<Window> Device::read(uint64_t start, uint64_t end) {
   start = round_down(start, kBlockBytes);
   Bytes bytes = co_await read_patiently(*file_, start, round_up(end, kBlockBytes) - start);
   co_return Window(layout_, start, std::move(bytes));
+}
+
+Task<Window> Device::salvage(uint64_t start, uint64_t end, std::set<uint64_t>& bad) {
+  start = round_down(start, kBlockBytes);
+  Bytes whole = Bytes::copy(Bytes::zeros(round_up(end, kBlockBytes) - start));
+  for (uint64_t done = 0; done < whole.size(); done += kBlockBytes) {
+    const Result<Bytes> block = co_await attempt(read_patiently(*file_, start + done, kBlockBytes));
+    if (block) {
+      std::ranges::copy(ByteSpan(*block), whole.mutable_data() + done);
+      continue;
+    }
+    // The block may be sound unless it fails both before and after another one has been read.
+    const bool is_alone = (co_await attempt(read_front(*file_))).has_value() &&
+                          !co_await attempt(read_patiently(*file_, start + done, kBlockBytes));
+    bad.insert(start + done);
+    if (!is_alone || bad.size() > kMostBadBlocks) {
+      throw Error(Code::kIo, "a part of its log cannot be read, so nothing in it is touched: {}",
+                  block.error().what());
+    }
+    probe("log.bad_block_passed");
+    spdlog::error("the log's block at byte {} cannot be read: replace the drive", start + done);
+  }
+  co_return Window(layout_, start, std::move(whole));
 }
 
 Task<std::optional<std::vector<Listing>>> Device::read_summary(ChunkId chunk,

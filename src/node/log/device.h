@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "node/drive/watched_file.h"
@@ -31,6 +32,9 @@ class Device {
 
   // Reads the blocks that cover the range. Tries a few times before it throws.
   Task<Window> read(uint64_t start, uint64_t end);
+  // As read, with zeros for the blocks that cannot be read, whose positions it adds to `bad`.
+  // Throws kIo if those are too many for a drive that works.
+  Task<Window> salvage(uint64_t start, uint64_t end, std::set<uint64_t>& bad);
   // The table that ends a chunk, unless it is unreadable or of another generation.
   Task<std::optional<std::vector<Listing>>> read_summary(ChunkId chunk, Generation generation);
 

@@ -99,6 +99,7 @@ class Recovery {
   Task<> find_generations();
   Task<> cover(const Scan& tail, ChunkId chunk);
   Task<> rewrite_summary(const Scan& tail, ChunkId chunk);
+  bool may_be_unread(const Window& chunk, const Scan& tail, Generation generation) const;
   Task<Head> find_head(ChunkId chunk, Generation generation);
   Task<> load_closed(ChunkId chunk, Generation generation);
   void load(ChunkId chunk, const std::vector<Listing>& listings);
@@ -112,6 +113,7 @@ class Recovery {
   Lender& lender_;
   std::vector<std::optional<Generation>> generations_;  // the highest that each chunk shows
   Header latest_{.damaged = 1};                         // of the highest generation
+  std::set<uint64_t> bad_blocks_;
   Generation floor_ = 1;
   uint32_t prepared_ = 0;
   bool damaged_ = false;
@@ -123,16 +125,15 @@ void Recovery::report_damage(ChunkId chunk) {
   damaged_ = true;
 }
 
-// What a start does not find is free to be written over, so it cannot go on without a read.
+// What a start does not find is free to be written over, so it waits for errors to pass. A few
+// blocks that outlast that count as damaged, which costs less than a new log.
 Task<Window> Recovery::read(uint64_t start, uint64_t end) {
   const Time deadline = env_.now() + pool::kReadErrorsPass;
   for (Backoff backoff(1ms, 500ms);; co_await env_.sleep(backoff.next())) {
     Result<Window> window = co_await attempt(device_.read(start, end));
     if (window) co_return std::move(*window);
     probe("log.start_waited_for_read");
-    if (env_.now() < deadline) continue;
-    throw Error(Code::kIo, "a part of its log cannot be read, so nothing in it is touched: {}",
-                window.error().what());
+    if (env_.now() >= deadline) co_return co_await device_.salvage(start, end, bad_blocks_);
   }
 }
 
@@ -194,11 +195,22 @@ Task<> Recovery::rewrite_summary(const Scan& tail, ChunkId chunk) {
   co_await device_.write(summary);
 }
 
+// Whether what looks torn may only be unreadable. Batches are answered in order, so nothing past
+// one that was never written has been.
+bool Recovery::may_be_unread(const Window& chunk, const Scan& tail, Generation generation) const {
+  const auto bad = bad_blocks_.lower_bound(tail.torn.empty() ? tail.end : tail.torn.front().first);
+  const std::optional<Header> dropped = chunk.batch_header(tail.end);
+  const bool has_begun = dropped && dropped->generation == generation;
+  return bad != bad_blocks_.end() && *bad < tail.end + (has_begun ? dropped->bytes : kBlockBytes);
+}
+
 // A chunk's later batches may land without its first, so one that is named as next is searched too.
 Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
   for (;; ++generation) {
-    const Scan tail = scan(co_await read_chunk(chunk), generation, true);
+    const Window window = co_await read_chunk(chunk);
+    const Scan tail = scan(window, generation, true);
     if (tail.gap) report_damage(chunk);
+    if (may_be_unread(window, tail, generation)) report_damage(chunk);
     if (tail.last) note(chunk, latest_ = *tail.last);
     co_await cover(tail, chunk);
     if (!tail.last || tail.last->next >= prepared_) {

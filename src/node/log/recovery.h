@@ -38,7 +38,7 @@ struct Recovered {
 };
 
 // Fills `space` and `index`, which are empty, restores the pins, and leaves the head's chunk open.
-// Throws kIo if something that it needs cannot be read.
+// Throws kIo if more than a few of the blocks that it needs cannot be read.
 Task<Recovered> recover(Env& env, Device& device, Space& space, Index& index, Lender& lender);
 
 }  // namespace millpond::logstore

@@ -298,6 +298,17 @@ TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
   EXPECT_EQ(hollow(), 0);
 }
 
+TEST_P(Scattered, ADriveStartsWithABadSectorInItsLog) {
+  write_clone();
+  destage();
+  first->damaged = true;  // so it may stop, and be started again
+  restart(*first, [&] { first->log().bad_byte = 32 * kKiB; });
+  world.run_for(3min);
+  const pb::ClusterStatus status = command(admin::kStatus, {});
+  EXPECT_TRUE(std::ranges::all_of(status.nodes(), &pb::NodeStatus::up));
+  expect_written(1);
+}
+
 TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
   write_clone();
   destage();

@@ -137,6 +137,34 @@ TEST(RecoveryTest, DamageToAnyBlockIsHarmlessOrAdmitted) {
   EXPECT_GT(admitted, 0);
 }
 
+TEST(RecoveryTest, AnyOneBlockThatCannotBeReadIsHarmlessOrAdmitted) {
+  Rig rig(2 * kMiB);
+  start_with_disks(rig);
+  Workload workload(rig);
+  for (int step = 0; step < 300; ++step) workload.step();
+  rig.world.run_for(1s);
+  // No later batch vouches for this one.
+  ASSERT_EQ(rig.append({.disk = kStuck, .seq = 1000}), Verdict::kDurable);
+  rig.node.cut_power();
+  const sim::Drive::Image image = rig.drive().save();
+
+  int admitted = 0;
+  for (uint64_t at = 0; at < image.size; at += kBlockBytes) {
+    SCOPED_TRACE(at);
+    rig.drive().restore(image);
+    rig.drive().bad_byte = at;
+    rig.start();
+    rig.drive().bad_byte = UINT64_MAX;
+    for (DiskId disk = 1; disk <= kStuck; ++disk) {
+      if (rig.fetch(disk, workload.owed(disk)) == workload.owed(disk)) continue;
+      ASSERT_TRUE(rig.survey(disk).damaged());
+      ++admitted;
+    }
+    rig.node.cut_power();
+  }
+  EXPECT_GT(admitted, 0);
+}
+
 class DamageTest : public testing::Test, protected Rig {
  protected:
   DamageTest() { start_with_disks(*this); }
@@ -175,6 +203,14 @@ TEST_F(DamageTest, ButNotOnceTheLogHasBeenQuiet) {
     restart();
     EXPECT_TRUE(survey(last.disk).damaged());
   }
+}
+
+TEST_F(DamageTest, ABadSectorWhereNothingWasWrittenIsNoDamage) {
+  append_through(3);
+  drive().bad_byte = position_of({.seq = 3}) + 8 * kBlockBytes;
+  restart();
+  EXPECT_FALSE(survey(1).damaged());
+  EXPECT_EQ(names_in(survey(1)).size(), 3);
 }
 
 TEST_F(DamageTest, BadDataBeforeAGoodBatchIsDamageToThatDiskAlone) {
