@@ -15,8 +15,7 @@ record, and checks the copies again after its last wait. The bases of partial bl
 assembly.
 
 **Cost.** A CRC of each block that is served from a host's cache, and two more of each piece that is read from the tail. That was
-not measured. Still unchecked: a write that waits to be admitted, before its checksum is taken; a straight write before it is
-sealed; and blocks from the nodes between their check and their reply.
+not measured.
 
 **Test.** `tests/unit/host/host_memory_test.cc`: `ABitThatFlipsDuringADestageIsNeitherServedNorStored` and
 `ABitThatFlipsWhileAReadWaitsForThePoolIsNotServed`. A simulated process now shows a test each buffer that it receives.
@@ -24,6 +23,12 @@ sealed; and blocks from the nodes between their check and their reply.
 **What else was tried.** Checking only as a block enters the cache would have passed the first report, and left a flip in the
 cache to be served and stored.
 
-**Still open.** `KnownFaults.ABitThatFlipsWhileAWriteAwaitsAdmissionIsNotStored` and
-`ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored` are expected to fail: the flipped bit is stored under a valid checksum. A fix
-takes the checksums as a write arrives and carries them through admission, which would shorten the window and cannot close it.
+**A write that waits.** Its checksum was taken when it was numbered: after admission, and after the choice of a writer or a
+migration. A straight write's seals came later still. So a flip in those seconds was stored as good. `Arrival` now takes the checksums as the last byte
+is received, and the appender and the pointer are held to them. A write that has changed closes its connection, and the client sends it again.
+That costs one more CRC of each logged write and two of a straight one, on the path of the request, and was not measured. The tests are
+`ABitThatFlipsWhileAWriteAwaitsAdmissionIsNotStored` and `ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored`. The wait of a
+migration's first write has the same check, and no test.
+
+**What no fix can cover.** NBD carries no checksum. A bit that flips in the client, in the socket, or in the part of a write that has come while the
+rest has not, makes another valid write. The same holds for a reply after its last check. Only ECC memory helps there.

@@ -93,13 +93,12 @@ Seq Appender::append(log::Record record) {
   if (pending_.empty()) busy_or_idle_.notify_all();
   record.header.disk = disk_;
   record.header.seq = numbered() + 1;
-  if (record.header.recovery == 0) record.header.data_checksum = checksum(record.data);
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
   pending.packed = log::pack(record.data);
   pending.is_light = links_.window().is_crowded() &&
                      links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
-  pending.is_fresh = record.header.recovery == 0;
+  pending.is_fresh = checksum(record.data) == record.header.data_checksum;
   pending.record = std::move(record);
   launch(pending);
   pending.is_fresh = false;
@@ -343,7 +342,7 @@ Task<> Appender::keep_hedging() {
     if (!spoiled_) co_await busy_or_idle_.wait_until(next);
   }
   probe("appender.spoiled");
-  events_.spoiled(Error(Code::kUndecided, "a write has changed in this machine's memory"));
+  events_.spoiled(changed_in_memory());
 }
 
 }  // namespace millpond::appender

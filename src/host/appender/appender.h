@@ -12,6 +12,11 @@
 
 namespace millpond::appender {
 
+// It closes the client's connection, and the client sends the write again.
+inline Error changed_in_memory() {
+  return {Code::kUndecided, "a write has changed in this machine's memory"};
+}
+
 class Appender : private Tenant {
  public:
   struct Events {
@@ -41,8 +46,8 @@ class Appender : private Tenant {
   // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
   // short.
   bool has_room() const;
-  // Takes the kind, the range, `recovery` and the data from `record`, and returns its number. A
-  // record of a recovery also keeps its checksum.
+  // Takes the kind, the range, `recovery`, the data and its checksum from `record`, and returns its
+  // number.
   Seq append(log::Record record);
 
   // Both throw kFenced once stopped.
@@ -70,7 +75,7 @@ class Appender : private Tenant {
     MemberSet sent;  // and not refused
     MemberSet durable;
     MemberSet first_choices;
-    bool is_fresh = false;  // nothing has waited since its checksum was taken
+    bool is_fresh = false;  // nothing has waited since it was checked
     bool is_light = false;
     bool passes_queue = false;  // so its time says nothing of the queue
     bool was_judged = false;

@@ -67,22 +67,21 @@ Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
   co_return co_await reading_.allocation(offset, length);
 }
 
-Task<> Disk::write(uint64_t offset, Bytes data, admission::Position position) {
+Task<> Disk::carry_out(Arrival write, admission::Position position) {
   Meter::Request request = meter_.begin_write();
-  const Straight::Share queued = straight_.note_write(offset, data.size());
-  const bool goes_straight = straight_.suits(offset, data.size());
-  Seq last = goes_straight ? co_await append_straight(offset, data, request, position) : 0;
-  for (uint64_t done = 0; !goes_straight && done < data.size(); done += log::kMaxRecordBytes) {
-    const uint64_t length = std::min(log::kMaxRecordBytes, data.size() - done);
+  const Straight::Share queued = straight_.note_write(write.offset(), write.size());
+  const bool goes_straight = straight_.suits(write.offset(), write.size());
+  Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
+  for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
+    const uint64_t after = write.size() - done - write.header(done).length;
     const Result<Seq> seq = co_await attempt(
-        append({{.offset = offset + done, .length = length}, data.slice(done, length)}, request,
-               {position.before + done, data.size() - done - length + position.after}));
+        append(write.record(done), request, {position.before + done, after + position.after}));
     // Nothing of a write may take effect after its answer, even if that is a refusal.
     if (!seq) co_await appender_->wait_for(last);
     last = unwrap(seq);
   }
   co_await appender_->wait_for(last);
-  request.finish(data.size());
+  request.finish(write.size());
 }
 
 Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position,

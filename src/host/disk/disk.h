@@ -5,6 +5,7 @@
 #pragma once
 
 #include "host/appender/appender.h"
+#include "host/disk/arrival.h"
 #include "host/disk/destager.h"
 #include "host/disk/reading.h"
 #include "host/disk/shared_cut.h"
@@ -35,7 +36,10 @@ class Disk {
   // `position` is for a piece of a longer request.
   Task<Rope> read(uint64_t offset, uint64_t length, admission::Position position = {});
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
-  Task<> write(uint64_t offset, Bytes data, admission::Position position = {});
+  // It takes its checksums when it is called, however long the task then waits to begin.
+  Task<> write(uint64_t offset, Bytes data, admission::Position position = {}) {
+    return carry_out(Arrival(offset, std::move(data)), position);
+  }
   Task<> zero(uint64_t offset, uint64_t length);
   // What a cancelled write has had numbered still takes effect: by the time of
   // wait_for(numbered()).
@@ -68,12 +72,13 @@ class Disk {
   }
 
  private:
+  Task<> carry_out(Arrival write, admission::Position position);
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {},
                    admission::Need need = admission::Need::kData);
   Task<> zero_sparingly(Piece range, Meter::Request& request, admission::Position position = {});
   Task<> append_zeroing(Piece range, Meter::Request& request, admission::Position position,
                         admission::Need need);
-  Task<Seq> append_straight(uint64_t offset, Bytes data, Meter::Request& request,
+  Task<Seq> append_straight(const Arrival& write, Meter::Request& request,
                             admission::Position position);
   bool can_number() const;
   Task<> await_number(Meter::Request& request);

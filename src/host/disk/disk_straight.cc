@@ -18,26 +18,22 @@ admission::Position position_within(admission::Position whole, uint64_t size, ui
 
 // It is admitted as if it went through the log, which any part of it may yet do. It does if its
 // room is not all there at once.
-Task<Seq> Disk::append_straight(uint64_t offset, Bytes data, Meter::Request& request,
+Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
                                 admission::Position position) {
-  const auto header_at = [&](uint64_t at) {
-    return log::RecordHeader{.offset = offset + at,
-                             .length = std::min(log::kMaxRecordBytes, data.size() - at)};
-  };
-  const auto log_part = [&](uint64_t at) {
-    appender_->append({header_at(at), data.slice(at, header_at(at).length)});
-  };
+  const uint64_t offset = write.offset();
+  const Bytes& data = write.data();
+  const auto log_part = [&](uint64_t at) { appender_->append(write.record(at)); };
   for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
     if (turnstile_.writes_are_free()) continue;
-    co_await turnstile_.pass(header_at(done),
-                             position_within(position, data.size(), done, header_at(done).length));
+    co_await turnstile_.pass(write.header(done), position_within(position, data.size(), done,
+                                                                 write.header(done).length));
     request.note_admitted();
   }
   const uint64_t room = admission::pool_bytes_for(offset, data.size(), false);
   if (!context_.pool_guard.try_pledge(room)) {
     probe("straight.short_of_room");
     for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
-      const Result<> taken = co_await attempt(turnstile_.take_room(header_at(done)));
+      const Result<> taken = co_await attempt(turnstile_.take_room(write.header(done)));
       // Nothing of a write may take effect after its refusal.
       if (!taken) co_await appender_->wait_for(numbered());
       unwrap(taken);
@@ -63,8 +59,11 @@ Task<Seq> Disk::append_straight(uint64_t offset, Bytes data, Meter::Request& req
     for (uint64_t done = 0; done < draft->data.size(); done += log::kMaxRecordBytes) {
       if (!can_number()) co_await await_number(request);
       check_staying(position.before + (draft->offset - offset) + done);
+      // Its seals were made after some waits. The appender deals with a write that has changed.
+      const bool may_point =
+          done == 0 && write.is_intact(draft->offset - offset, draft->data.size());
       if (auto pointer =
-              done == 0 ? straight_.take_pointer(*draft, numbered() + 1) : std::nullopt) {
+              may_point ? straight_.take_pointer(*draft, numbered() + 1) : std::nullopt) {
         appender_->append(std::move(*pointer));
         break;
       }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "host/disk/layer_view.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::disk {
 namespace {
@@ -27,7 +28,10 @@ log::Record make_pointer(uint64_t offset, pool::Address segment, const std::vect
   for (size_t i = 0; i < stored.size(); ++i) {
     if (stored[i]) pointer.stored.at(i / 8) |= 1U << (i % 8);
   }
-  return {{.offset = offset, .length = stored.size() * kBlockBytes, .kind = log::Kind::kPointer},
+  return {{.offset = offset,
+           .length = stored.size() * kBlockBytes,
+           .kind = log::Kind::kPointer,
+           .data_checksum = checksum(bytes_of(pointer))},
           Bytes::copy(bytes_of(pointer))};
 }
 

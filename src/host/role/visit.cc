@@ -1,6 +1,8 @@
 #include "host/role/visit.h"
 
+#include "host/appender/appender.h"
 #include "protocol/meta/migration.h"
+#include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -119,13 +121,20 @@ Task<> Visit::arrive() {
   arrived_.set();
 }
 
+// The disk can take the write's checksum only afterwards.
+Task<> Visit::arrive_with(ByteSpan data) {
+  const uint32_t before = checksum(data);
+  co_await arrive();
+  if (checksum(data) != before) throw appender::changed_in_memory();
+}
+
 Task<> Visit::write(uint64_t offset, Bytes data) {
-  if (!client_) co_await arrive();
+  if (!client_) co_await arrive_with(data);
   co_await client_->write(offset, std::move(data));
 }
 
 Task<> Visit::write_piece(uint64_t offset, Bytes data, nbd::Place place) {
-  if (!client_) co_await arrive();
+  if (!client_) co_await arrive_with(data);
   co_await client_->write_piece(offset, std::move(data), place);
 }
 

@@ -44,6 +44,7 @@ class Visit : public nbd::Export {
                                        pb::VisitOrder order);
   Task<std::string> find_owner();
   Task<> arrive();
+  Task<> arrive_with(ByteSpan data);
   Task<> follow_record();
 
   rpc::Network& network_;

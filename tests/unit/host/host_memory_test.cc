@@ -1,5 +1,6 @@
 // What a host does with the buffers that it has received: which it keeps, and when it checks them.
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -18,10 +19,44 @@ class HostBuffers : public Site {
 
   static void flip_bit(Bytes buffer) { buffer.mutable_data()[1000] ^= 8; }
 
+  // A write is spoilt while a limit holds it back.
+  void expect_no_harm_from_a_flip_in_a_write_of(uint32_t blocks, bool goes_straight) {
+    pb::LimitsRequest limit;
+    limit.set_name("d");
+    limit.set_operations_per_second(20);
+    command(admin::kSetLimits, limit);
+    const ProbeCount pointers("straight.pointer");
+    Client::Ticket before = 0;
+    for (int i = 0; i < 60; ++i) before = client->send_write(0, 1, blocks);
+    Bytes received;
+    const std::string sent(blocks * kBlockBytes, 'x');
+    host(0).on_received = [&](const Bytes& bytes) {
+      if (received.empty() && bytes.text().contains(sent.substr(0, kBlockBytes))) received = bytes;
+    };
+    const Client::Ticket write = client->send_bytes(512 * kBlockBytes, Bytes::copy(sent));
+    EXPECT_TRUE(client->succeeds(before));
+    host(0).on_received = nullptr;
+    ASSERT_FALSE(received.empty() || client->has_succeeded(write)) << "it does not wait";
+    EXPECT_EQ(pointers() > 0, goes_straight);
+
+    received.mutable_data()[received.size() - 1000] ^= 8;
+    EXPECT_FALSE(client->succeeds(write));
+    ASSERT_FALSE(client->is_open()) << "so that the client sends it again";
+    EXPECT_TRUE(open(0)->read_bytes(512, sent.size()) == Bytes::zeros(sent.size()));
+  }
+
   std::vector<Bytes> kept;  // by the host, when it last received one
   size_t most_kept = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HostBuffers, kSeeds);
+
+TEST_P(HostBuffers, ABitThatFlipsWhileAWriteAwaitsAdmissionIsNotStored) {
+  expect_no_harm_from_a_flip_in_a_write_of(1, false);
+}
+
+TEST_P(HostBuffers, ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored) {
+  expect_no_harm_from_a_flip_in_a_write_of(64, true);
+}
 
 TEST_P(HostBuffers, ABitThatFlipsDuringADestageIsNeitherServedNorStored) {
   client->write(5, 1);

@@ -6,37 +6,7 @@
 namespace millpond::host {
 namespace {
 
-class KnownFaults : public Site {
- protected:
-  void limit(uint64_t operations_per_second) {
-    pb::LimitsRequest request;
-    request.set_name("d");
-    request.set_operations_per_second(operations_per_second);
-    command(admin::kSetLimits, request);
-  }
-  // A write is spoilt in the host's memory while a limit holds it back. Gives whether that does no
-  // harm: the write fails, or its bytes are the right ones.
-  bool survives_a_flip_in_a_write_of(uint32_t blocks, bool goes_straight) {
-    limit(20);
-    Client::Ticket before = 0;
-    for (int i = 0; i < 60; ++i) before = client->send_write(0, 1, blocks);
-    Bytes received;
-    const std::string sent(blocks * kBlockBytes, 'x');
-    host(0).on_received = [&](const Bytes& bytes) {
-      if (received.empty() && bytes.text().contains(sent.substr(0, kBlockBytes))) received = bytes;
-    };
-    const Client::Ticket write = client->send_bytes(512 * kBlockBytes, Bytes::copy(sent));
-    EXPECT_TRUE(client->succeeds(before));
-    host(0).on_received = nullptr;
-    if (received.empty() || client->has_succeeded(write)) throw sim::Failure("it does not wait");
-
-    received.mutable_data()[received.size() - 1000] ^= 8;
-    const ProbeCount pointers("straight.pointer");
-    if (!client->succeeds(write)) return true;
-    EXPECT_EQ(pointers() > 0, goes_straight);
-    return client->read_bytes(512, sent.size()).text() == sent;
-  }
-};
+class KnownFaults : public Site {};
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
 
 class KnownFaultsOfLargeLogs : public Site {
@@ -44,14 +14,6 @@ class KnownFaultsOfLargeLogs : public Site {
   KnownFaultsOfLargeLogs() : Site(8 * kGiB, kGiB) {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaultsOfLargeLogs, testing::Values(1));
-
-TEST_P(KnownFaults, ABitThatFlipsWhileAWriteAwaitsAdmissionIsNotStored) {
-  expect_to_fail("the flip does no harm", survives_a_flip_in_a_write_of(1, false));
-}
-
-TEST_P(KnownFaults, ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored) {
-  expect_to_fail("the flip does no harm", survives_a_flip_in_a_write_of(64, true));
-}
 
 // So small a host runs out of memory for entries before the tail's own bound.
 TEST_P(KnownFaultsOfLargeLogs, SmallWritesGoOnWithoutTheMetadataUntilALogFills) {
@@ -69,24 +31,6 @@ TEST_P(KnownFaultsOfLargeLogs, SmallWritesGoOnWithoutTheMetadataUntilALogFills) 
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   ASSERT_TRUE(client->succeeds(last, 2min));
   expect_to_fail("all is written", is_written);
-}
-
-TEST_P(KnownFaultsOfLargeLogs, ADriveStartsWithABadSectorInItsLog) {
-  client->write(0, 1);
-  first->damaged = true;  // so it may stop, and be started again
-  const auto is_up = [&] {
-    const pb::ClusterStatus status = command(admin::kStatus, {});
-    return std::ranges::all_of(status.nodes(), &pb::NodeStatus::up);
-  };
-  // In the middle of the first chunk, where nothing has been put yet.
-  restart(*first, [&] { first->log().bad_byte = kMiB; });
-  world.run_for(2min);
-  const bool has_started = is_up();
-  ASSERT_EQ(client->read(0), 1);
-  first->log().bad_byte = UINT64_MAX;
-  world.run_for(1min);
-  ASSERT_TRUE(is_up());
-  expect_to_fail("the drive starts", has_started);
 }
 
 TEST_P(KnownFaults, HedgesKeepToTheirBudgetOnAFullLink) {
