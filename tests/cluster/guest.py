@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 import random
 import threading
+import time
 
 import nbd
 
@@ -16,17 +18,20 @@ class Guest(threading.Thread):
     """Writes, zeroes and reads at random, one request at a time, until stopped or cut off.
 
     With `reconnects` it does what QEMU does with reconnect-delay: it sends the one unanswered
-    request again. An error reply fails the test either way.
+    request again. An error reply fails the test either way. It rests after `most` requests, unless
+    it is told to advance.
     """
 
     def __init__(
-        self, cluster: Cluster, disk: str, host: str = "host0", reconnects: bool = False
+        self, cluster: Cluster, disk: str, host: str = "host0", reconnects: bool = False,
+        most: float = math.inf,
     ) -> None:
         super().__init__(daemon=True)
         self.cluster, self.disk, self.host, self.reconnects = cluster, disk, host, reconnects
         self.contents = bytearray(cluster.read(disk, host=host))
         self.unanswered: tuple[int, bytes] | None = None
         self.requests = 0
+        self.most = most
         self.cut_off = False
         self._client = cluster.open(disk, host)
         self._random = random.Random(disk)
@@ -37,7 +42,10 @@ class Guest(threading.Thread):
     def run(self) -> None:
         try:
             while not self._stopping and not self.cut_off:
-                self._one_request()
+                if self.requests < self.most:
+                    self._one_request()
+                else:
+                    time.sleep(0.01)
         except BaseException as failure:
             self._failure = failure
 
@@ -84,6 +92,7 @@ class Guest(threading.Thread):
     def advance(self, requests: int = 200) -> None:
         """Waits until that many more have been answered."""
         goal = self.requests + requests
+        self.most = max(self.most, goal)
         wait_until(lambda: self.requests >= goal or not self.is_alive(), f"requests to {self.disk}")
         if self._failure:
             raise self._failure
@@ -111,13 +120,14 @@ class Guest(threading.Thread):
 
 
 def start_guests(
-    cluster: Cluster, count: int, host: str = "host0", reconnects: bool = False
+    cluster: Cluster, count: int, host: str = "host0", reconnects: bool = False,
+    most: float = math.inf,
 ) -> list[Guest]:
     """Each on a new disk of its own, and already under way."""
     guests = []
     for number in range(count):
         cluster.create(f"{host}-disk{number}", "16M")
-        guests.append(Guest(cluster, f"{host}-disk{number}", host, reconnects))
+        guests.append(Guest(cluster, f"{host}-disk{number}", host, reconnects, most))
     advance(guests)
     return guests
 

@@ -1,5 +1,6 @@
 """Situations in which operators of other stores have had trouble, each under running guests."""
 
+import math
 import os
 import time
 from typing import Callable
@@ -83,9 +84,15 @@ def test_repairing_a_hundred_disks_moves_none_of_them(make_cluster: Make) -> Non
 
 def test_guests_carry_on_while_etcd_has_no_quorum(make_cluster: Make) -> None:
     cluster = make_cluster(etcd=3, log_size="32M")
-    guests = start_guests(cluster, 2)
+    # The logs hold about 950 requests of each. Unchecked, the guests could fill them before those
+    # that must succeed were counted.
+    guests = start_guests(cluster, 2, most=200)
+    for guest in guests:
+        guest.most += 200
     cluster.kill("etcd0", "etcd1")
     advance(guests)
+    for guest in guests:
+        guest.most = math.inf
     assert "etcd" in cluster.refused("disk", "create", "new", "--size", "1M")
     cluster.start("etcd0", "etcd1")
     cluster.wait_for_health()
