@@ -11,10 +11,15 @@ epochs that the record lists. The old record listed none.
 **Fix.** When a node hears of a new leap, its log reads every disk's record and fences the terms below it. A disk that has a lease
 and no record is fenced too. The logs do this, and not the host, since the host may be paused or reach no manager.
 
-**Cost.** Each drive lists all disks once for each leap. A running VM is cut off at the alarm. Writes are still acknowledged until
-the nodes have heard of the leap, which takes a pulse and a read; `resume-deletion` does not wait for that.
+At first `resume-deletion` did not wait for that, so an owner whose logs reached no manager went on beside a new one. It now has every log fence and wait out its
+leases, and is refused unless so few are missing that they can acknowledge nothing.
 
-**Test.** `tests/cluster/test_restore.py`: `test_an_owner_that_the_old_metadata_lacks_is_shut_out`.
+**Cost.** Each drive lists all disks for each leap, and again at `resume-deletion`. A running VM is cut off at the alarm. Its writes are
+acknowledged until then, as in any outage of etcd, and are kept for as long as the newest folder may be put back. `resume-deletion` needs the nodes to run.
+
+**Test.** `tests/cluster/test_restore.py`: `test_an_owner_that_the_old_metadata_lacks_is_shut_out`, and
+`PutBackMetadata.IsNotAcceptedWhileAForgottenOwnerCanStillWrite`. That one first failed to stage its fault: one fenced log
+is enough to stop an owner that hears it, so the owner must be cut from the third as well.
 
 **Tried.** Fencing every term below the leap's first count needs no read, but a disk that is made after a leap counts from the start.
 The first version watched the directory of the log's thread, which is never filled.

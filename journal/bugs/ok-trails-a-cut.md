@@ -8,9 +8,15 @@
 
 **Fix.** A host reports an answer as overdue once it has missed one round of calls. `status` then waits, for up to 4 s, until that answer comes or is given up.
 
-**Cost.** `status` takes up to 4 s just after a cut, or while a link is very slow. Otherwise none.
+That left 0.8 s for a cut, and 6 s for a frozen drive. So a report that would say `ok` now holds a trial first: every log and pool writes and reads a block,
+and every host calls the nodes that it watches. If any of that fails the report is made again, and is at best `degraded`.
 
-**Test.** `tests/unit/host/health_test.cc`: `IsNotOkASecondAfterAHostIsCutFromANode`.
+**Cost.** Each `status` that says `ok` costs every log and pool one small write, and every host a round of calls. It takes about 4 s just after a fault.
+A node whose ports the manager cannot reach makes health `degraded`.
 
-**What is left.** This narrows the gap, and does not close it. `ok` can still trail a cut by 0.8 s, and a frozen drive by 6 s. Hosts that rest their heartbeats, in a
-large cluster, do not report an overdue answer at once. Closing it means resting `ok` only on calls and drive writes that began after the question, which would slow every `status`.
+**Test.** `tests/unit/host/health_test.cc`: `IsNotOkASecondAfterAHostIsCutFromANode`, `IsNotOkTheMomentThatAHostIsCutFromANode` and
+`IsNotOkTheMomentThatADriveHangsOrFails`.
+
+**What is left.** A host that the manager cannot call, or of an earlier release, is judged by its heartbeats as before. In a cluster of over eight nodes a host still tries only those that it watches.
+
+**Tried.** On paper: putting the age of the last call and write into heartbeats. An idle drive is tried once a second, so every `status` would have taken that long.

@@ -11,8 +11,7 @@ superseded. Only disks with no record at all were spared while deletion was stop
 **Fix.** While the metadata has gone back unasked and deletion is stopped, an audit releases nothing. No disk is open then, so the
 logs cannot fill.
 
-**Cost.** One more read of etcd for each audit. The newest folder is leapt too when it comes back, so on logs that have turned over, a
-disk that was attached can ask for `accept-loss` although it lacks nothing. After a restore that was asked for, later epochs are
+**Cost.** One more read of etcd for each audit. After a restore that was asked for, later epochs are
 still released at once: they would otherwise fill the logs before the operator could try a disk.
 
 **Test.** `tests/cluster/test_restore.py`: `test_logged_writes_outlast_a_start_with_an_old_folder`, and

@@ -270,19 +270,18 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     for copy in (old, newest):
         shutil.rmtree(copy)
     start(cluster)
-    cluster.cli("resume-deletion")
     assert cluster.read("a", 0, MIB) == b"2" * MIB
     assert cluster.read("later", 0, MIB) == b"3" * MIB
     cluster.wait_for_health("ok")
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="nodes look at etcd only once a second")
+@pytest.mark.parametrize("frozen", [1, pytest.param(3, marks=pytest.mark.xfail(
+    strict=True, raises=OpenBug, reason="with no node running, only etcd knows of a command"))])
 def test_a_folder_that_lacks_only_the_last_moment_is_noticed(
-    make_cluster: Callable[..., Cluster]
+    make_cluster: Callable[..., Cluster], frozen: int
 ) -> None:
     cluster = make_cluster(hosts=1)
-    # This makes that second last until the power cut.
-    cluster.freeze(*cluster.processes("node"))
+    cluster.freeze(*list(cluster.processes("node"))[:frozen])
     old = copy_of_etcd(cluster)
     cluster.create("last")
     cluster.kill_all()

@@ -7,6 +7,7 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/lookout.h"
+#include "protocol/cluster/methods.h"
 #include "protocol/control/slow.h"
 
 namespace millpond::host {
@@ -32,6 +33,8 @@ class Host {
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
+    orders_.router().on(cluster::kTryLinks,
+                        std::bind_front(&cluster::Lookout::try_links, &lookout_));
     orders_.router().on(images::kWarm, std::bind_front(&cache::HostCache::warm, &context_.cache));
     orders_.router().on(images::kShare, std::bind_front(&cache::HostCache::share, &context_.cache));
   }

@@ -1,12 +1,19 @@
 // Commands about nodes, hosts and the cluster as a whole.
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "manager/commands/commands.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/log/protocol.h"
+#include "protocol/meta/lineage.h"
 
 namespace millpond::manager {
 namespace {
 
 constexpr Duration kProofTimeout = 1s;
+constexpr Duration kFenceTimeout = log::kLease + 4s;
 
 // The nodes that have just answered, with a sound log and pool, in the boot that is on record.
 using Witnesses = std::map<NodeId, BootId>;
@@ -150,6 +157,38 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+Task<> fence_log(rpc::Network& network, pb::Node node, pb::Leap leap,
+                 std::map<std::string, std::string>& unfenced) {
+  Env& env = network.env();
+  for (const Time deadline = env.now() + kProofTimeout; env.now() < deadline;
+       co_await env.sleep(50ms)) {
+    const Result<pb::Leap> done = co_await attempt(
+        network.peer(node.log_address()).call(log::kFenceBefore, leap, kFenceTimeout));
+    // An earlier release knows no such call, and fences by itself.
+    if (done || done.error().code() == Code::kInvalid) co_return;
+  }
+  unfenced.emplace(node.domain(), node.name());
+}
+
+// Disks open again once deletion resumes. An owner that the metadata has forgotten goes on for as
+// long as logs in `copies` failure domains have not heard of the leap.
+Task<> shut_out_former_owners(Context& context, meta::Reader& reader, uint32_t copies) {
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  pb::Leap leap;
+  leap.set_number(lineage ? lineage->record.leap() : 0);
+  std::map<std::string, std::string> unfenced;  // a node of each such domain
+  std::vector<Task<>> calls;
+  for (const auto& node : co_await reader.list(meta::nodes())) {
+    calls.push_back(fence_log(context.network, node.record, leap, unfenced));
+  }
+  co_await run_all(context.env(), std::move(calls));
+  if (unfenced.size() < copies) co_return;
+  throw Error(Code::kBusy,
+              "nodes {} do not answer, so VMs from before the metadata went back may still be "
+              "writing to them. Start them, or remove them with `millpond node remove --force`",
+              fmt::join(unfenced | std::views::values, ", "));
+}
+
 Task<bool> try_resume_deletion(Context& context, Revision seen) {
   meta::Reader reader(context.meta);
   auto cluster = co_await reader.get(meta::cluster_key());
@@ -157,6 +196,7 @@ Task<bool> try_resume_deletion(Context& context, Revision seen) {
   if (cluster->revision > seen) {
     throw Error(Code::kBusy, "the cluster's record changed meanwhile; see `millpond status`");
   }
+  co_await shut_out_former_owners(context, reader, cluster->record.copies());
   cluster->record.clear_deletion_stopped();
   meta::Transaction transaction(context.meta);
   transaction.expect(meta::cluster_key(), cluster->revision);

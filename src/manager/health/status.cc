@@ -8,6 +8,7 @@
 #include "manager/health/node_status.h"
 #include "manager/health/overdue.h"
 #include "manager/health/problems.h"
+#include "manager/health/trial.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
@@ -217,6 +218,15 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   }
 }
 
+void conclude(pb::ClusterStatus& status) {
+  auto& problems = *status.mutable_problems();
+  std::sort(problems.pointer_begin(), problems.pointer_end(), [](auto* a, auto* b) {
+    return std::pair(b->severity(), a->what()) < std::pair(a->severity(), b->what());
+  });
+  const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
+  status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
+}
+
 }  // namespace
 
 Task<pb::ClusterStatus> Status::answer(const pb::StatusRequest& request) {
@@ -228,8 +238,8 @@ Task<pb::ClusterStatus> Status::answer(const pb::StatusRequest& request) {
 Task<pb::ClusterStatus> Status::compose(pb::StatusRequest request) {
   probe("manager.status_composed");
   for (;;) {
-    pb::ClusterStatus status =
-        co_await (request.hosts_only() ? report_hosts() : report(request.even_without_members()));
+    pb::ClusterStatus status = co_await (
+        request.hosts_only() ? report_hosts() : tried_report(request.even_without_members()));
     status.set_gaps(context_.overview.gaps());
     // A pause at any point of the work makes every heartbeat look old.
     if (status.gaps() == 0 || context_.liveness.settled()) co_return status;
@@ -291,13 +301,20 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
         "the metadata went back in time, so it may not know of all the data",
         "run `millpond check`, and once the restored disks will do, `millpond resume-deletion`");
   }
+  conclude(status);
+  co_return status;
+}
 
-  auto& problems = *status.mutable_problems();
-  std::sort(problems.pointer_begin(), problems.pointer_end(), [](auto* a, auto* b) {
-    return std::pair(b->severity(), a->what()) < std::pair(a->severity(), b->what());
-  });
-  const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
-  status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
+Task<pb::ClusterStatus> Status::tried_report(bool even_without_members) {
+  pb::ClusterStatus status = co_await report(even_without_members);
+  if (status.health() != "ok") co_return status;
+  const std::vector<Problem> failures = co_await hold_trial(context_);
+  if (failures.empty()) co_return status;
+  probe("manager.trial_failed");
+  // By now the heartbeats may tell more.
+  status = co_await report(even_without_members);
+  if (status.health() == "ok") status.mutable_problems()->Add(failures.begin(), failures.end());
+  conclude(status);
   co_return status;
 }
 

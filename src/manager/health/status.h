@@ -28,6 +28,7 @@ class Status {
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
   // question. That takes a quarter of a second, or two seconds just after a failure.
   Task<pb::ClusterStatus> report(bool even_without_members);
+  Task<pb::ClusterStatus> tried_report(bool even_without_members);
   // Waits only if a heartbeat is overdue.
   Task<pb::ClusterStatus> report_hosts();
   Task<> await_heartbeats(Time asked);

@@ -44,7 +44,10 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Only a node that refutes it sends this.
   const bool refutes = std::ranges::count(keys, meta::lineage_key().text) != 0;
   const bool changes_roster = std::ranges::any_of(keys, in_roster);
+  const bool changes = !keys.empty();
   const uint64_t history = ledger_.history();
+  pb::Sight sight;
+  sight.set_leap(leap());
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
   if (reply && reply->applied() && refutes) distrust();
   if (reply) {
@@ -53,6 +56,11 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   }
   // A failed comparison too: its sender's view of a group may be behind because ours is.
   if (changes_roster) on_roster_change(reply ? reply->revision() : 0);
+  // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
+  if (reply && changes && !refutes) {
+    sight.set_revision(reply->revision());
+    co_await have_nodes_remember(std::move(sight));
+  }
   co_return unwrap(reply);
 }
 
@@ -205,6 +213,19 @@ Task<> WatchedStore::plan_leap(Found found) {
   co_await transaction.commit();
 }
 
+// Nodes that have run on would refute it by themselves, but only after it had served for a moment.
+Task<bool> WatchedStore::is_refuted_by_nodes(const Found& found) {
+  const meta::Client meta{env_, store_, 0s};
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  std::vector<pb::Node> nodes;
+  for (auto& node : co_await reader.list(meta::nodes())) nodes.push_back(std::move(node.record));
+  for (const pb::Sight& sight : co_await ask_what_nodes_remember(std::move(nodes))) {
+    if (!meta::contradicts(found.lineage, found.revision, sight)) continue;
+    if (co_await meta::refute(meta, sight)) co_return true;
+  }
+  co_return false;
+}
+
 // Also ends a leap, so the cluster's flag says that the counters have leapt.
 Task<> WatchedStore::record_start(Found found) {
   const bool leapt = found.lineage.record.leaping();
@@ -257,7 +278,7 @@ Task<> WatchedStore::settle_cluster() {
       co_await leap_counters({env_, store_}, found.lineage);
       co_await record_start(std::move(found));
     } else if (found.cluster.revision == 0 || !started_) {
-      co_await record_start(std::move(found));
+      if (!co_await is_refuted_by_nodes(found)) co_await record_start(std::move(found));
     } else {
       co_return trust(std::move(found));
     }

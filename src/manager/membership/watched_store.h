@@ -48,6 +48,9 @@ class WatchedStore : public meta::Store {
 
   // Called with its revision after a commit to a node, host or group; with zero if unanswered.
   std::function<void(Revision)> on_roster_change;
+  // See Notaries. No change is answered before the first, and no start is made before the second.
+  std::function<Task<>(pb::Sight)> have_nodes_remember;
+  std::function<Task<std::vector<pb::Sight>>(std::vector<pb::Node>)> ask_what_nodes_remember;
   // The answers of those other managers that give one.
   std::function<Task<std::vector<pb::ChangeList>>(pb::ChangeQuery, Duration grace)>
       ask_other_ledgers;
@@ -69,6 +72,7 @@ class WatchedStore : public meta::Store {
   Task<Found> find();
   Task<> weigh(const Found& found, std::vector<pb::Sight> sights);
   Task<> plan_leap(Found found);
+  Task<bool> is_refuted_by_nodes(const Found& found);
   Task<> record_start(Found found);
   void trust(Found found);
   void distrust();

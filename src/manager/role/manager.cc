@@ -11,6 +11,7 @@
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/membership/notaries.h"
 #include "manager/membership/strays.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
@@ -109,6 +110,7 @@ class Manager {
   meta::Client meta_;
   Liveness liveness_;
   Roster roster_;
+  Notaries notaries_;
   Peers peers_;
   Overview overview_;
   Hosts hosts_;
@@ -134,6 +136,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
+      notaries_(network, roster_, liveness_),
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
@@ -155,6 +158,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     roster_.want(revision);
     peers_.announce(revision);
   };
+  store_.have_nodes_remember = std::bind_front(&Notaries::remember, &notaries_);
+  store_.ask_what_nodes_remember = std::bind_front(&Notaries::recall, &notaries_);
   store_.ask_other_ledgers = std::bind_front(&Peers::ask_ledgers, &peers_);
   store_.ledger_grace = [this] {
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);

@@ -89,6 +89,14 @@ Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
   co_return false;
 }
 
+Task<pb::Echo> WatchedFile::try_now(pb::Echo request) {
+  co_await try_write(kTrialBlock, Bytes::zeros(kBlockBytes));
+  if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
+  if (refused_) throw Error(Code::kIo, "its drive has refused the last write");
+  co_await file_->read(0, kBlockBytes);
+  co_return request;
+}
+
 Task<> WatchedFile::keep_trying_writes() {
   while (failure_.empty()) {
     co_await env_.sleep(kTrialInterval);

@@ -10,6 +10,7 @@
 
 #include "node/drive/waits.h"
 #include "protocol/cluster/cluster.pb.h"
+#include "protocol/cluster/echo.pb.h"
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
 
@@ -39,6 +40,9 @@ class WatchedFile final : public File {
 
   // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
   Task<bool> keep_note(Bytes block) { return try_write(kNoteBlock, std::move(block)); }
+
+  // Answers cluster::kTryDrive.
+  Task<pb::Echo> try_now(pb::Echo request);
 
   bool is_stalled() const;
   // Why a trial write failed. It may have taken the error of an earlier write, so from then on

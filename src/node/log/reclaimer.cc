@@ -26,15 +26,6 @@ constexpr Duration kShortestAuditGap = 1s;
 constexpr Duration kLongestAuditGap = 30s;
 constexpr size_t kMaxAuditsPerRound = 4UL * meta::kMaxOperations;
 
-// Its terms have leapt past every epoch, and its newest state may yet be put back, which needs
-// them.
-Task<bool> went_back_unasked(meta::Reader& reader) {
-  const auto cluster = co_await reader.get(meta::cluster_key());
-  if (!cluster || !cluster->record.deletion_stopped()) co_return false;
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  co_return lineage && lineage->record.unasked();
-}
-
 }  // namespace
 
 void Reclaimer::note_stored(DiskId disk, const std::shared_ptr<rpc::Connection>& connection,
@@ -151,7 +142,8 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   for (const DiskId disk : disks) keys.push_back(meta::disks() / disk);
   meta::Reader reader(meta);
   const auto records = co_await reader.get_all(keys);
-  if (co_await went_back_unasked(reader)) co_return;
+  // Its terms have leapt past every epoch, and its newest state would need them.
+  if (co_await meta::went_back_unasked(reader)) co_return;
 
   // A disk's record is made before its first append, and this read began after one. So a disk with
   // no record has been deleted, unless it is the store that has lost it.

@@ -12,6 +12,7 @@
 #include "node/log/suspects.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
+#include "protocol/cluster/methods.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
@@ -60,6 +61,7 @@ class Service::State {
   admission::Grant grant(Time now);
   Task<pb::RenewReply> renew(pb::RenewRequest request);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
+  Task<pb::Leap> fence_when_asked(meta::Client meta, pb::Leap leap);
 
   rpc::Network& network_;
   Env& env_;
@@ -113,6 +115,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     return fetcher_.fetch(std::move(request));
   });
   cluster::answer_echoes(router_);
+  router_.on(cluster::kTryDrive,
+             std::bind_front(&drive::WatchedFile::try_now, &storage_->device.drive()));
   router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_log() = report();
@@ -274,12 +278,19 @@ Task<> Service::State::fence_before(uint32_t leap, meta::Client meta) {
   // A disk that was made after the leap counts its terms from the start, so each record is read.
   const std::vector<DiskId> leased = fences_.leased();
   absl::flat_hash_set<DiskId> lost(leased.begin(), leased.end());
+  Time leased_until = env_.now();
   meta::Reader reader = meta::Reader::certain(meta);
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    fences_.fence(disk.id(), disk.term());
+    leased_until = std::max(leased_until, fences_.fence(disk.id(), disk.term()));
     lost.erase(disk.id());
   });
   for (const DiskId disk : lost) fences_.fence(disk, meta::first_count(leap));
+  co_await env_.sleep_until(leased_until);
+}
+
+Task<pb::Leap> Service::State::fence_when_asked(meta::Client meta, pb::Leap leap) {
+  co_await fence_before(leap.number(), meta);
+  co_return leap;
 }
 
 Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
@@ -289,6 +300,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(compactor_.run());
   upkeep.spawn(suspects_.outlast(meta));
+  router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));
   const rpc::Server server(network_, std::move(listener), router_);
   while (true) {
     co_await env_.sleep(1min);

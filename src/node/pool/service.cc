@@ -9,6 +9,7 @@
 #include "node/pool/versions.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
+#include "protocol/cluster/methods.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 
@@ -246,7 +247,7 @@ Task<> Service::join(cluster::Directory& directory) {
 }
 
 Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
-                      meta::Client meta) {
+                      meta::Client meta, std::function<void(rpc::Router&)> route_rest) {
   State& state = *state_;
   co_await join(directory);
   Borrower borrower(meta.env, *state.store, state.options.lender, state.options.log_path);
@@ -259,6 +260,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   state.serves = true;
   state.store->drive().watch();
   cluster::answer_echoes(handlers.router());
+  handlers.router().on(cluster::kTryDrive, std::bind_front(&drive::WatchedFile::try_now, &drive()));
+  if (route_rest) route_rest(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();

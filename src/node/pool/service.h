@@ -48,9 +48,9 @@ class Service {
   bool has_older_format() const;
   // Waits to hear which cluster this is. Throws kInvalid if the pool belongs to another.
   Task<> join(cluster::Directory& directory);
-  // Joins, and serves until cancelled.
-  Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory,
-               meta::Client meta);
+  // Joins, and serves until cancelled. `route_rest` adds what else the drive answers at this port.
+  Task<> serve(std::unique_ptr<Listener> listener, cluster::Directory& directory, meta::Client meta,
+               std::function<void(rpc::Router&)> route_rest = {});
 
  private:
   struct State;

@@ -161,7 +161,8 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   co_await service->join(place.directory);
   TaskGroup witnessing(env);
   witnessing.spawn(witness.run());
-  co_await service->serve(std::move(listener), place.directory, {env, store});
+  co_await service->serve(std::move(listener), place.directory, {env, store},
+                          std::bind_front(&Witness::route, &witness));
 }
 
 Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {

@@ -1,9 +1,7 @@
 #include "node/role/witness.h"
 
-#include <spdlog/spdlog.h>
-
+#include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
-#include "runtime/base/probe.h"
 
 namespace millpond::node {
 namespace {
@@ -54,10 +52,32 @@ Task<> Witness::run() {
       co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   sight_ = block ? decode(*block) : pb::Sight();
   if (sight_->cluster() == 0) clear();
+  changed_.notify_all();
   for (;;) {
     co_await attempt(look());
-    co_await meta_.env.sleep(*cleared_ ? kInterval : kWitnessRetryPause);
+    if (is_wanted_) continue;
+    co_await wanted_.wait_until(meta_.env.now() + (*cleared_ ? kInterval : kWitnessRetryPause));
   }
+}
+
+void Witness::route(rpc::Router& router) {
+  router.on(cluster::kRemember, std::bind_front(&Witness::remember, this));
+}
+
+Task<pb::Sight> Witness::remember(pb::Sight wanted) {
+  const Time deadline = meta_.env.now() + cluster::kRememberWithin;
+  const auto has_it = [&] {
+    return sight_ && (wanted.revision() == 0 || (is_kept_ && meta::is_as_late(*sight_, wanted)));
+  };
+  if (!has_it()) {
+    is_wanted_ = true;
+    wanted_.notify_all();
+  }
+  while (!has_it()) {
+    if (co_await changed_.wait_until(deadline)) continue;
+    throw Error(Code::kUnavailable, "the drive has not seen revision {}", wanted.revision());
+  }
+  co_return *sight_;
 }
 
 void Witness::clear() {
@@ -69,45 +89,39 @@ Task<> Witness::until_cleared() {
   while (!*cleared_) co_await changed_.wait();
 }
 
-// The pool refuses another cluster. A manager that keeps no lineage gives nothing to compare.
-Task<bool> Witness::is_continued(meta::Reader& reader, meta::Versioned<pb::Lineage>& lineage) {
-  lineage = (co_await reader.get(meta::lineage_key())).value_or(meta::Versioned<pb::Lineage>{});
-  if (lineage.record.leaping() || lineage.record.has_refuted()) {
-    throw Error(Code::kUnavailable, "the metadata has gone back in time");
-  }
-  co_return lineage.record.cluster() != sight_->cluster() ||
-      !meta::contradicts(lineage, reader.revision(), *sight_);
-}
-
 Task<> Witness::look() {
   const Semaphore::Permit turn = co_await looking_.acquire();
   if (!sight_) co_return;
-  meta::Versioned<pb::Lineage> lineage;
-  meta::Reader reader(meta_, *cleared_ ? meta::Urgency::kAtLeisure : meta::Urgency::kUrgent);
-  if (co_await is_continued(reader, lineage)) {
-    clear();
-    if (lineage.revision == 0) co_return;
-    if (sight_->cluster() != 0 && sight_->cluster() != lineage.record.cluster()) co_return;
-    pb::Sight now = meta::sight_of(lineage.record, reader.revision());
-    if (is_kept_ && now.revision() == sight_->revision() && now.leap() == sight_->leap()) co_return;
-    sight_ = std::move(now);
-    is_kept_ = co_await pool_.keep_note(encode(*sight_));
+  const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
+  meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
+  const auto lineage =
+      (co_await reader.get(meta::lineage_key())).value_or(meta::Versioned<pb::Lineage>{});
+  if (lineage.record.leaping() || lineage.record.has_refuted()) {
+    throw Error(Code::kUnavailable, "the metadata has gone back in time");
+  }
+  // The pool refuses another cluster. A manager that keeps no lineage gives nothing to compare.
+  const bool is_ours = lineage.record.cluster() == sight_->cluster();
+  if (is_ours && meta::contradicts(lineage, reader.revision(), *sight_)) {
+    *cleared_ = false;
+    co_await meta::refute(meta_, *sight_);
     co_return;
   }
-  meta::Reader certain = meta::Reader::certain(meta_, meta::Urgency::kUrgent);
-  if (co_await is_continued(certain, lineage)) co_return;
-  probe("node.metadata_refuted");
-  spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
-                sight_->revision());
-  *cleared_ = false;
-  lineage.record.set_refuted(sight_->leap());
-  // It has gone back since its own last leap, so this is not a restore that leapt too short.
-  if (sight_->origin() != 0 && sight_->origin() == lineage.record.origin())
-    lineage.record.set_unasked(true);
-  meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
-  transaction.expect(meta::lineage_key(), lineage.revision);
-  transaction.put(meta::lineage_key(), lineage.record);
-  co_await transaction.commit();
+  clear();
+  if (lineage.revision != 0 && (is_ours || sight_->cluster() == 0)) {
+    co_await keep(reader, lineage.record);
+  }
+}
+
+Task<> Witness::keep(meta::Reader& reader, pb::Lineage lineage) {
+  pb::Sight now = meta::sight_of(lineage, reader.revision());
+  if (is_kept_ && now.revision() == sight_->revision() && now.leap() == sight_->leap()) co_return;
+  // No disk changes in such a store. The drive goes on remembering the newest one, which can then
+  // be put back as if nothing had happened.
+  const bool is_passing = lineage.unasked() && co_await meta::went_back_unasked(reader);
+  is_kept_ = false;
+  sight_ = std::move(now);
+  is_kept_ = is_passing || co_await pool_.keep_note(encode(*sight_));
+  changed_.notify_all();
 }
 
 Task<pb::ReadReply> ClearedStore::read(pb::ReadRequest request) {

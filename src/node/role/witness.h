@@ -8,6 +8,7 @@
 #include "node/drive/watched_file.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/io/sync.h"
+#include "runtime/rpc/connection.h"
 
 namespace millpond::node {
 
@@ -23,11 +24,13 @@ class Witness {
   // Until cancelled.
   Task<> run();
   Task<> until_cleared();
+  void route(rpc::Router& router);
   // Remembers the store as it is now, or else refutes it.
   Task<> look();
 
  private:
-  Task<bool> is_continued(meta::Reader& reader, meta::Versioned<pb::Lineage>& lineage);
+  Task<pb::Sight> remember(pb::Sight wanted);
+  Task<> keep(meta::Reader& reader, pb::Lineage lineage);
   void clear();
 
   drive::WatchedFile& pool_;
@@ -37,6 +40,8 @@ class Witness {
   Semaphore looking_{1};
   std::optional<pb::Sight> sight_;  // once it has been read
   bool is_kept_ = true;
+  bool is_wanted_ = false;  // a manager waits for the next look
+  Condition wanted_;
 };
 
 // The store for all else that a drive does, which deletes what the store does not name.

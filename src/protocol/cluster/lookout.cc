@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kLookInterval = 400ms;
 constexpr size_t kWatchersWanted = 8;  // of each node; a cluster of no more nodes is watched whole
-constexpr int kEchoLane = 15;          // behind no data
 constexpr int kLongEchoLane = 14;
 
 constexpr Duration kEchoTimeout = 1s;
@@ -172,10 +171,7 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
   while (const pb::NodeView* node = directory_.node(id)) {
     const Time asked = env_.now();
     const size_t padding = asked >= full_frame_due ? kFullFrameBytes : 0;
-    std::vector<Task<>> calls;
-    calls.push_back(call(node->node().log_address(), padding));
-    calls.push_back(call(node->node().pool_address(), padding));
-    const Result<> answered = co_await attempt(run_all(env_, std::move(calls)));
+    const Result<> answered = co_await call_both(node->node(), padding);
     const Time now = env_.now();
     watch.failures = answered ? 0 : watch.failures + 1;
     watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
@@ -187,6 +183,33 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
   }
   // The node may come back to the directory before this watch is dropped.
   watch.boot.clear();
+}
+
+Task<Result<>> Lookout::call_both(const pb::Node& node, size_t padding) {
+  std::vector<Task<>> calls;
+  calls.push_back(call(node.log_address(), padding));
+  calls.push_back(call(node.pool_address(), padding));
+  return attempt(run_all(env_, std::move(calls)));
+}
+
+Task<pb::NodeIds> Lookout::try_links(pb::NodeIds excused) {
+  pb::NodeIds silent;
+  std::vector<Task<>> trials;
+  choose();
+  for (const auto& [id, watch] : watches_) {
+    if (std::ranges::count(excused.nodes(), id) != 0) continue;
+    trials.push_back(try_link(directory_.node(id)->node(), silent));
+  }
+  co_await run_all(env_, std::move(trials));
+  co_return silent;
+}
+
+Task<> Lookout::try_link(pb::Node node, pb::NodeIds& silent) {
+  for (const Time deadline = env_.now() + kOutOfReachAfter; env_.now() < deadline;
+       co_await env_.sleep(kHurriedInterval)) {
+    if (co_await call_both(node, kFullFrameBytes)) co_return;
+  }
+  silent.add_nodes(node.id());
 }
 
 Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {
@@ -223,7 +246,7 @@ Task<> Lookout::call(std::string address, size_t padding) {
   pb::Echo message;
   message.mutable_padding()->resize(padding);
   rpc::Caller& peer =
-      network_.peer(address, padding <= kFullFrameBytes ? kEchoLane : kLongEchoLane);
+      network_.peer(address, padding <= kFullFrameBytes ? kQuietLane : kLongEchoLane);
   const Result<pb::Echo> reply = co_await attempt(peer.call(kEcho, message, kEchoTimeout));
   // To say that it knows no such call is an answer too.
   if (!reply && reply.error().code() != Code::kInvalid) throw Error(reply.error());

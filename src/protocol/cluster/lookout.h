@@ -6,6 +6,7 @@
 #include <string>
 
 #include "protocol/cluster/directory.h"
+#include "protocol/cluster/echo.pb.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
@@ -22,6 +23,9 @@ void answer_echoes(rpc::Router& router);
 class Lookout {
  public:
   Lookout(rpc::Network& network, Directory& directory, const std::string& host);
+
+  // Answers kTryLinks.
+  Task<pb::NodeIds> try_links(pb::NodeIds excused);
 
  private:
   struct Answer {
@@ -47,6 +51,8 @@ class Lookout {
   void choose();
   void judge();
   Task<> keep_calling(NodeId id, Watch& watch);
+  Task<> try_link(pb::Node node, pb::NodeIds& silent);
+  Task<Result<>> call_both(const pb::Node& node, size_t padding);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);
   Task<Duration> time_for_padding(NodeId id);

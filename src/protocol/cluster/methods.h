@@ -3,6 +3,7 @@
 
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/cluster/echo.pb.h"
+#include "protocol/meta/lineage.pb.h"
 #include "protocol/meta/store.pb.h"
 #include "runtime/base/units.h"
 #include "runtime/rpc/method.h"
@@ -22,7 +23,21 @@ inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x020
 // From another manager.
 inline constexpr rpc::Method<pb::ChangeQuery, pb::ChangeList> kLedger{0x0204};
 
+// For small calls that must not queue behind data.
+inline constexpr int kQuietLane = 15;
+
+// From a manager to a pool. It answers with what it remembers of the store, once that is as late as
+// the request's leap and revision, and on its drive.
+inline constexpr rpc::Method<pb::Sight, pb::Sight> kRemember{0x0230};
+inline constexpr Duration kRememberWithin = 2s;
+
 // From a host to a log or a pool.
 inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211};
+
+// From a manager to a log or a pool: answered once a write to its drive is durable.
+inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};
+// From a manager to a host: it calls the nodes that it watches, but for those in the request, and
+// names the ones that give no answer within seconds.
+inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232};
 
 }  // namespace millpond::cluster

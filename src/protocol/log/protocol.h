@@ -45,6 +45,9 @@ inline constexpr rpc::Method<pb::RenewRequest, pb::RenewReply> kRenew{0x0303};
 // Fences the disk's earlier terms, waits out their leases and accepted appends, and lists headers.
 inline constexpr rpc::Method<pb::SurveyRequest, pb::SurveyReply> kSurvey{0x0304};
 
+// From a manager. Fences the owners from before a leap, and waits out their leases.
+inline constexpr rpc::Method<pb::Leap, pb::Leap> kFenceBefore{0x0330};
+
 // The records that the node holds intact, of those asked for, one after another.
 inline constexpr rpc::Method<pb::FetchRequest, rpc::Raw> kFetch{0x0305};
 

@@ -1,5 +1,9 @@
 #include "protocol/meta/lineage.h"
 
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+
 namespace millpond::meta {
 namespace {
 
@@ -31,6 +35,34 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
   if (place + 1 == record.starts_size()) return false;
   const Revision next = record.starts(place + 1).revision();
   return (next != 0 ? next : lineage.revision) <= sight.revision();
+}
+
+Task<bool> refute(Client client, pb::Sight sight) {
+  Reader reader = Reader::certain(client, Urgency::kUrgent);
+  auto lineage = (co_await reader.get(lineage_key())).value_or(Versioned<pb::Lineage>{});
+  pb::Lineage& record = lineage.record;
+  if (record.leaping() || record.has_refuted()) co_return true;
+  if (record.cluster() != sight.cluster() || !contradicts(lineage, reader.revision(), sight)) {
+    co_return false;
+  }
+  probe("node.metadata_refuted");
+  spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
+                sight.revision());
+  record.set_refuted(sight.leap());
+  // It has gone back since its own last leap, so this is not a restore that leapt too short.
+  if (sight.origin() != 0 && sight.origin() == record.origin()) record.set_unasked(true);
+  Transaction transaction(client, Urgency::kUrgent);
+  transaction.expect(lineage_key(), lineage.revision);
+  transaction.put(lineage_key(), record);
+  co_await transaction.commit();
+  co_return true;
+}
+
+Task<bool> went_back_unasked(Reader& reader) {
+  const auto cluster = co_await reader.get(cluster_key());
+  if (!cluster || !cluster->record.deletion_stopped()) co_return false;
+  const auto lineage = co_await reader.get(lineage_key());
+  co_return lineage && lineage->record.unasked();
 }
 
 pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id) {

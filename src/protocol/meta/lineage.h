@@ -27,6 +27,16 @@ constexpr bool is_leap_between(uint32_t term, uint32_t later) {
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);
 // Whether that store has lost something that it had at `sight`. It must have been read afterwards.
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
+inline bool is_as_late(const pb::Sight& sight, const pb::Sight& as) {
+  return std::pair(sight.leap(), sight.revision()) >= std::pair(as.leap(), as.revision());
+}
+// Makes sure of a contradiction, since a stale read looks the same, and then records it for the
+// managers. False if there is none. Another cluster's store contradicts nothing.
+Task<bool> refute(Client client, pb::Sight sight);
+// Whether the store has gone back with no restore, and nobody has accepted that yet. Its newest
+// state may still be put back.
+Task<bool> went_back_unasked(Reader& reader);
+
 // For a commit that expects the record's revision.
 pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id);
 

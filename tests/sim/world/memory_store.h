@@ -43,6 +43,24 @@ class MemoryStore final : public meta::Store {
   // Forgets the history before `revision`.
   void compact(Revision revision);
 
+  struct Version {
+    Revision revision;
+    std::optional<std::string> value;  // none once erased
+  };
+  using History = std::vector<Version>;
+  // As of etcd's folder.
+  struct Copy {
+    std::map<std::string, History> keys;
+    Revision revision;
+    Revision compacted;
+  };
+  Copy save() const { return {keys_, revision_, compacted_}; }
+  void put_back(Copy copy) {
+    keys_ = std::move(copy.keys);
+    revision_ = copy.revision;
+    compacted_ = copy.compacted;
+  }
+
   Latency latency{200us, 2ms};  // each way
   Duration timeout = 2s;        // after which a call with no answer throws
   bool available = true;
@@ -58,12 +76,6 @@ class MemoryStore final : public meta::Store {
   std::function<void(const pb::CommitRequest&)> on_commit;
 
  private:
-  struct Version {
-    Revision revision;
-    std::optional<std::string> value;  // none once erased
-  };
-  using History = std::vector<Version>;
-
   static const Version* version_at(const History& history, Revision revision);
   Revision last_change(const std::string& key) const;
   // Throws kUnavailable, after the timeout, if the message is lost.

@@ -64,6 +64,25 @@ TEST_P(Health, IsNotOkASecondAfterAHostIsCutFromANode) {
   expect_recovery(15s);
 }
 
+TEST_P(Health, IsNotOkTheMomentThatAHostIsCutFromANode) {
+  wires.cut(host(0), spare->process);
+  EXPECT_THAT(problems(), HasSubstr("cannot reach node " + spare->name()));
+  wires.heal_all();
+  expect_recovery(15s);
+}
+
+TEST_P(Health, IsNotOkTheMomentThatADriveHangsOrFails) {
+  for (sim::Drive* drive : {&spare->log(), &spare->pool()}) {
+    const sim::Latency usual = drive->write_latency;
+    delay_writes(*drive, 8s);
+    EXPECT_EQ(health(), "degraded");
+    drive->write_latency = usual;
+    expect_recovery(15s);
+  }
+  spare->pool().read_error_rate = 1;
+  EXPECT_EQ(health(), "degraded");
+}
+
 TEST_P(Health, IsNotOkWhileADriveCannotBeRead) {
   spare->pool().read_error_rate = 1;
   world.run_for(5s);
@@ -79,12 +98,22 @@ TEST_P(Health, IsNotOkOnceAnIdleDriveHasFailed) {
   EXPECT_THAT(problems(), HasSubstr(is(spare, "down: its drive has failed")));
 }
 
-// The errors begin just before a destage, so that no trial write meets them first.
+// The errors begin between a snapshot's commit and its destage, so that neither a trial write nor a
+// note meets them first.
 TEST_P(Health, IsNotOkOnceAPoolsDataWritesFail) {
   client->write(0, 1);
   const ProbeCount failed("poolstore.write_error");
-  for (const sim::Member* node : nodes()) node->pool().write_error_rate = 1;
+  TaskGroup faults(stage.env);
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*request*/) {
+    if (record().cuts().empty() || !faults.empty() || first->pool().write_error_rate > 0) return;
+    host(0).pause();
+    faults.spawn(after(30ms, [this] {
+      for (const sim::Member* node : nodes()) node->pool().write_error_rate = 1;
+      host(0).resume();
+    }));
+  };
   snapshot("d@s");
+  cluster.store().on_commit = nullptr;
   ASSERT_TRUE(eventually([&] { return failed() >= 2; }, 100ms));
   world.run_for(6s);
   for (const sim::Member* node : nodes()) {

@@ -94,9 +94,12 @@ TEST_P(HostBuffers, ABitThatFlipsBeforeTheSecondCopyClosesOnlyItsOwnDisk) {
   create("other");
   const std::unique_ptr<Client> other = open(0, "other");
   for (sim::Member* node : {second, spare}) node->process.kill();
+  kept.clear();
   const Client::Ticket write = client->send_write(5, 1);
+  ASSERT_TRUE(eventually([&] { return !kept.empty(); }));
+  const Bytes buffer = kept.back();
   world.run_for(100ms);
-  flip_bit(kept.back());
+  flip_bit(buffer);
   for (sim::Member* node : {second, spare}) cluster.start(*node);
 
   EXPECT_FALSE(client->succeeds(write));

@@ -347,6 +347,8 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
   }
   EXPECT_NE(ask(admin::kStatus).health(), "ok");
 
+  for (const char* name : {"n0", "n1"}) start_node(name, name);
+  world.run_for(1s);
   ask(admin::kResumeDeletion);
   world.run_for(10s);
   EXPECT_FALSE(deletion_stopped());

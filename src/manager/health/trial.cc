@@ -1,0 +1,65 @@
+#include "manager/health/trial.h"
+
+#include "manager/health/problems.h"
+#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/methods.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kDriveTrialTimeout = 3s;
+constexpr Duration kHostTrialTimeout = 4s;
+
+Task<> try_drive(rpc::Network& network, std::string node, std::string address,
+                 pb::ClusterStatus& found) {
+  const Result<pb::Echo> tried = co_await attempt(
+      network.peer(address, cluster::kQuietLane).call(cluster::kTryDrive, {}, kDriveTrialTimeout));
+  // An earlier release knows no such call.
+  if (tried || tried.error().code() == Code::kInvalid) co_return;
+  add(found, pb::Problem::DEGRADED, fmt::format("node {} has failed a trial write", node),
+      tried.error().what(), "check its drive, and that managers can reach its ports");
+}
+
+// One that gives no answer is judged by its heartbeats alone.
+Task<> try_links(rpc::Network& network, pb::Host host, const pb::NodeIds& excused,
+                 std::map<NodeId, std::vector<std::string>>& cut_hosts) {
+  const Result<pb::NodeIds> silent =
+      co_await attempt(network.peer(host.address(), cluster::kQuietLane)
+                           .call(cluster::kTryLinks, excused, kHostTrialTimeout));
+  if (!silent) co_return;
+  for (const NodeId node : silent->nodes()) cut_hosts[node].push_back(host.name());
+}
+
+}  // namespace
+
+Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
+  const pb::ClusterView view = context.overview.plain_view();
+  pb::ClusterStatus found;
+  pb::NodeIds excused;
+  std::map<NodeId, std::vector<std::string>> cut_hosts;
+  std::vector<Task<>> trials;
+  for (const pb::NodeView& each : view.nodes()) {
+    const pb::Node& node = each.node();
+    if (!cluster::is_usable(each)) {
+      excused.add_nodes(node.id());
+      continue;
+    }
+    trials.push_back(try_drive(context.network, node.name(), node.log_address(), found));
+    trials.push_back(try_drive(context.network, node.name(), node.pool_address(), found));
+  }
+  for (const auto& [name, host] : context.roster.records().hosts) {
+    if (!context.liveness.host_up(host.session())) continue;
+    trials.push_back(try_links(context.network, host, excused, cut_hosts));
+  }
+  co_await run_all(context.env(), std::move(trials));
+  for (const pb::NodeView& each : view.nodes()) {
+    const auto cut = cut_hosts.find(each.node().id());
+    if (cut == cut_hosts.end()) continue;
+    add(found, pb::Problem::DEGRADED,
+        fmt::format("{} cannot reach node {}", names_text("host", cut->second), each.node().name()),
+        "its calls have just gone unanswered", "check the network between them");
+  }
+  co_return std::vector(found.problems().begin(), found.problems().end());
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,46 @@
+// The nodes, as those who remember how far the metadata has gone: see protocol/meta/lineage.h.
+//
+// Nodes look at the store by themselves only once a second. What was done on the strength of a
+// commit in that second would be undone in silence if the store came back without it.
+#pragma once
+
+#include <set>
+
+#include "manager/membership/liveness.h"
+#include "manager/membership/roster.h"
+#include "runtime/io/shuttle.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::manager {
+
+class Notaries {
+ public:
+  Notaries(rpc::Network& network, const Roster& roster, const Liveness& liveness);
+
+  // Returns once nodes in `copies` failure domains have `sight` on their drives, or as many as
+  // answer. The metadata does not wait for nodes that are away.
+  Task<> remember(pb::Sight sight);
+  // What those of `nodes` that answer promptly remember.
+  Task<std::vector<pb::Sight>> recall(std::vector<pb::Node> nodes);
+
+ private:
+  struct Round {
+    size_t remembered = 0;
+    size_t awaited = 0;
+    Condition changed;
+  };
+
+  std::vector<pb::Node> choose() const;
+  Task<> run_round();
+  Task<> ask(pb::Node node, bool is_awaited, std::shared_ptr<Round> round);
+
+  rpc::Network& network_;
+  const Roster& roster_;
+  const Liveness& liveness_;
+  pb::Sight wanted_;
+  std::set<BootId> late_;  // their last call failed, so they are not waited for
+  TaskGroup calls_;
+  Shuttle<> rounds_;
+};
+
+}  // namespace millpond::manager

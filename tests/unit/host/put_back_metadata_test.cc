@@ -1,0 +1,139 @@
+// The metadata comes back old with no restore, as when etcd's volume is rolled back.
+#include <gmock/gmock.h>
+
+#include "protocol/meta/keys.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class PutBackMetadata : public Site {
+ protected:
+  using Copy = sim::MemoryStore::Copy;
+
+  void restart_with(Copy copy, const std::vector<sim::Member*>& members) {
+    for (sim::Member* member : members) member->process.cut_power();
+    cluster.store().put_back(std::move(copy));
+    for (sim::Member* member : members) cluster.start(*member);
+  }
+  void restart_all_with(Copy copy) { restart_with(std::move(copy), cluster.members()); }
+  bool is_alarmed() {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
+      return problem.why().contains("no backup was restored");
+    });
+  }
+  void expect_alarm() {
+    world.run_for(5s);
+    EXPECT_TRUE(is_alarmed());
+  }
+  Copy copy_when_detached() {
+    client->write(0, 1);
+    client->say_goodbye();
+    detach();
+    world.run_for(3s);
+    return cluster.store().save();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PutBackMetadata, kSeeds);
+
+TEST_P(PutBackMetadata, IsNoticedIfItLacksOnlyTheLastCommand) {
+  Copy old = copy_when_detached();
+  create("last");
+  restart_all_with(std::move(old));
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, IsNoticedIfItLacksOnlyTheEpochOfTheLastWrite) {
+  Copy old = copy_when_detached();
+  open(0)->write(0, 2);
+  restart_all_with(std::move(old));
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, IsNoticedThoughOneNodeWasFrozenAndAnotherStaysDown) {
+  Copy old = copy_when_detached();
+  first->process.pause();
+  create("last");
+  first->process.resume();
+  restart_all_with(std::move(old));
+  second->process.kill();
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, HoldsUpOnlyOneCommandWhileNoNodeAnswers) {
+  for (sim::Member* node : nodes()) wires.cut(manager(), node->process);
+  create("a");
+  const Duration began = world.now();
+  create("b");
+  EXPECT_LT(world.now() - began, 100ms);
+}
+
+TEST_P(PutBackMetadata, IsNotServedForAMomentByAManagerThatRestartsWithIt) {
+  Copy old = copy_when_detached();
+  client = open(0);
+  client->write(0, 2);
+  world.run_for(3s);
+  std::vector<sim::Member*> restarted = cluster.members(sim::Role::kHost);
+  restarted.push_back(cluster.members(sim::Role::kManager)[0]);
+  bool has_served = false;
+  cluster.store().on_commit = [&](const pb::CommitRequest& request) {
+    for (const pb::Entry& put : request.puts()) {
+      has_served |=
+          put.key().starts_with(meta::hosts().text) &&
+          !cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"})[0].deletion_stopped();
+    }
+  };
+  restart_with(std::move(old), restarted);
+  expect_alarm();
+  cluster.store().on_commit = nullptr;
+  EXPECT_FALSE(has_served);
+}
+
+TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
+  Copy old = copy_when_detached();
+  client = open(0);
+  client->write(0, 2);
+  for (sim::Process* process : {&host(0), &first->process, &second->process}) {
+    wires.cut(*process, manager());
+  }
+  wires.cut(host(0), spare->process);
+  cluster.store().put_back(std::move(old));
+  expect_alarm();
+  client->write(0, 3);
+  const auto refused = try_command(admin::kResumeDeletion, {});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().what(), testing::HasSubstr(first->name()));
+
+  wires.heal_all();
+  wires.cut(host(0), manager());
+  command(admin::kResumeDeletion, {});
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+}
+
+TEST_P(PutBackMetadata, LeavesNoTraceOnceTheNewestIsBack) {
+  create("busy");
+  Copy old = cluster.store().save();
+  // The logs turn over, so they cannot show that an idle disk has had no write.
+  const std::unique_ptr<Client> busy = open(1, "busy");
+  for (int i = 0; i < 400; ++i) {
+    Bytes noise = Bytes::allocate(16 * kBlockBytes);
+    for (size_t at = 0; at < noise.size(); ++at) noise.mutable_data()[at] = stage.env.random();
+    busy->write_bytes(i % 64 * noise.size(), std::move(noise));
+  }
+  busy->write(0, 7);
+  world.run_for(3s);
+  Copy newest = cluster.store().save();
+  restart_all_with(std::move(old));
+  expect_alarm();
+
+  restart_all_with(std::move(newest));
+  world.run_for(5s);
+  command(admin::kResumeDeletion, {});
+  EXPECT_EQ(open(0)->read(0), 0);
+  EXPECT_EQ(open(1, "busy")->read(0), 7);
+  EXPECT_EQ(record().loss(), "");
+}
+
+}  // namespace
+}  // namespace millpond::host
