@@ -184,6 +184,28 @@ def test_a_client_with_a_token_that_exits_unseen_lets_go(cluster: Cluster) -> No
     cluster.cli("disk", "rm", "d")
 
 
+def is_swapped_under_its_reader(cluster: Cluster, socket: object) -> bool:
+    """Whether a QEMU that reads plain `d@s` goes on with the next snapshot of that name."""
+    cluster.cli("snapshot", "create", "d@s")
+    cluster.write("d", 0, b"\1" * 4096)
+    reader = Vm(socket, "d@s", delay=5, read_only=True)
+    try:
+        assert reader.does("read -P 0")
+        cluster.kill("host0")
+        cluster.start("host0")
+        cluster.wait_for_member("host0", up=True)
+        cluster.cli("snapshot", "rm", "d@s")
+        cluster.cli("snapshot", "create", "d@s")
+        return reader.does("read -P 1")
+    finally:
+        reader.kill()
+
+
+def test_a_plain_snapshot_name_is_not_swapped_under_its_reader(cluster: Cluster) -> None:
+    cluster.create("d", "1M")
+    assert not is_swapped_under_its_reader(cluster, cluster.socket())
+
+
 def test_a_bitmap_is_never_of_another_snapshot(shared_cluster: Cluster) -> None:
     def counted(text: bytes) -> bytes:
         return struct.pack(">I", len(text)) + text

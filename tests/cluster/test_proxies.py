@@ -12,7 +12,7 @@ import nbd
 import pytest
 
 from cluster import Cluster, run, wait_until
-from test_holds import Vm
+from test_holds import Vm, is_swapped_under_its_reader
 from test_remote_clients import Port
 
 Spawn = Callable[..., "subprocess.Popen[bytes]"]
@@ -149,4 +149,16 @@ def test_a_client_that_is_killed_out_of_sight_lets_go(
     client.pwrite(bytes(512), 0)
     del client
     if not is_removable(cluster):
+        raise Unmet
+
+
+@pytest.mark.xfail(strict=True, raises=Unmet, reason="it looks like a new reader")
+def test_a_plain_snapshot_name_is_not_swapped_behind_a_proxy(
+    cluster: Cluster, spawn: Spawn
+) -> None:
+    cluster.create("d", "1M")
+    path = Path(cluster.socket()).with_name("proxy")
+    spawn("socat", f"UNIX-LISTEN:{path},fork", f"UNIX-CONNECT:{cluster.socket()}")
+    wait_until(path.exists, "the proxy")
+    if is_swapped_under_its_reader(cluster, path):
         raise Unmet

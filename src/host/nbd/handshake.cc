@@ -4,6 +4,7 @@
 
 #include "host/nbd/haggling.h"
 #include "host/nbd/protocol.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::nbd {
 namespace {
@@ -63,7 +64,10 @@ struct Selection {
 class Handshake {
  public:
   Handshake(Scheduler& scheduler, Stream& stream, Exports& exports, Duration patience)
-      : stream_(stream), exports_(exports), haggling_(scheduler, stream, patience) {}
+      : scheduler_(scheduler),
+        stream_(stream),
+        exports_(exports),
+        haggling_(scheduler, stream, patience) {}
 
   Task<Agreement> run(std::optional<Remote> remote) {
     if (remote) {
@@ -206,8 +210,21 @@ class Handshake {
     selection_ = std::move(selection);
   }
 
+  Task<> watch_for_end(bool& has_ended) {
+    try {
+      while (!stream_.has(1)) co_await stream_.arrival();
+    } catch (const Error&) {
+      has_ended = true;
+    }
+  }
+
+  // A client that has left by the time of the answer never had the export, and so holds nothing.
   Task<> open(std::string name) {
+    bool has_left = false;
+    TaskGroup watcher(scheduler_);
+    watcher.spawn(watch_for_end(has_left));
     std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name, stream_.peer()));
+    if (has_left) throw Error(Code::kUnavailable, "the client left");
     if (selection_.name == name && selection_.bitmap &&
         selection_.bitmap->export_id != opened->info().id) {
       throw Rejection{kRepErrUnknown,
@@ -229,6 +246,7 @@ class Handshake {
     return {.size = info.size, .flags = flags};
   }
 
+  Scheduler& scheduler_;
   Stream& stream_;
   Exports& exports_;
   Haggling haggling_;

@@ -3,6 +3,7 @@
 #include "host/disk/snapshot_diff.h"
 #include "host/role/client.h"
 #include "host/role/disk_export.h"
+#include "host/role/pins.h"
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
 #include "protocol/meta/migration.h"
@@ -24,6 +25,14 @@ Task<T> from_metadata(Env& env, Duration patience, Task<T> lookup) {
   Result<T> found = co_await attempt(with_timeout(env, patience, std::move(lookup)));
   if (!found && found.error().code() == Code::kUnavailable) throw no_metadata();
   co_return unwrap(std::move(found));
+}
+
+void check_same_snapshot(const meta::Path& path, const pb::Snapshot& snapshot, LayerId meant) {
+  if (snapshot.layer() == meant) return;
+  throw Error(Code::kDenied,
+              "{0}@{1} is now another snapshot than the one that this client was given. To read "
+              "it, start afresh with what `millpond disk attach {0}@{1}` prints",
+              path.disk, path.snapshot);
 }
 
 }  // namespace
@@ -68,8 +77,14 @@ Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
         code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
     if (!lost_meanwhile) co_return unwrap(std::move(opened));
   }
-  auto snapshot = std::make_unique<SnapshotExport>(context_, co_await find_snapshot(parsed),
-                                                   snapshots_changed_);
+  pb::Snapshot found = co_await find_snapshot(parsed);
+  if (parsed.token == 0 && is_qemu(arrival.who)) {
+    check_same_snapshot(
+        parsed.path, found,
+        co_await from_metadata(context_.env, kLongPatience,
+                               pin_snapshot(context_.meta, arrival.who, name, found.layer())));
+  }
+  auto snapshot = std::make_unique<SnapshotExport>(context_, std::move(found), snapshots_changed_);
   co_await snapshot->open();
   co_return snapshot;
 }
@@ -122,12 +137,7 @@ Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto found = co_await from_metadata(context_.env, kLongPatience,
                                       meta::find_snapshot(reader, disk.record, path.snapshot));
-  if (layer != 0 && layer != found.record.layer()) {
-    throw Error(Code::kDenied,
-                "{0}@{1} is now another snapshot than the one that this client was given. To read "
-                "it, start afresh with what `millpond disk attach {0}@{1}` prints",
-                path.disk, path.snapshot);
-  }
+  if (layer != 0) check_same_snapshot(path, found.record, layer);
   co_return std::move(found.record);
 }
 

@@ -155,10 +155,20 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attach
     const auto let_in = [&](pb::Disk& record) {
       pardon(record, seen, host, request.force(), request.askers());
     };
-    meta::Reader later(context.meta, meta::Urgency::kUrgent);
-    if (!seen.holds().empty() &&
-        !co_await try_change(context, co_await reread(later, seen), let_in))
-      co_return false;
+    if (!seen.holds().empty()) {
+      meta::Reader later(context.meta, meta::Urgency::kUrgent);
+      const meta::Versioned<pb::Disk> present = co_await reread(later, seen);
+      // The order takes no hold if the disk was on its way to that host already.
+      const auto is_left = [&, was_held = held_when(seen)](const pb::Hold& hold) {
+        return hold.client().host() != host && meta::is_live(present.record, hold) &&
+               was_held(hold);
+      };
+      if (request.force() && std::ranges::any_of(present.record.holds(), is_left)) {
+        attachment.planned = std::exchange(attachment.reached, {});
+        co_return false;
+      }
+      if (!co_await try_change(context, present, let_in)) co_return false;
+    }
   }
   const pb::Host* record = context.roster.host(host);
   if (record == nullptr) {

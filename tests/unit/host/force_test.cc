@@ -1,4 +1,5 @@
 // Forced commands, and a VM that starts on an attached disk after they have begun.
+#include "protocol/control/host_methods.h"
 #include "unit/host/holding.h"
 
 namespace millpond::host {
@@ -34,6 +35,14 @@ class Force : public Holding {
     }
     EXPECT_GT(spared, 0);
   }
+
+  Task<> fail_over(pb::AttachOrder order, Duration delay) {
+    co_await stage.env.sleep(delay);
+    for (const pb::Host& known : cluster.store().records(meta::hosts())) {
+      if (known.name() != host(1).name()) continue;
+      co_await attempt(stage.network.peer(known.address()).call(control::kAttach, order, 10s));
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Force, kSeeds);
 
@@ -47,6 +56,29 @@ TEST_P(Force, IsNotHeldUpByAVisitorThatHasGone) {
   pb::DetachRequest request;
   request.set_force(true);
   EXPECT_EQ(run(admin::kDetach, request), "");
+}
+
+// An order to attach shares an opening that is under way on its host, whatever began that.
+TEST_P(Force, AnAttachTakesTheHoldThoughTheDiskIsOnItsWayAlready) {
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 20ms);
+  cluster.store().latency = {20ms, 20ms};
+  for (Duration lead = 0ms; lead < 400ms; lead += 20ms) {
+    stop_vm();
+    vm = start();
+    client = open(0, "d", vm->name());
+    client->write(0, 3);
+    restart_host(0);
+    pb::AttachOrder order;
+    order.set_disk(record().id());
+    order.set_take_from(record().owner_session());
+    TaskGroup failing_over(stage.env);
+    failing_over.spawn(fail_over(order, lead));
+    pb::AttachRequest request;
+    request.set_host(host(1).name());
+    request.set_force(true);
+    if (!run(admin::kAttach, request).empty()) continue;
+    EXPECT_FALSE(try_open(0, "d", vm->name())) << lead / 1ms;
+  }
 }
 
 TEST_P(Force, AResetSparesAVmThatStartsAfterItBegan) {

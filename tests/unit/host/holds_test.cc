@@ -381,6 +381,23 @@ TEST_P(Holding, ASnapshotsReaderGetsNoOtherByItsName) {
   EXPECT_EQ(open(0, name_with_token(0, "d@s"))->read(0), 2);
 }
 
+TEST_P(Holding, NorDoesAQemuByItsPlainName) {
+  Process reader = start({.program = "qemu-system-x86"});
+  EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
+  restart_host(0);
+  world.run_for(2min);
+  EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
+  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+  snapshot("d@s");
+  EXPECT_FALSE(try_open(0, "d@s", reader->name()));
+  EXPECT_THAT(refusal, HasSubstr("another snapshot"));
+  EXPECT_EQ(open(0, name_with_token(0, "d@s"), reader->name())->read(0), 2);
+  EXPECT_EQ(open(0, "d@s", start({.program = "qemu-img"})->name())->read(0), 2);
+  reader.reset();
+  world.run_for(2min);
+  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+}
+
 TEST_P(Holding, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
   host(0).kill();
   TaskGroup starting(stage.env);

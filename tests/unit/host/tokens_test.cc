@@ -17,6 +17,12 @@ class Tokens : public Holding {
   const ProcessName& qemu() { return newcomer({.program = "qemu-system-x86"}); }
   const ProcessName& remote() { return newcomer({.address = "10.0.0.9"}); }
 
+  Task<sim::NbdClient> connect_as(ProcessName process) {
+    const std::string socket = sim::Cluster::socket_of(host(0).name());
+    co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, process),
+                                            name, /*structured=*/true);
+  }
+
   std::string name;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Tokens, kSeeds);
@@ -202,6 +208,16 @@ TEST_P(Tokens, AnyProcessThatIsNotKnownMayBeATunnel) {
   }
 }
 
+TEST_P(Tokens, AClientThatLeavesBeforeItIsAnsweredHoldsNothing) {
+  cluster.store().latency = {100ms, 100ms};
+  for (const ProcessName& process : {proxy(), remote()}) {
+    EXPECT_FALSE(
+        world.run(stage.process, attempt(with_timeout(stage.env, 150ms, connect_as(process)))));
+    world.run_for(5s);
+    EXPECT_THAT(record().holds(), testing::IsEmpty());
+  }
+}
+
 TEST_P(Tokens, AKnownToolsProcessesShareOne) {
   const auto one = open(0, name, newcomer({.program = "fio"}));
   const auto other = open(0, name, newcomer({.program = "fio"}));
@@ -327,11 +343,6 @@ TEST_P(Tokens, ASecondQemuThatIsGivenOneNeverWrites) {
 
 TEST_P(Tokens, OfTwoQemusThatStartAtOnceWithOneOnlyOneWrites) {
   cluster.store().latency = {20ms, 20ms};
-  const auto connect_as = [&](ProcessName process) -> Task<sim::NbdClient> {
-    const std::string socket = sim::Cluster::socket_of(host(0).name());
-    co_return co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, process),
-                                            name, /*structured=*/true);
-  };
   std::optional<Result<sim::NbdClient>> early;
   Condition opened;
   TaskGroup opening(stage.env);
