@@ -24,6 +24,7 @@ run, and every other target of theirs counts. The last gives 94.9% to 97.1% by t
 `tests/unit/host/fencing_test.cc`. Of 6,000 seeds, one left a hold to a tunnelled guest that had hung up during its opening, and in
 one a forced attach succeeded and took nothing, because it shared a guest's opening. Two more were the simulator's own error: it mounted late
 the pool of a drive that had not yet registered, and called it a failure that the drive stopped. That refusal is right, since a stand-in with
-the same id could take data which the mount would hide. Such a pool is now mounted in time.
+the same id could take data which the mount would hide. Such a pool is now mounted in time. Another was the judge's: a host that is
+stopping closes a connection without reading its goodbye, and only a death had counted as losing one.
 
 **Test.** `tests/unit/sim/checker_test.cc` plants each of these but health's.

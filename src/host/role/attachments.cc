@@ -137,7 +137,12 @@ Task<std::shared_ptr<Attachment>> Attachments::owned(DiskId disk) {
 }
 
 Task<std::shared_ptr<Attachment>> Attachments::visited(DiskId disk, uint64_t migration) {
-  const std::shared_ptr<Attachment> attachment = co_await owned(disk);
+  Result<std::shared_ptr<Attachment>> found = co_await attempt(owned(disk));
+  // A disk that is down may serve again, so its reads must not fail as a bad block's do.
+  if (!found && found.error().code() == Code::kDamaged) {
+    throw Error(Code::kUnavailable, "{}", found.error().what());
+  }
+  const std::shared_ptr<Attachment> attachment = unwrap(std::move(found));
   const pb::Disk& record = attachment->disk->record();
   if (!meta::admits(record, migration)) {
     co_await see_through(attachment, attachment->disk->refresh());

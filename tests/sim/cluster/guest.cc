@@ -21,9 +21,8 @@ Task<bool> close_disk(NbdClient& connection, bool flushes) {
   co_return co_await connection.say_goodbye();
 }
 
-// A goodbye is lost with a host that dies before it has erased the hold.
-Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Process& host,
-                      int deaths) {
+// A goodbye is lost with a host that dies or stops before it has erased the hold.
+Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Member& host, int deaths) {
   const auto is_held = [token](const pb::Disk& disk) {
     return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
       return hold.client().token() == token && meta::is_live(disk, hold);
@@ -33,7 +32,7 @@ Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Process
   record.let_go = true;
   record.lingered.start = record.lingered.end = stage.tick();
   while (std::ranges::any_of(stage.cluster.store().records(meta::disks()), is_held)) {
-    if (host.deaths() != deaths) {
+    if (host.process.deaths() != deaths || host.stop.settled()) {
       record.let_go = false;
       co_return;
     }
@@ -71,8 +70,8 @@ Task<> Guest::shut_down() {
            access.outcome == History::Outcome::kDone;
   };
   const bool wrote = std::ranges::any_of(stage_.history.accesses, is_own_write);
-  const Process& host = stage_.cluster.members(Role::kHost)[target_.host]->process;
-  const int deaths = host.deaths();
+  const Member& host = *stage_.cluster.members(Role::kHost)[target_.host];
+  const int deaths = host.process.deaths();
   const Result<bool> heard =
       co_await attempt(with_timeout(stage_.env, 1s, close_disk(*client_, !wrote)));
   if (!heard || !*heard) co_return;

@@ -154,6 +154,24 @@ TEST_P(Takeover, AHoleBelowTheMarkKeepsTheDiskDownUntilItIsAccepted) {
   expect_down_until_accepted();
 }
 
+TEST_P(Takeover, AMigrationsDestinationWaitsWhileTheDiskIsDown) {
+  pb::MigrateRequest request;
+  request.add_names("d");
+  request.set_host(host(1).name());
+  command(admin::kMigrate, request);
+  const auto destination = open(1);
+  client->write(0, 1);
+  restart(*cluster.members(sim::Role::kHost)[0], [&] {
+    wipe(*first);
+    wipe(*second);
+  });
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  const Client::Ticket read = destination->send_read(0);
+  EXPECT_FALSE(destination->succeeds(read));
+  accept_loss();
+  EXPECT_TRUE(destination->succeeds(read));
+}
+
 TEST_P(Takeover, AWipedPairKeepsTheDiskDownUntilItIsAccepted) {
   client->write(0, 1);
   host(0).kill();
