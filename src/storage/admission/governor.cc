@@ -54,6 +54,7 @@ constexpr double kPartSaved = 0.2;
 constexpr double kMostSaved = 4 * kMiB;
 constexpr double kLeastSavedSeconds = 0.1;
 constexpr double kLeastShare = 64;
+constexpr double kTinyBelow = 16 * kMiB;
 
 constexpr Duration kBlameRemembered = 300ms;
 constexpr double kMostIfBlamed = 16;  // times the target
@@ -70,6 +71,15 @@ double correction(double steady_fill, double fill, double turn_seconds) {
 
 double turn_seconds(const LogState& log, double released) {
   return static_cast<double>(log.room_bytes) / std::max(released, 1.0);
+}
+
+// A few writes fill a tiny log whatever the share, so their lumps say little about it, and it would
+// take many seconds to rise again. While such a log has room and empties quickly, one disk may have
+// most of its intake.
+double least_fraction(const LogState& log, double released) {
+  if (log.fill >= kLiftedBelow) return 0;
+  return 1 - std::max(static_cast<double>(log.room_bytes) / kTinyBelow,
+                      turn_seconds(log, released) / kQuickTurnSeconds);
 }
 
 }  // namespace
@@ -177,7 +187,7 @@ void Governor::update(Time now, const LogState& log) {
   // The bounds keep the loop from winding up where the share has no effect: while disks spend their
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
-  const double least = 1 / weight;
+  const double least = std::max(1 / weight, least_fraction(log, best_release_));
   const double usual_most = std::max(2 * busiest / target, 2 * least);
   const double most = log.fill < kSetPoint ? most_fraction(now, usual_most, elapsed) : usual_most;
   // Disks that wait, for this log or another, would spend a whole log in a moment if let go.

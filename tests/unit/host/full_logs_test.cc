@@ -101,5 +101,38 @@ TEST_P(FullLogs, SeveralHostsTakeOverAtOnce) {
   EXPECT_EQ(owners.size(), 2);
 }
 
+class TinyLogs : public Site {};
+INSTANTIATE_TEST_SUITE_P(Seeds, TinyLogs, testing::Range(1, 9));
+
+// Four of 24 disks send large writes. Times are the simulator's.
+TEST_P(TinyLogs, HoldNoWriteUpForLongWithoutAFault) {
+  struct Guest {
+    std::unique_ptr<Client> disk;
+    bool is_large = false;
+    Client::Ticket write = 0;
+    Duration since{};
+  };
+  std::vector<Guest> guests;
+  for (size_t i = 0; i < 24; ++i) {
+    create(fmt::format("t{}", i));
+    guests.push_back({.disk = open(i % 3, fmt::format("t{}", i)), .is_large = i < 4});
+  }
+  constexpr std::array<uint32_t, 6> kSizes{1, 1, 16, 64, 256, 1024};
+  Duration longest{};
+  for (const Duration end = world.now() + 15s; world.now() < end; world.run_for(100ms)) {
+    for (Guest& guest : guests) {
+      if (guest.write != 0 && !guest.disk->has_succeeded(guest.write)) {
+        longest = std::max(longest, world.now() - guest.since);
+      } else if (!guest.is_large || world.random().chance(0.3)) {
+        const uint32_t blocks = guest.is_large ? kSizes.at(world.random().between(0, 5)) : 4;
+        guest.write = guest.disk->send_write(0, 1, blocks);
+        guest.since = world.now();
+      }
+    }
+  }
+  for (Guest& guest : guests) ASSERT_TRUE(guest.disk->succeeds(guest.write, 1min));
+  EXPECT_LE(longest / 1ms, 3000);
+}
+
 }  // namespace
 }  // namespace millpond::host
