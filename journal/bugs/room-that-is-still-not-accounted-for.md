@@ -1,4 +1,4 @@
-# Four faults of room that are still open
+# Three faults of room that are still open
 
 All were recorded during development, and then shown on real processes by an independent tester, a model. Each has a test in
 `KnownRoomFaults` that is expected to fail. No fix was built for any of them.
@@ -10,10 +10,6 @@ nodes to hand out room, with their credits.
 **A pool that guests have filled cannot rebuild a lost node.** Once a node is given up its copies come before guests' data, and
 `status` warns beforehand. Keeping that room at all times would refuse writes at two thirds of three nodes, against the promise that
 ENOSPC means nearly full.
-
-**A large zeroing that is refused has zeroed its whole blocks.** It now takes a full pool whose zeroings' reserve is used up too. The
-manual promises that such a trim frees its whole blocks, so refusing it first would break one promise to keep another. Never refusing
-its ends would let them take the reserve without bound.
 
 **A disk does not open after a rollback past a snapshot that is stuck in the log.** Its log must be destaged first. It takes a file
 system that something else has filled, since guests can no longer do that. Making room there, or removing that snapshot, ends it.

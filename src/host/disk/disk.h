@@ -75,7 +75,7 @@ class Disk {
   Task<> carry_out(Arrival write, admission::Position position);
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {},
                    admission::Need need = admission::Need::kData);
-  Task<> zero_sparingly(Piece range, Meter::Request& request, admission::Position position = {});
+  Task<> zero_sparingly(Piece range, Meter::Request& request);
   Task<> append_zeroing(Piece range, Meter::Request& request, admission::Position position,
                         admission::Need need);
   Task<Seq> append_straight(const Arrival& write, Meter::Request& request,

@@ -81,6 +81,40 @@ TEST_P(FullPool, PartsOfSharedBlocksUseTheReserveAndNoMore) {
   EXPECT_TRUE(is_trimmed(*open(0, "clone"), refused - 1));
 }
 
+TEST_P(FullPool, ALargeZeroingIsDoneWholeOrChangesNothing) {
+  fill(4096);
+  snapshot("full@s");
+  ASSERT_TRUE(full->succeeds(full->send_write(300, 2, 2)));
+  fill_up();
+  uint64_t block = 1024;
+  while (block < 4096 && full->succeeds(full->send_trim(block * kBlockBytes + 512, 512))) ++block;
+  ASSERT_LT(block, 4096) << "the reserve is used up";
+
+  for (const uint32_t length : {kMiB / 2, kMiB + kBlockBytes}) {
+    EXPECT_FALSE(full->succeeds(full->send_trim(512, length)));
+    EXPECT_EQ(full->read(1), 1);
+  }
+  // Its own two blocks pay for its two ends, and only once.
+  EXPECT_TRUE(full->succeeds(full->send_trim(280 * kBlockBytes + 512, kMiB)));
+  EXPECT_TRUE(is_trimmed(*full, 280));
+  EXPECT_EQ(full->read(300), 0);
+  EXPECT_FALSE(full->succeeds(full->send_trim(270 * kBlockBytes + 512, 2 * kMiB)));
+  EXPECT_EQ(full->read(271), 1);
+  full.reset();
+  expect_detaches("full");
+}
+
+TEST_P(FullPool, AZeroingThatFreesBlocksGoesOnWhenNoRoomComes) {
+  fill_up();
+  first->process.kill();
+  world.run_for(plan.repair_delay + 30s);
+  const ProbeCount overdrawn("disk.zeroing_overdrew");
+  EXPECT_TRUE(full->succeeds(full->send_trim(512, kMiB / 2), 10min));
+  EXPECT_GT(overdrawn(), 0);
+  EXPECT_TRUE(is_trimmed(*full, 0));
+  EXPECT_EQ(full->read(1), 0);
+}
+
 // EPERM would say that it has changed nothing.
 TEST_P(FullPool, ATrimThatIsPartlyDoneIsNotDeniedByAMigration) {
   fill_up();
