@@ -15,5 +15,6 @@ the alarm lasts until a later write to the block.
 
 **Test.** `AbsentPatches.ThatAreLostLeaveNoFaultOnceEverySectorIsWritten`.
 
-**Still open.** The audit does not look at a patch. A clone that has written just the lost sectors of its image's block reads right, and
-is still named. `Checking.ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed` is expected to fail.
+**A clone** keeps such sectors in a patch over its image's block, and was still named, since the audit did not look at patches. It now reads the
+patch that each reader has over a partly lost block, and names the reader only if a lost sector shows through. That costs a walk of the
+descendants for each such block. Test: `Checking.ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed`.

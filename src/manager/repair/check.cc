@@ -113,7 +113,9 @@ Task<std::vector<cleaner::Fault>> damage_in(rpc::Network& network, cluster::Dire
     for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
       if (blocks[slot].data.empty()) continue;
       ++good[slot];
-      if (pool::has_lost_sectors(blocks[slot].seal.tag())) partial.slots->insert(slot);
+      if (!pool::has_lost_sectors(blocks[slot].seal.tag())) continue;
+      partial.slots->insert(slot);
+      partial.lost[slot] |= pool::lost_in(blocks[slot].seal.tag());
     }
   }
   cleaner::Fault none{"has blocks that are damaged in every copy within reach",

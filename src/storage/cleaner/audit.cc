@@ -49,6 +49,8 @@ class Examination {
  private:
   std::optional<Fault> absence_of(const pb::Layer& layer, pool::StoredSegment segment) const;
   Task<> examine_map(const pb::Layer& layer);
+  Task<pool::Sectors> unpatched(LayerId reader, LayerId owner, uint64_t block);
+  Task<std::map<LayerId, uint64_t>> find_victims(LayerId id, const Uses& uses, const Fault& fault);
   Task<> weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault);
   std::map<LayerId, Harm>& report(LayerId id, std::string_view what) {
     return findings_[id][fmt::format("layer {:016x}: {}", id, what)];
@@ -87,6 +89,37 @@ std::optional<Fault> Examination::absence_of(const pb::Layer& layer,
   return std::nullopt;
 }
 
+// The sectors that `reader` takes from the block's entry in `owner`, and not from a patch.
+Task<pool::Sectors> Examination::unpatched(LayerId reader, LayerId owner, uint64_t block) {
+  for (LayerId id = reader;; id = census_.find(id)->record.parent()) {
+    const map::LayerMap map(tools_.pages, census_.find(id)->record);
+    const map::Extents patch = co_await map.lookup(map::patches_of({block, 1}));
+    if (patch.empty() && id != owner) continue;
+    if (patch.empty() || !patch.front().address) co_return pool::kAllSectors;
+    const auto read = co_await attempt(tools_.pool.read_blocks(*patch.front().address, 1));
+    co_return read ? pool::lost_in(read->front().tag) : pool::kAllSectors;
+  }
+}
+
+// Each with its first bad block.
+Task<std::map<LayerId, uint64_t>> Examination::find_victims(LayerId id, const Uses& uses,
+                                                            const Fault& fault) {
+  const map::Extents bad = fault.slots ? within(uses.data, *fault.slots) : uses.data;
+  if (fault.lost.empty()) co_return co_await find_readers(tools_.pages, census_, id, bad);
+  std::map<LayerId, uint64_t> victims;
+  for (const map::Extent& extent : bad) {
+    for (uint64_t block = extent.blocks.first; block < extent.blocks.end(); ++block) {
+      const map::Extent one = extent.clip({block, 1});
+      const pool::Sectors lost = fault.lost.at(one.address->slot);
+      for (const auto& [reader, first] : co_await find_readers(tools_.pages, census_, id, {one})) {
+        if (victims.contains(reader)) continue;
+        if ((co_await unpatched(reader, id, block) & lost) != 0) victims[reader] = block;
+      }
+    }
+  }
+  co_return victims;
+}
+
 // Bad blocks that nobody reads are no fault. A segment that is wrong as a whole is one while a map
 // names it.
 Task<> Examination::weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault) {
@@ -95,8 +128,7 @@ Task<> Examination::weigh(LayerId id, pool::StoredSegment segment, const Uses& u
                   segment.id.counter, segment.group, fault.what);
   const auto is_hit = [&](uint32_t slot) { return !fault.slots || fault.slots->contains(slot); };
   if (std::ranges::any_of(uses.page_slots, is_hit)) co_return report_for_all(id, what, fault.harm);
-  const std::map<LayerId, uint64_t> readers = co_await find_readers(
-      tools_.pages, census_, id, fault.slots ? within(uses.data, *fault.slots) : uses.data);
+  const std::map<LayerId, uint64_t> readers = co_await find_victims(id, uses, fault);
   for (const auto& [reader, block] : readers) {
     report(id, what)[reader] = {fault.harm, pool::disk_block_of(block) * kBlockBytes};
   }

@@ -12,7 +12,7 @@
 
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
-#include "protocol/pool/blocks.h"
+#include "protocol/pool/lost_sectors.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::cleaner {
@@ -34,6 +34,7 @@ struct Fault {
   std::string what;
   Harm::Kind harm = Harm::kNone;
   std::optional<std::set<uint32_t>> slots = std::nullopt;
+  std::map<uint32_t, pool::Sectors> lost = {};  // by slot, if only those sectors are
 };
 
 // Segments that may be garbage, and are at fault only if a map names them. Each is asked once its

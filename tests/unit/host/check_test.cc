@@ -204,7 +204,6 @@ TEST_P(Checking, SectorsThatAreStoredAsLostCountToo) {
   EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 0"));
 }
 
-// An open bug: the audit does not look at the patch that lies over a block.
 TEST_P(Checking, ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed) {
   const auto write_and_settle = [&](const std::string& disk, uint64_t sector, const Bytes& data) {
     open(0, disk)->write_bytes(sector * kSectorBytes, data);
@@ -226,8 +225,12 @@ TEST_P(Checking, ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed) {
   write_and_settle("desk", 2, noise(13, 6 * kSectorBytes));
   EXPECT_EQ(open(0, "desk")->read_bytes(0).slice(kSectorBytes, kSectorBytes).text(),
             noise(11, kSectorBytes).text());
-  expect_to_fail("the clone is not named",
-                 !testing::Value(victims(), Contains(HasSubstr("disk desk"))));
+  make_clone("image@s", "short");
+  write_and_settle("short", 2, noise(13, 6 * kSectorBytes));
+  const std::vector<std::string> named = victims();
+  EXPECT_THAT(named, testing::Not(Contains(HasSubstr("disk desk"))));
+  EXPECT_THAT(named, Contains(HasSubstr("disk short"))) << "its patch leaves a lost sector bare";
+  EXPECT_THAT(named, Contains(HasSubstr("disk image")));
 }
 
 TEST_P(Checking, ADiskComesBackByItselfOnceItsLogsHave) {
