@@ -22,3 +22,12 @@ since nobody can know that. Epochs that a host or a node of 0.3.0 took part in h
 **Rejected.** Refusing a blank log beside a used pool: that is also a replaced log, which must recover unaided. Having the pool
 remember its last log, and calling any other damaged: the real logs would then be no witnesses for their own epochs, and a late
 mount with no writes would take every attached disk down.
+
+**The cause, fixed later.** All that made the event survivable, and left its troubles: reads failed, a disk could not be detached, or stayed down
+until the logs were swapped back and forth. They all come from a log that is made on the wrong file system. A blank log cannot tell that from a
+replacement, but the mount can: a replaced device is mounted, and a late one is not. So a drive notes its mount points outside
+them, and does not start while one is missing (`config::require_mounted`). It covers pools too. Test:
+`test_a_node_makes_no_log_where_a_mount_would_hide_it`, which needs root. [What it cannot see](../../docs/drives.md#mounts) is left to the older defences.
+
+Also rejected: reading /etc/fstab, which misses ZFS and mount units; a marker beside the log, which a new file system lacks too; and
+refusing appends while the pool lacks its pins, which would stop all writes once two logs are truly lost.

@@ -126,3 +126,40 @@ def test_a_planned_stop_is_shown_until_the_node_is_back(cluster: Cluster) -> Non
     cluster.start("node0")
     cluster.wait_for_health()
     assert node(cluster.status(), "node0")["away_until"] is None
+
+
+def test_a_node_makes_no_log_where_a_mount_would_hide_it(
+    volume: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(nodes=3, hosts=1, log_size="16M")
+
+    def start_is_refused() -> bool:
+        before = cluster.log("node0").count("is not mounted")
+        cluster.cli("dev", "start", cluster.dir, "node0", status=None)
+        wait_until(
+            lambda: (volume / "log").exists()
+            or cluster.log("node0").count("is not mounted") > before,
+            "a log, or a refusal",
+        )
+        return not (volume / "log").exists()
+
+    cluster.kill("node0")
+    cluster.config.write_text(cluster.config.read_text().replace('"node0/log"', f'"{volume}/log"'))
+    cluster.start("node0")
+    cluster.wait_for_health("ok")
+    cluster.create("a")
+    cluster.write("a", 0, b"a" * 4096)
+
+    cluster.kill("node0")
+    run("umount", volume)
+    try:
+        assert start_is_refused()
+        wait_until(lambda: not cluster.processes()["node0"]["pid"], "the node's end")
+    finally:
+        run("mount", "-o", "loop", volume.with_suffix(".img"), volume)
+
+    # A log that is replaced is made unasked.
+    (volume / "log").unlink()
+    assert not start_is_refused()
+    cluster.wait_for_health("ok")
+    assert cluster.read("a", 0, 4096) == b"a" * 4096

@@ -24,11 +24,18 @@ Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number
   task_.spawn(keep_running(threads, stopped));
 }
 
+Task<> Bay::run_once(Threads threads) {
+  if (const auto& check = surroundings_.options.before_opening) {
+    co_await surroundings_.env.offload(std::bind_front(check, options_));
+  }
+  co_await run_->drive.run(threads.log, threads.pool);
+}
+
 Task<> Bay::keep_running(Threads threads, Condition& stopped) {
   Env& env = surroundings_.env;
   for (Backoff backoff(100ms, 5s);; co_await backoff.wait(env)) {
     run_ = std::make_unique<Run>(surroundings_, options_, number_);
-    const Result<> result = co_await attempt(run_->drive.run(threads.log, threads.pool));
+    const Result<> result = co_await attempt(run_once(threads));
     CHECK(!result);
     const Error* before = stopped_by();
     if (before == nullptr || before->what() != std::string_view(result.error().what())) {

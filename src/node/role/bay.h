@@ -41,6 +41,7 @@ class Bay {
     bool pool_failed = false;
   };
 
+  Task<> run_once(Threads threads);
   Task<> keep_running(Threads threads, Condition& stopped);
 
   const Surroundings& surroundings_;

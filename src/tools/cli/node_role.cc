@@ -4,6 +4,7 @@
 
 #include "runtime/os/os.h"
 #include "tools/cli/role_startup.h"
+#include "tools/config/lasting.h"
 
 namespace millpond::cli {
 namespace {
@@ -36,6 +37,21 @@ void prepare(std::vector<node::DriveOptions>& drives) {
   }
 }
 
+// They are noted in the service's own folder, or else beside the pool's file.
+void check_mounts(const node::DriveOptions& drive) {
+  const char* folder = config::service_folder();
+  std::error_code ignored;
+  if (folder == nullptr && std::filesystem::is_block_file(drive.pool_path, ignored)) return;
+  const std::string note = folder != nullptr ? fmt::format("{}/{}.mounts", folder, drive.name)
+                                             : drive.pool_path + ".mounts";
+  try {
+    config::require_mounted({drive.log_path, drive.pool_path}, note);
+  } catch (const Error& error) {
+    if (error.code() == Code::kUnavailable) throw;
+    spdlog::warn("drive {} cannot note its mounts: {}", drive.name, error.what());
+  }
+}
+
 Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
                         Remote<node::Controls> controls) {
   while (true) {
@@ -62,6 +78,7 @@ Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
 Task<> serve_node(rpc::Network& network, std::filesystem::path config_file, node::Options options,
                   Remote<node::Controls> controls) {
   prepare(options.drives);
+  options.before_opening = check_mounts;
   TaskGroup reloads(network.env());
   reloads.spawn(reload_when_told(network.env(), std::move(config_file), options.name, controls));
   co_await node::serve(network, std::move(options), controls);

@@ -14,6 +14,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/os/cores.h"
 #include "runtime/os/files.h"
+#include "tools/config/lasting.h"
 #include "tools/config/limits.h"
 #include "tools/config/nodes.h"
 #include "tools/config/section.h"
@@ -34,9 +35,6 @@ constexpr int kPagePort = 7410;
 constexpr int kManagerMetricsPort = 7411;
 constexpr int kNodeMetricsPort = 7412;
 constexpr int kHostMetricsPort = 7413;
-
-// Null unless systemd runs this process as a service.
-const char* service_folder() { return std::getenv("STATE_DIRECTORY"); }
 
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {

@@ -1,13 +1,17 @@
 #include "tools/config/lasting.h"
 
+#include <fmt/ranges.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
 #include <fstream>
 #include <optional>
+#include <set>
 
 #include "runtime/base/error.h"
+#include "runtime/os/files.h"
 
 namespace millpond::config {
 namespace {
@@ -35,11 +39,28 @@ Path resolved(const Path& path) {
   return real;
 }
 
+bool is_within(const Path& path, const Path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+// Of the file system that holds `path`, or would.
+Path mount_point_of(const Path& path) {
+  Path point = resolved(path).parent_path();
+  struct stat own{};
+  while (stat(point.c_str(), &own) != 0 && point.has_relative_path()) point = point.parent_path();
+  struct stat above{};
+  while (point.has_relative_path() && stat(point.parent_path().c_str(), &above) == 0 &&
+         above.st_dev == own.st_dev) {
+    point = point.parent_path();
+  }
+  return point;
+}
+
 // A link counts both where it is and where it leads.
 std::optional<std::string> folder_around(const Path& path, Folders folders) {
   for (const Path& form : {absolute(path).lexically_normal(), resolved(path)}) {
     for (const Path folder : folders) {
-      if (std::ranges::mismatch(folder, form).in1 == folder.end()) return folder.string();
+      if (is_within(form, folder)) return folder.string();
     }
   }
   return {};
@@ -83,6 +104,29 @@ void require_lasting(const Path& path, const Path& config_file) {
   }
   if (is_in_memory(path)) throw unfit(path, "is in memory, so its data would be lost at a restart");
   require_reachable(path, config_file);
+}
+
+void require_mounted(const std::vector<Path>& paths, const Path& note) {
+  std::set<std::string> before;
+  std::ifstream lines(note);
+  for (std::string line; std::getline(lines, line);) before.insert(line);
+  std::set<std::string> now;
+  std::error_code ignored;
+  for (const Path& path : paths) {
+    if (is_block_file(path, ignored)) continue;
+    const Path point = mount_point_of(path);
+    for (const std::string& former : before) {
+      if (!is_within(resolved(path), former) || is_within(point, former)) continue;
+      throw Error(Code::kUnavailable,
+                  "{} was on a file system at {}, which is not mounted: mount it, or a new one in "
+                  "its place. If it is gone for good, delete {}",
+                  path.string(), former, note.string());
+    }
+    if (!is_within(resolved(note), point)) now.insert(point.string());
+  }
+  if (now == before) return;
+  remove(note, ignored);
+  if (!now.empty()) os::write_private_file(note, fmt::format("{}\n", fmt::join(now, "\n")));
 }
 
 void require_no_private_tmp(const Path& path) {

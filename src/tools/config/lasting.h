@@ -4,9 +4,14 @@
 // directory, and cannot write to /usr, /boot or /etc.
 #pragma once
 
+#include <cstdlib>
 #include <filesystem>
+#include <vector>
 
 namespace millpond::config {
+
+// Null unless systemd runs this process as a service.
+inline const char* service_folder() { return std::getenv("STATE_DIRECTORY"); }
 
 // These throw kInvalid unless a machine set up in `config_file` can keep data, or serve a socket,
 // at `path`, which need not exist. Less is asked if the units could not read that file, since
@@ -16,5 +21,10 @@ void require_reachable(const std::filesystem::path& path, const std::filesystem:
 
 // Throws kInvalid if `path` is in a /tmp or /var/tmp that systemd has made for this process alone.
 void require_no_private_tmp(const std::filesystem::path& path);
+
+// Throws kUnavailable if one of `paths` was last used on a file system that is not mounted now,
+// since that would hide what is written there meanwhile. The file `note` remembers them.
+void require_mounted(const std::vector<std::filesystem::path>& paths,
+                     const std::filesystem::path& note);
 
 }  // namespace millpond::config
