@@ -64,6 +64,8 @@ class Disk {
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
   // So it does, with kNoSpace, if destage keeps failing.
   Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
+  // Destages the pointers that are in its log or on their way there. Throws kBusy if that is slow.
+  Task<> map_pointers();
   // Gives cuts a moment to be destaged.
   Task<> await_cuts(Time deadline);
   // Stops serving, and commits nothing more. The metadata goes on naming this host.

@@ -8,6 +8,8 @@
 namespace millpond::disk {
 namespace {
 
+constexpr Duration kMappingPatience = 10s;
+
 // Of the `length` bytes that lie `done` bytes into `whole`, which has `size`.
 admission::Position position_within(admission::Position whole, uint64_t size, uint64_t done,
                                     uint64_t length) {
@@ -71,6 +73,20 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
     }
   }
   co_return numbered();
+}
+
+Task<> Disk::map_pointers() {
+  const Time deadline = context_.env.now() + kMappingPatience;
+  const auto wait = [this, deadline] {
+    tenure_.check();
+    if (context_.env.now() > deadline) {
+      throw Error(Code::kBusy, "disk {} is slow to destage", record().name());
+    }
+    return progress_.wait_until(context_.env.now() + 100ms);
+  };
+  const uint32_t counter = straight_.next_counter();
+  while (straight_.is_writing_below(counter)) co_await wait();
+  for (const Seq last = numbered(); record().destaged() < last; co_await wait()) destager_.hurry();
 }
 
 }  // namespace millpond::disk

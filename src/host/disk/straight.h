@@ -72,6 +72,10 @@ class Straight {
   Share pause() { return {pauses_, 1}; }
   Seq last_pointer() const { return floor_.last_pointer(); }
 
+  uint32_t next_counter() const { return next_.counter; }
+  // Whether a pointer may yet be numbered to a segment with a lower counter.
+  bool is_writing_below(uint32_t counter) const { return floor_.is_writing_below(counter); }
+
   // For a commit of both records, in which `layer` is the one that is filling.
   void raise_floor(const pb::Disk& disk, pb::Layer& layer);
 

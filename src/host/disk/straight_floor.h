@@ -20,6 +20,9 @@ class StraightFloor {
   // Between these two, a write may make segments from `counter` on, and number a pointer to one.
   void begin_write(uint32_t counter) { writing_.insert(counter); }
   void end_write(uint32_t counter) { writing_.erase(writing_.find(counter)); }
+  bool is_writing_below(uint32_t counter) const {
+    return !writing_.empty() && *writing_.begin() < counter;
+  }
   void note_pointer(Seq seq, uint32_t counter) { pointers_.push_back({seq, counter}); }
   // The last that is not known to be destaged, or zero.
   Seq last_pointer() const { return pointers_.empty() ? 0 : pointers_.back().seq; }

@@ -49,6 +49,7 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
   handle(cleaner::kClean, &Orders::clean);
   handle(cleaner::kLayersChanged, &Orders::catch_up);
   handle(control::kRefresh, &Orders::refresh);
+  handle(control::kMapPointers, &Orders::map_pointers);
   handle(control::kForgetName, &Orders::forget_name);
   router_.on(control::kCut,
              [this](pb::CutOrder order) { return as_owner(cuts_.take_step(std::move(order))); });
@@ -133,6 +134,13 @@ Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
     const Result<> read = co_await attempt(attachment->disk->refresh());
     if (!attachment->disk->has_ended()) unwrap(read);
   }
+  co_return {};
+}
+
+Task<pb::Done> Orders::map_pointers(pb::RefreshOrder order) {
+  const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
+  if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  co_await attachment->disk->map_pointers();
   co_return {};
 }
 

@@ -21,6 +21,7 @@ class Orders {
   Task<pb::Cleaned> clean(pb::Cleaning order);
   Task<pb::LayersLoaded> catch_up(pb::LayersChanged news);
   Task<pb::Done> refresh(pb::RefreshOrder order);
+  Task<pb::Done> map_pointers(pb::RefreshOrder order);
   Task<pb::Done> forget_name(pb::RenameOrder order);
 
   disk::Context& context_;

@@ -1,5 +1,6 @@
 // `millpond check`.
 #include "manager/commands/commands.h"
+#include "manager/commands/lost_groups.h"
 #include "manager/repair/check.h"
 
 namespace millpond::manager {
@@ -27,10 +28,9 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
 
-  const pb::ClusterView before_walk = directory.view();
   const cleaner::MapReport maps = co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies));
-  if (maps.problems.empty()) co_await repair::reuse_lost_groups(before_walk, context.meta);
+  if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);
   for (const auto& [victim, harm] : maps.victims) report.add_faults(harm_text(victim, harm));

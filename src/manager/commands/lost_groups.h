@@ -1,4 +1,5 @@
-// Groups whose nodes have all been wiped or removed. Whether they held anything, only maps can say.
+// Groups whose nodes have all been wiped or removed. Whether they held anything, only maps and the
+// pointers in logs can say.
 #pragma once
 
 #include <functional>
@@ -7,8 +8,10 @@
 
 namespace millpond::manager {
 
-// Runs for ever. While there are such groups it reads every map now and then, as `check` does, and
-// gives them new nodes once no map names a segment that is missing.
+// Gives such groups new nodes if no disk names a segment that is missing.
+Task<> reuse_lost_groups_if_unnamed(Context& context);
+
+// Runs for ever. While there are such groups it does the above now and then.
 Task<> reuse_lost_groups_unasked(Context& context, std::function<bool()> is_mine);
 
 }  // namespace millpond::manager

@@ -16,6 +16,8 @@ inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
 inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
 // The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
+// Returns once a map names every segment that the disk's log pointed to, or was about to.
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kMapPointers{0x0530};
 // Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
 inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
 // Any host takes these two. The first drops the holds of its clients that have let go or exited,

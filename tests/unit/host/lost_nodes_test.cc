@@ -230,6 +230,14 @@ TEST_P(LostNodes, GroupsThatLostEveryNodeAreReusedOnceNoMapNamesThem) {
   await_health();
 }
 
+TEST_P(LostNodes, AnAttachedDiskDoesNotKeepEmptyGroupsFromReuse) {
+  wipe(*first);
+  wipe(*second);
+  client->write(0, 1);
+  world.run_for(1min);
+  await_health();
+}
+
 TEST_P(LostNodes, CheckNamesOneThatHasNoRoomForASegmentThatItLacks) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
   write_and_detach();

@@ -65,6 +65,42 @@ TEST_P(StraightWrites, AStreamIsWrittenOnceForEachCopy) {
   EXPECT_EQ(client->read(kDiskBlocks - 1), 4);
 }
 
+TEST_P(StraightWrites, OneOutlastsDrivesThatAreMountedLate) {
+  // Zeros leave nothing in the pool that a map would name.
+  create("new");
+  const std::unique_ptr<Client> writer = open(0, "new");
+  const ProbeCount pointer("straight.pointer");
+  for (int round = 0; round < 8; ++round) {
+    world.run_for(700ms);
+    Client::Ticket last = 0;
+    for (uint64_t block = 0; block < kDiskBlocks; block += kLarge) {
+      last = writer->send_bytes(block * kBlockBytes, Bytes::zeros(kLarge * kBlockBytes));
+    }
+    ASSERT_TRUE(writer->succeeds(last));
+  }
+  ASSERT_TRUE(writer->succeeds(writer->send_write(0, 1, kLarge)));
+  ASSERT_EQ(pointer(), 1);
+
+  host(0).kill();
+  std::vector<std::array<sim::Drive::Image, 2>> hidden;
+  for (sim::Member* node : nodes()) {
+    node->process.kill();
+    hidden.push_back({node->log().save(), node->pool().save()});
+  }
+  for (sim::Member* node : nodes()) wipe(*node);
+  world.run_for(1min);
+  (void)try_command(admin::kCheck, {});
+  for (size_t i = 0; i < hidden.size(); ++i) {
+    restart(*nodes()[i], [&] {
+      nodes()[i]->log().restore(hidden[i][0]);
+      nodes()[i]->pool().restore(hidden[i][1]);
+    });
+    world.run_for(10s);
+  }
+  world.run_for(1min);
+  EXPECT_EQ(open(1, "new")->read(0), 1);
+}
+
 TEST_P(StraightWrites, OneThatComesJustBeforeAGoodbyeIsKept) {
   begin_stream();
   write_straight(1);
