@@ -171,6 +171,41 @@ def test_a_vm_that_closes_its_disk_after_a_restart_lets_go(
     cluster.cli("disk", "rm", "d")
 
 
+@pytest.mark.parametrize("added", ["before", "after"])
+def test_a_vm_that_closes_one_of_two_drives_after_a_restart_keeps_the_disk(
+    cluster: Cluster, added: str
+) -> None:
+    def tell(command: str, **arguments: object) -> None:
+        assert qemu.stdin and qemu.stdout
+        print(json.dumps({"execute": command, "arguments": arguments}), file=qemu.stdin, flush=True)
+        replies = (json.loads(line) for line in qemu.stdout)
+        assert "return" in next(reply for reply in replies if {"return", "error"} & set(reply))
+
+    def add(drive: str) -> None:
+        tell("blockdev-add", driver="nbd", server={"type": "unix", "path": cluster.socket()},
+             export="d", **{"node-name": drive, "reconnect-delay": 20})
+
+    cluster.create("d", "1M")
+    line = ["qemu-system-x86_64", "-M", "none", "-display", "none", "-nodefaults", "-qmp", "stdio"]
+    with subprocess.Popen(line, stdin=PIPE, stdout=PIPE, text=True) as qemu:
+        try:
+            tell("qmp_capabilities")
+            add("first")
+            if added == "before":
+                add("second")
+            cluster.kill("host0")
+            cluster.start("host0")
+            cluster.wait_for_member("host0", up=True)
+            if added == "after":
+                add("second")
+            tell("blockdev-del", **{"node-name": "second"})
+            assert f"pid {qemu.pid}" in cluster.refused("disk", "rm", "d")
+            tell("blockdev-del", **{"node-name": "first"})
+            cluster.cli("disk", "rm", "d")
+        finally:
+            qemu.kill()
+
+
 @UNSEEN
 def test_a_client_with_a_token_that_exits_unseen_lets_go(cluster: Cluster) -> None:
     cluster.create("d", "1M")

@@ -23,6 +23,7 @@ pb::Hold identify(const std::string& host, const Peer& peer, uint64_t token) {
   pb::Hold hold;
   // A process chooses its own name, and a record holds only valid text.
   for (const char c : peer.program) hold.mutable_program()->push_back(c < ' ' || c > '~' ? '?' : c);
+  if (is_qemu(hold) && peer.socket != 0) hold.add_sockets(peer.socket);
   pb::Client& client = *hold.mutable_client();
   client.set_host(host);
   if (token != 0) {

@@ -221,11 +221,12 @@ Task<std::unique_ptr<nbd::Export>> Exports::visit(Found seen, Arrival arrival) {
 Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
                                                  std::shared_ptr<Holds::Use> use,
                                                  Promise<> unwanted) {
-  const Attachments::Edit grant =
-      holds_.tidying([this, arrival, name = seen.record.name()](pb::Disk& record) {
+  const Attachments::Edit grant = holds_.tidying(
+      [this, arrival, opener = std::weak_ptr(use), name = seen.record.name()](pb::Disk& record) {
         if (arrival.migration != 0) return end_visit(record, arrival);
         // A rename passes on to the name's next disk only the holds that it finds.
         if (record.name() != name) throw Error(Code::kStale, "the disk has been renamed");
+        if (const auto waiting = opener.lock()) waiting->note_grant(record);
         grant_hold(record, arrival, attachments_.last_record(record));
       });
   pb::AttachOrder order;

@@ -33,9 +33,9 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
     : holds_(holds),
       disk_(disk.id()),
       tenants_(made(holds.disks_[disk.id()])),
+      who_(arrival.who),
       may_be_proxy_(may_be_proxy(arrival.who)),
-      is_exclusive_(may_be_proxy_ && !arrival.is_remote),
-      is_qemu_(is_qemu(arrival.who)) {
+      is_exclusive_(may_be_proxy_ && !arrival.is_remote) {
   const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
@@ -102,26 +102,46 @@ Task<> Holds::Use::outlast_ousted() {
   }
 }
 
-// A goodbye may be from a QEMU's second drive, or from a tool that was given a VM's token.
-bool Holds::Use::may_speak_for_another() const {
-  const bool is_own_process = presence_->who.client().has_process();
-  if (is_own_process && !is_qemu_) return false;
-  if (!is_own_process && presence_->who.client().token() == 0) return is_exclusive_;
+void Holds::Use::note_grant(const pb::Disk& disk) {
+  const pb::Hold* own = meta::find_hold(disk, who_.client());
+  if (own != nullptr && own->state() == pb::Hold::SUSPENDED)
+    presence_->parting = nbd::Parting::kLost;
+}
+
+// Null too if the disk is not serving here.
+const pb::Hold* Holds::Use::recorded() const {
   const std::shared_ptr<Attachment> attachment = holds_.attachments_.find(disk_);
-  if (!attachment) return true;
-  const pb::Hold* own = meta::find_hold(attachment->disk->record(), presence_->who.client());
-  if (own == nullptr) return false;
-  // Only a QEMU that is the client itself can be trusted to close a drive that it never wrote.
-  const bool is_itself = is_own_process || (is_qemu_ && own->has_witness());
-  return !is_itself || may_have_written(*own, attachment->disk->numbered());
+  return attachment ? meta::find_hold(attachment->disk->record(), who_.client()) : nullptr;
+}
+
+// A goodbye may be from a tool that was given a VM's token, or from a QEMU's second drive.
+bool Holds::Use::may_speak_for_another() const {
+  const bool has_token = who_.client().token() != 0;
+  if (!is_qemu(who_)) return has_token || may_be_proxy_;
+  const pb::Hold* own = recorded();
+  return own == nullptr || (has_token && !own->has_witness()) ||
+         may_have_written(*own, holds_.attachments_.find(disk_)->disk->numbered());
+}
+
+// A drive keeps the socket of a connection that has broken, until it has a request to make.
+bool Holds::Use::has_idle_drive() const {
+  const pb::Hold* own = recorded();
+  return own != nullptr && std::ranges::any_of(own->sockets(), [&](uint64_t socket) {
+           const auto has_it = [&](const Use* use) {
+             return std::ranges::count(use->who_.sockets(), socket) != 0;
+           };
+           return std::ranges::none_of(tenants_->uses, has_it) &&
+                  holds_.context_.env.is_open(socket);
+         });
 }
 
 void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
   // The client may still come back on the connection that we broke, or that its proxy did. A remote
   // one that vanishes lets go.
   const bool hung_up = parting == nbd::Parting::kHungUp && may_be_proxy_;
-  const bool stays = parting == nbd::Parting::kGoodbye ? presence_->away && may_speak_for_another()
-                                                       : hung_up || is_exclusive_;
+  const bool stays = parting == nbd::Parting::kGoodbye
+                         ? (presence_->away && may_speak_for_another()) || has_idle_drive()
+                         : hung_up || is_exclusive_;
   presence_->hung_up = hung_up && !is_ousted();
   presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
   presence_->away |= presence_->parting == nbd::Parting::kCutOff;
@@ -148,7 +168,8 @@ pb::Whereabouts::Answer Holds::whereabouts(DiskId disk, const pb::Client& client
 void Holds::tidy(pb::Disk& disk) const {
   meta::erase_holds(disk, [&](const pb::Hold& hold) {
     const pb::Client& client = hold.client();
-    if (client.token() != 0 && !meta::token_fits(disk, client.token())) return true;
+    if (client.token() != 0 && !meta::token_fits(disk, client.token()))
+      return !meta::bars_host(disk, hold);
     if (client.host() != context_.host) return false;
     const Presence* presence = find(disk.id(), client);
     const bool let_go =
@@ -160,6 +181,11 @@ void Holds::tidy(pb::Disk& disk) const {
   for (pb::Hold& hold : *disk.mutable_holds()) {
     const Presence* presence = find(disk.id(), hold.client());
     if (presence == nullptr || !meta::is_live(disk, hold)) continue;
+    if (presence->connections > 0) {
+      auto& sockets = *hold.mutable_sockets();
+      const auto is_closed = [&](uint64_t socket) { return !context_.env.is_open(socket); };
+      sockets.erase(std::remove_if(sockets.begin(), sockets.end(), is_closed), sockets.end());
+    }
     hold.set_hung_up(presence->connections == 0 && presence->hung_up);
     // Its source keeps the disk, and its leave must not wait for a second start.
     const bool has_failed = hold.hung_up() && presence->is_remote &&
@@ -180,6 +206,7 @@ void Holds::forget_exited_witnesses(pb::Disk& disk) const {
     return whereabouts(disk.id(), hold.client()) == pb::Whereabouts::CONNECTED;
   };
   for (pb::Hold& hold : *disk.mutable_holds()) {
+    if (has_exited(hold) && meta::bars_host(disk, hold)) hold.clear_witness();
     if (!has_exited(hold) || !meta::is_live(disk, hold)) continue;
     // An empty witness leaves the place to whoever is opening the disk: see add_hold.
     is_connected(hold) ? hold.mutable_witness()->Clear() : meta::suspend(disk, hold);
@@ -235,16 +262,16 @@ Task<> Holds::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) {
 
 void Holds::record_later(const Use& use) {
   use.presence_->unrecorded = true;
-  tasks_.spawn(commit_presence(use.disk_, use.presence_));
+  tasks_.spawn(commit_presence(use.disk_, use.presence_, use.who_));
 }
 
-Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence) {
-  const auto record = [this, presence](pb::Disk& record) {
+Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence, pb::Hold who) {
+  const auto record = [this, presence, who](pb::Disk& record) {
     const pb::Hold* known = meta::find_hold(record, presence->who.client());
     const bool lost =
         known != nullptr && known->state() != pb::Hold::RENAMED && !meta::is_live(record, *known);
     if (record.owner() != context_.host || lost || presence->has_let_go()) return;
-    pb::Hold& hold = add_hold(record, presence->who, attachments_.last_record(record));
+    pb::Hold& hold = add_hold(record, who, attachments_.last_record(record));
     if (hold.state() == pb::Hold::SUSPENDED && presence->stays()) hold.set_state(pb::Hold::HELD);
     if (presence->refused) hold.set_role(pb::Hold::REFUSED);
     if (presence->wrote) make_writer(record, presence->who.client());
@@ -312,7 +339,7 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
     if (context_.env.now() < deadline) continue;
     probe("host.second_writer_refused");
     presence->refused = true;
-    tasks_.spawn(commit_presence(disk.record().id(), presence));
+    tasks_.spawn(commit_presence(disk.record().id(), presence, presence->who));
     throw Error(
         Code::kDenied,
         "disk {0} is being written by {1}. If that has closed it or gone, run `millpond disk "
@@ -320,7 +347,7 @@ Task<> Holds::choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Pr
         disk.record().name(), meta::client_text(*rival));
   }
   if (presence->unrecorded) {
-    tasks_.spawn(commit_presence(disk.record().id(), presence));
+    tasks_.spawn(commit_presence(disk.record().id(), presence, presence->who));
   } else if (!is_writer(disk.record(), client, disk.numbered())) {
     probe("host.writer_changed");
     co_await disk.amend(tidying([&](pb::Disk& record) {

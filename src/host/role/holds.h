@@ -36,6 +36,8 @@ class Holds {
     // Returns once no ousted connection can add a record to the disk.
     Task<> outlast_ousted();
 
+    // Before its hold is granted in `disk`: one that is suspended stays so, unless it is served.
+    void note_grant(const pb::Disk& disk);
     void note_change() {
       changes_ = true;
       note_flush();
@@ -46,15 +48,17 @@ class Holds {
 
    private:
     friend class Holds;
+    const pb::Hold* recorded() const;
     bool may_speak_for_another() const;
+    bool has_idle_drive() const;
 
     Holds& holds_;
     const DiskId disk_;
     const std::shared_ptr<Tenants> tenants_;
     std::shared_ptr<Presence> presence_;
+    const pb::Hold who_;
     const bool may_be_proxy_;
     const bool is_exclusive_;
-    const bool is_qemu_;
     bool seated_ = false;
     bool changes_ = false;
     Promise<> ousted_;
@@ -117,7 +121,7 @@ class Holds {
   const Presence* find(DiskId disk, const pb::Client& client) const;
   void forget_exited_witnesses(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
-  Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence);
+  Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence, pb::Hold who);
   const pb::Hold* find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const;
   Task<> choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Presence> presence,
                        std::shared_ptr<Attachment> attachment);

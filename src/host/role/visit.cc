@@ -143,6 +143,17 @@ Task<> Visit::zero(uint64_t offset, uint64_t length) {
   co_await client_->zero(offset, length);
 }
 
+// A source that has hung up may only have lost its proxy. So it keeps its hold, and can have the
+// disk back by asking.
+Task<> Visit::fetch(pb::Disk disk) {
+  if (disk.owner() == visitor_.host()) co_return;
+  probe("host.fetched_from_absent_source");
+  pb::AttachOrder order;
+  order.set_disk(disk_);
+  co_await attachments_.attach(order);
+  owner_ = co_await find_owner();
+}
+
 // Returns when the connection must close.
 Task<> Visit::follow_record() {
   Env& env = network_.env();
@@ -157,6 +168,7 @@ Task<> Visit::follow_record() {
     if (hold == nullptr || !meta::stands(disk, *hold)) co_return;
     if (has_source(disk, visitor_)) {
       had_source_ = true;
+      if (!meta::has_attended_hold(disk, visitor_.host())) co_await attempt(fetch(disk));
     } else if (had_source_ && meta::admits(disk, migration_)) {
       probe("host.followed_departed_source");
       co_await attempt(arrive());

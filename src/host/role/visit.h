@@ -45,6 +45,7 @@ class Visit : public nbd::Export {
   Task<std::string> find_owner();
   Task<> arrive();
   Task<> arrive_with(ByteSpan data);
+  Task<> fetch(pb::Disk disk);
   Task<> follow_record();
 
   rpc::Network& network_;

@@ -165,6 +165,9 @@ pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last)
                hold.witness().SerializeAsString() != who.witness().SerializeAsString()) {
       hold.clear_witness();
     }
+    for (const uint64_t socket : who.sockets()) {
+      if (std::ranges::count(hold.sockets(), socket) == 0) hold.add_sockets(socket);
+    }
     return hold;
   }
   meta::erase_holds(

@@ -99,15 +99,17 @@ void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool 
             const meta::Processes& askers) {
   const auto is_meant = [&](const pb::Hold& hold) {
     const pb::Hold* then = meta::find_hold(seen, hold.client());
-    return hold.client().host() == host && hold.client().token() == 0 &&
-           !meta::is_live(disk, hold) && then != nullptr && (forced || !meta::is_live(seen, *then));
+    return hold.client().host() == host && !meta::is_live(disk, hold) && then != nullptr &&
+           (forced || !meta::is_live(seen, *then));
   };
   meta::erase_holds(disk, [&](const pb::Hold& hold) {
-    return is_meant(hold) &&
+    return is_meant(hold) && hold.client().token() == 0 &&
            (!hold.client().has_process() || meta::is_among(hold.client(), askers));
   });
   for (pb::Hold& hold : *disk.mutable_holds()) {
-    if (is_meant(hold) && meta::bars_host(disk, hold)) hold.set_state(pb::Hold::PARDONED);
+    if (!is_meant(hold) || !meta::bars_host(disk, hold)) continue;
+    // A token that is pardoned would be let in on other hosts.
+    hold.client().token() == 0 ? hold.set_state(pb::Hold::PARDONED) : hold.clear_witness();
   }
 }
 

@@ -96,7 +96,8 @@ bool has_attended_hold(const pb::Disk& disk, const std::string& host) {
 }
 
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold) {
-  return state_of(disk, hold) == pb::Hold::TAKEN && hold.client().token() == 0;
+  return state_of(disk, hold) == pb::Hold::TAKEN &&
+         (hold.client().token() == 0 || hold.witness().pid() != 0);
 }
 
 const pb::Hold* find_lost_token(const pb::Disk& disk, const pb::Client& client) {

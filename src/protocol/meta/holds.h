@@ -36,7 +36,7 @@ bool is_live(const pb::Disk& disk, const pb::Hold& hold);
 bool stands(const pb::Disk& disk, const pb::Hold& hold);
 // Whether a hold on another host than `host` stands, and its client has not hung up.
 bool has_attended_hold(const pb::Disk& disk, const std::string& host);
-// Its client has lost the disk and may still run, so its host admits no newcomer without a token.
+// Its client has lost the disk and may still run, so its host admits no newcomer.
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold);
 
 // The entry, on any host, by which the client's token has lost the disk. Null if there is none.

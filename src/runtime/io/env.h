@@ -119,6 +119,8 @@ class Env : public Scheduler {
   virtual int64_t unix_seconds() const = 0;
   // How long a process of this machine has run, at most. Nothing once it is surely gone.
   virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
+  // Whether a Peer's socket is known to be open still, though its connection may have ended.
+  virtual bool is_open(uint64_t socket) const = 0;
 
   // An address is "HOST:PORT", or the path of a unix socket if it starts with '/'. A unix socket is
   // private to its owner, and to `group` if one is named.

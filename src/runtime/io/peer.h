@@ -18,6 +18,7 @@ struct Peer {
   ProcessName process;  // of a unix socket's
   std::string program;
   bool starts_afresh = false;  // its arguments can be read, and QEMU's -incoming is not among them
+  uint64_t socket = 0;         // names its end of a unix socket, if that can be seen
 };
 
 }  // namespace millpond

@@ -1,6 +1,11 @@
 #include "runtime/os/processes.h"
 
 #include <fmt/core.h>
+#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -8,6 +13,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
 
 namespace millpond::os {
@@ -20,6 +26,37 @@ bool starts_afresh(pid_t pid) {
     if (word == "-incoming" || word == "--incoming") return false;
   }
   return any;
+}
+
+// The inode of the socket that the unix socket `inode` is connected to, or zero. Nothing if this
+// network namespace has no such socket, or the kernel does not tell.
+std::optional<uint32_t> peer_inode(uint32_t inode) {
+  const Descriptor netlink(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  const struct {
+    nlmsghdr header;
+    unix_diag_req body;
+  } question{{sizeof question, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0},
+             {.sdiag_family = AF_UNIX,
+              .udiag_ino = inode,
+              .udiag_show = UDIAG_SHOW_PEER,
+              .udiag_cookie = {~0U, ~0U}}};
+  struct {
+    nlmsghdr header;
+    unix_diag_msg body;
+    rtattr first;
+    uint32_t value;
+  } answer{};
+  if (send(netlink.get(), &question, sizeof question, 0) < 0 ||
+      recv(netlink.get(), &answer, sizeof answer, MSG_DONTWAIT) < 0 ||
+      answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
+    return std::nullopt;
+  }
+  return answer.first.rta_type == UNIX_DIAG_PEER ? answer.value : 0;
+}
+
+uint32_t far_end_of(int socket) {
+  struct stat own{};
+  return fstat(socket, &own) == 0 ? peer_inode(own.st_ino).value_or(0) : 0;
 }
 
 }  // namespace
@@ -62,8 +99,11 @@ Peer peer_of(int socket) {
   const ProcessStat stat = stat_of(credentials.pid).value_or(ProcessStat());
   return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
           .program = stat.program,
-          .starts_afresh = starts_afresh(credentials.pid)};
+          .starts_afresh = starts_afresh(credentials.pid),
+          .socket = far_end_of(socket)};
 }
+
+bool is_open(uint64_t socket) { return peer_inode(socket).has_value(); }
 
 std::optional<Duration> age_of(const ProcessName& process, Time now) {
   const auto pid = static_cast<pid_t>(process.pid);

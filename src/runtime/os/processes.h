@@ -1,4 +1,4 @@
-// What /proc says about the processes of this machine.
+// What the kernel says about the processes of this machine.
 #pragma once
 
 #include <sys/types.h>
@@ -27,6 +27,7 @@ const std::string& this_boot();
 Peer peer_of(int socket);
 // As Env::age_of, when CLOCK_BOOTTIME shows `now`.
 std::optional<Duration> age_of(const ProcessName& process, Time now);
+bool is_open(uint64_t socket);
 // This process, its parent, and so on.
 std::vector<ProcessName> lineage();
 

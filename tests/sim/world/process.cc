@@ -40,6 +40,8 @@ std::optional<Duration> Loop::age_of(const ProcessName& program) const {
   return world_.wires().age_of(program);
 }
 
+bool Loop::is_open(uint64_t socket) const { return world_.wires().is_open(socket); }
+
 Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
   return world_.wires().connect(process_, std::move(address));
 }

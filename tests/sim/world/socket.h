@@ -21,6 +21,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Socket(Process& process, Process& remote, bool local);
 
   const Process& process() const { return process_; }
+  bool is_closed() const { return closed_; }
   // The process's handle, which closes the socket when destroyed.
   std::unique_ptr<Stream> stream();
   // The peer hears of it after all that was sent, unless this machine has lost power.

@@ -76,6 +76,10 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
     far->caller = looks_.contains(caller.pid) ? looks_.at(caller.pid) : Peer{.program = "guest"};
     if (far->caller.address.empty()) far->caller.process = caller;
     if (!address.starts_with('/')) far->caller.address = from.name();
+    if (far->caller.address.empty()) {
+      callers_.push_back(near);
+      far->caller.socket = callers_.size();
+    }
     port.waiting.push_back(far->stream());
     port.changed.notify_all();
     co_return near->stream();
@@ -87,6 +91,11 @@ std::optional<Duration> Wires::age_of(const ProcessName& program) const {
   const auto found = programs_.find(program.pid);
   if (found == programs_.end()) return std::nullopt;
   return world_.now() - found->second;
+}
+
+bool Wires::is_open(uint64_t socket) const {
+  const std::shared_ptr<Socket> caller = callers_.at(socket - 1).lock();
+  return caller && !caller->is_closed();
 }
 
 Program::Program(Wires& wires, Peer looks)

@@ -51,6 +51,7 @@ class Wires {
   void close_all(const Process& process);
 
   std::optional<Duration> age_of(const ProcessName& program) const;
+  bool is_open(uint64_t socket) const;
 
   uint64_t bytes_sent() const { return bytes_sent_; }
 
@@ -81,6 +82,7 @@ class Wires {
   std::multiset<std::pair<const Process*, const Process*>> blocked_;
   std::multiset<const Process*> isolated_;
   std::vector<std::weak_ptr<Socket>> sockets_;
+  std::vector<std::weak_ptr<Socket>> callers_;  // of unix sockets, by Peer::socket less one
   std::map<std::string, Port> ports_;
   std::map<uint32_t, Duration> programs_{{kOldProgram.pid, -24h}};  // when each was started
   std::map<uint32_t, Peer> looks_;

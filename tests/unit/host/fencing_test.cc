@@ -2,7 +2,6 @@
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "unit/host/holding.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -333,13 +332,20 @@ TEST_P(BarringTokens, ANewVmWithOneWaitsForTheOldVmToExit) {
   EXPECT_FALSE(try_open(0, name, newcomer({.program = "qemu-system-x86"})));
 }
 
-TEST_P(BarringTokens, ANewVmShouldWaitForAnOldQemuWithOneToExit) {
-  stop_vm();
-  client = open(0, name_with_token(0), newcomer({.program = "qemu-system-x86"}));
-  client->write(0, 3);
-  attach(1, /*force=*/true);
-  open(1, "d", newcomer())->say_goodbye();
-  expect_to_fail("it is refused", !try_open(0, "d", newcomer()));
+TEST_P(BarringTokens, ANewVmWaitsForAnOldQemuWithOneToExitOrForAnAttach) {
+  for (const bool exits : {true, false}) {
+    stop_vm();
+    const std::string name = name_with_token(0);
+    vm = start({.program = "qemu-system-x86"});
+    client = open(0, name, vm->name());
+    client->write(0, 3);
+    attach(1, /*force=*/true);
+    open(1, "d", newcomer())->say_goodbye();
+    EXPECT_FALSE(try_open(0, "d", newcomer()));
+    exits ? stop_vm() : attach(0);
+    open(0, "d", newcomer())->say_goodbye();
+    for (const size_t index : {0, 1}) EXPECT_FALSE(try_open(index, name, newcomer()));
+  }
 }
 
 TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {

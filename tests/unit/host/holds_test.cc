@@ -2,7 +2,6 @@
 #include "protocol/meta/keys.h"
 #include "protocol/meta/migration.h"
 #include "unit/host/holding.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -421,16 +420,22 @@ TEST_P(Holding, OutlastsTheClosingOfASecondDriveOfItsQemu) {
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(Holding, ShouldOutlastTheClosingOfAWritableSecondDrive) {
+TEST_P(Holding, OutlastsTheClosingOfAWritableSecondDrive) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
-  client->write(0, 3);
-  restart_host(0);
-  const auto second = open(0, "d", qemu);
-  second->flush();
-  second->say_goodbye();
-  expect_to_fail("the first drive holds the disk still", !reset().empty());
+  for (const bool writes : {false, true}) {
+    restart_host(0);
+    auto second = open(0, "d", qemu);
+    writes ? second->write(0, 3) : second->flush();
+    second->say_goodbye();
+    second.reset();
+    EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+  }
+  client = open(0, "d", qemu);
+  client->flush();
+  client->say_goodbye();
+  EXPECT_EQ(reset(), "");
 }
 
 TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
@@ -438,7 +443,8 @@ TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
   restart_host(0);
-  open(0, "d", qemu)->say_goodbye();
+  client = open(0, "d", qemu);
+  client->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 

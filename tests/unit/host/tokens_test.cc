@@ -1,6 +1,5 @@
 // Clients that a host cannot know by their processes: behind proxies, or remote.
 #include "unit/host/holding.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -218,6 +217,16 @@ TEST_P(Tokens, AClientThatLeavesBeforeItIsAnsweredHoldsNothing) {
   }
 }
 
+TEST_P(Tokens, NorDoesItUndoAForcedDetach) {
+  open(0, name, proxy())->write(0, 3);
+  detach(/*force=*/true);
+  cluster.store().latency = {100ms, 100ms};
+  EXPECT_FALSE(
+      world.run(stage.process, attempt(with_timeout(stage.env, 150ms, connect_as(proxy())))));
+  world.run_for(5s);
+  open(0, "d", newcomer())->write(0, 4);
+}
+
 TEST_P(Tokens, AKnownToolsProcessesShareOne) {
   const auto one = open(0, name, newcomer({.program = "fio"}));
   const auto other = open(0, name, newcomer({.program = "fio"}));
@@ -272,14 +281,34 @@ TEST_P(Tokens, ADiskFollowsItsVmFromAQemuThatIsKilled) {
   EXPECT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
 }
 
-TEST_P(Tokens, ADiskShouldFollowItsVmFromARemoteSourceThatIsKilled) {
+TEST_P(Tokens, ADiskFollowsItsVmFromARemoteSourceThatIsKilled) {
   client = open(0, name, remote());
   client->write(0, 3);
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, name, remote());
   client.reset();
-  world.run_for(1min);
-  expect_to_fail("the disk has moved", record().owner() == host(1).name());
+  ASSERT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
+  world.run_for(1s);
+  host(0).kill();
+  manager().pause();
+  EXPECT_EQ(moved->read(0), 3);
+  manager().resume();
+  moved->write(0, 4);
+}
+
+TEST_P(Tokens, ASourceWhoseProxyRestartsHasItsDiskBack) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, name, proxy());
+  client.reset();
+  ASSERT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
+  client = open(0, name, proxy());
+  client->write(0, 4);
+  world.run_for(5s);
+  client->write(0, 5);
+  EXPECT_EQ(moved->read(0), 5);
+  moved->write(0, 6);
 }
 
 TEST_P(Tokens, ARemoteVmRetriesAMigrationThatFailed) {

@@ -76,6 +76,18 @@ LOOP_TEST(Streams, TellWhoIsAtTheOtherEnd) {
   EXPECT_FALSE(env.age_of({local.process.boot, local.process.pid, local.process.started - 1}));
 }
 
+LOOP_TEST(Streams, TellWhetherTheOtherEndHasBeenClosed) {
+  const ScratchDirectory directory;
+  auto [client, server] = co_await connect_pair(env, directory / "socket");
+  const uint64_t socket = server->peer().socket;
+  server.reset();
+  co_await client->hung_up();
+  EXPECT_TRUE(env.is_open(socket));
+  client.reset();
+  for (int turn = 0; turn < 10'000 && env.is_open(socket); ++turn) co_await env.sleep(1ms);
+  EXPECT_FALSE(env.is_open(socket));
+}
+
 LOOP_TEST(Streams, CarryMorePiecesThanOneCallTakes) {
   const auto [client, server] = co_await connect_pair(env);
   const Bytes bytes = noise(50'000, 2);
