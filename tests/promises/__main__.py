@@ -58,6 +58,8 @@ def main() -> int:
         print("Skipping network cuts: they need root, nft and a network namespace.")
     if not can_mount():
         print("Skipping slow drives, failed drives and lost writes: they need /dev/fuse.")
+    if not shutil.which("socat"):
+        print("Skipping tunnels: they need socat.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
     run(Plan(*(getattr(options, field.name) for field in dataclasses.fields(Plan))), folder, cuts)
     verdict = judge([load(folder / "record.jsonl")])

@@ -67,7 +67,9 @@ class Classroom(threading.Thread):
             return
         self._seats.append(seat)
         self._site.disks.append(seat)
-        guest = Guest(self._pond, seat, self._host(), self._site.edges, self._rng.random())
+        host = self._host()
+        guest = Guest(self._pond, seat, host, self._site.edges, self._rng.random(),
+                      token=self._pond.token_if_needed(seat, host))
         guest.start()
         time.sleep(self._rng.uniform(0.2, 1))
         guest.kill()

@@ -5,7 +5,7 @@ import random
 import threading
 import time
 
-from .guest import DISK_SECTORS, Guest
+from .guest import DISK_SECTORS, LEAVING, Guest
 from .link import record_file
 from .meddling import draw
 from .record import DONE, UNANSWERED
@@ -14,10 +14,14 @@ from .stamp import SECTOR
 
 STALL = 1.0
 ZOMBIE_LIFE = 8.0
+TUNNELLED = 0.3  # Of the guests on local hosts.
 
 
 class Desk(threading.Thread):
-    """Runs one command at a time on its own disk, beside its guests. No name is used twice."""
+    """Runs one command at a time on its own disk, beside its guests.
+
+    A removed disk's name is used again, unless a command that named it may yet take effect.
+    """
 
     def __init__(self, site: Site, desks: list["Desk"], name: str, seed: float) -> None:
         super().__init__(daemon=True, name=name)
@@ -29,6 +33,8 @@ class Desk(threading.Thread):
         self._snapshots: list[str] = []
         self._unread: list[str] = []
         self._litter: list[str] = []
+        self._freed: list[str] = []  # Names.
+        self._tokens: list[str] = []  # For its disk, and not yet given to a guest.
         self._turn = threading.Lock()  # Another desk holds it while it snapshots this one's disk.
         self.guests: list[Guest] = []  # The last is the VM, and the others are its zombies.
 
@@ -51,12 +57,13 @@ class Desk(threading.Thread):
                 self._learn(snapshot)
 
     def stop(self) -> None:
-        self._kill_guests()
+        while self.guests:
+            self.guests.pop(0).kill(LEAVING)
 
     def revive(self) -> None:
         """Starts the VM afresh, with the attach that its host may need."""
         self._kill_guests()
-        self._boot(self._host(), "--force")
+        self._boot(self._host(), "--force", steady=True)
 
     def _tend(self) -> None:
         now, vm = time.monotonic(), self.guests[-1]
@@ -72,6 +79,9 @@ class Desk(threading.Thread):
         if self._litter:
             self._site.insist("disk", "detach", self._litter[0], "--force")
             command = self._site.insist("disk", "rm", self._litter[0])
+            if command.outcome == DONE and not any(
+                    self._litter[0] in word for word in self._pond.doubted.copy()):
+                self._freed += [self._litter[0]] * ("." not in self._litter[0])
             if command.outcome == DONE or self._rng.random() < 0.2:
                 self._litter.pop(0)
 
@@ -122,7 +132,7 @@ class Desk(threading.Thread):
 
     def _move(self) -> None:
         """The VM stops and starts elsewhere. Its zombies get a moment alone with the disk."""
-        self.guests.pop().kill()
+        self._kill(self.guests.pop())
         time.sleep(self._rng.choice([0, 0, 0.6]))
         self._boot(self._host())
 
@@ -168,6 +178,8 @@ class Desk(threading.Thread):
         if outcome == UNANSWERED:
             self._replace()  # It may yet happen, at any time.
             return
+        if outcome == DONE and self._rng.random() < 0.9:
+            self._tokens.clear()
         for guest in self.guests:
             guest.hold(False)
         if outcome == DONE or not self.guests:
@@ -217,12 +229,13 @@ class Desk(threading.Thread):
         self._kill_guests()
         old, made = self._disk, False
         while not made and not self._site.over.is_set():
-            self._disk = next(self._names)
+            self._disk = self._freed.pop() if self._freed else next(self._names)
             parents = self._any(self._site.snapshots) if self._rng.random() < 0.9 else []
             made = (self._site.make("clone", parents[0], self._disk) if parents else
                     self._site.make("disk", "create", self._disk,
                                     "--size", str(DISK_SECTORS * SECTOR)))
         self._site.disks.append(self._disk)
+        self._tokens.clear()
         self._start_guest(self._host())
         if old:
             self._site.disks.remove(old)
@@ -230,20 +243,33 @@ class Desk(threading.Thread):
                 self._drop_snapshot()
             self._litter.append(old)
 
-    def _boot(self, host: str, *options: str) -> None:
-        self._pond.command("disk", "attach", self._disk, "--host", host, *options)
-        self._start_guest(host)
+    def _boot(self, host: str, *options: str, steady: bool = False) -> None:
+        if token := self._pond.attach(self._disk, host, *options):
+            self._tokens.append(token)
+        self._start_guest(host, steady=steady)
 
-    def _start_guest(self, host: str, writing: bool = True) -> Guest:
-        guest = Guest(self._pond, self._disk, host, self._site.edges, self._rng.random())
-        guest.writing = writing
+    def _token(self, host: str) -> str:
+        """With none to spare, one is asked for where that moves no disk."""
+        if not (self._pond.is_remote(host)
+                or self._pond.tunnels and self._rng.random() < TUNNELLED):
+            return ""
+        return self._tokens.pop() if self._tokens else self._pond.attach(
+            self._disk, self.guests[-1].host if self.guests else host)
+
+    def _start_guest(self, host: str, writing: bool = True, steady: bool = False) -> Guest:
+        guest = Guest(self._pond, self._disk, host, self._site.edges, self._rng.random(),
+                      token=self._token(host))
+        guest.writing, guest.steady = writing, steady
         guest.start()
         self.guests.append(guest)
         return guest
 
     def _kill_guests(self, spare: int = 0) -> None:
         while len(self.guests) > spare:
-            self.guests.pop(0).kill()
+            self._kill(self.guests.pop(0))
+
+    def _kill(self, guest: Guest) -> None:
+        guest.kill(self._rng.choice([0, 0.5, 0.5]))
 
     def _host(self, but: str = "") -> str:
         return self._rng.choice([host for host in self._pond.hosts if host != but])

@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import shutil
 import signal
 import subprocess
 import time
@@ -48,7 +49,9 @@ class DevPond(Pond):
         self.down()
         hosts = self.names("host")[:GUESTS_HOSTS]
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in hosts}
-        self._offer_tls(hosts[-1])
+        if self.is_redesigned():  # Or else it gives no tokens.
+            self._offer_tls(hosts[-1])
+        self.tunnels = not self.release and bool(shutil.which("socat"))
         self.leave(self.names())
 
     def is_redesigned(self) -> bool:
@@ -185,8 +188,7 @@ class DevPond(Pond):
         self.remote_key.touch(0o600)
         self.remote_key.write_text(f"desks:{secrets.token_hex(32)}\n")
         self._set("host", host, f'remote_address = "{address[0]}:{address[1]}"\n'
-                                f'remote_key_file = "{self.remote_key}"\n'
-                                'remote_needs_token = false')
+                                f'remote_key_file = "{self.remote_key}"')
 
     def _signal(self, names: list[str], how: signal.Signals) -> None:
         deliver(how, [self._pids[name] for name in names if name in self._pids])

@@ -6,6 +6,7 @@ nodes or one member of etcd at a time, and only in a cluster that has called its
 
 import contextlib
 import functools
+import json
 import math
 import random
 import shutil
@@ -20,7 +21,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import AWAY, HOG, SLOW, UPGRADE, Fault
+from .record import AWAY, DONE, DRAINED, HOG, IMPORTING, SLOW, STORMS, UPGRADE, Fault
 from .sightings import note_caches, note_state
 from .site import Site
 
@@ -29,7 +30,9 @@ Harm = contextlib.AbstractContextManager[None]
 ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late_orders": 2,
           "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
           "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3,
-          "slow_drives": 4}
+          "slow_drives": 4, "unreadable": 2, "late_mount": 2, "restore": 2, "manager_apart": 2}
+# Releases have known bugs under these, so an upgrade meets them only once it is complete.
+AFTER_UPGRADES = ("unreadable", "late_mount", "restore", "manager_apart")
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
                "flip bits live"]
 STALL = 4000  # A node whose drive takes this many milliseconds counts as down.
@@ -59,7 +62,9 @@ class Faults:
                     deck = [name for name in rounds for _ in range(ROUNDS[name])]
                     self._rng.shuffle(deck)
                 self._free = self._pond.names()
-                getattr(self, f"_{deck.pop()}")()
+                kind = deck.pop()
+                if not (self._pond.outdated and kind in AFTER_UPGRADES):
+                    getattr(self, f"_{kind}")()
                 self._upgrade(self._rng.randint(0, 3) if self._pond.outdated else 0)
                 time.sleep(self._rng.uniform(0.5, 3))
             self._upgrade(len(self._pond.outdated))
@@ -162,6 +167,81 @@ class Faults:
             with self._cut("cut", hosts, hosts):
                 time.sleep(self._rng.uniform(8, 14))
 
+    def _manager_apart(self) -> None:
+        """It takes some nodes for lost, which the hosts and the other manager still reach."""
+        if self._network:
+            nodes = self._take("node", self._rng.randint(1, len(self._pond.names("node")) - 1))
+            with self._cut(self._rng.choice(["cut", "cut in", "cut out"]),
+                           self._take("manager", 1), nodes):
+                time.sleep(self._rng.uniform(4, 10))
+
+    def _unreadable(self) -> None:
+        """For a while, of a node's pools, whose partner is away or is being rebuilt from them."""
+        pond = self._pond
+        if not pond.volatile:
+            return
+        demand_health(pond)
+        [lost], [source] = self._take("node", 1), self._take("node", 1)
+        with contextlib.ExitStack() as errors, self._noted("read errors", [source]):
+            with self._down("kill", [lost]):
+                pond.caches[source].order("unreadable pool")
+                errors.callback(pond.caches[source].order, "unreadable")
+                if self._rng.random() < 0.6:
+                    with self._noted("wipe", [lost]):
+                        self._damage("wipe", [lost])
+                self._linger()
+            self._linger()
+        demand_health(pond)
+
+    def _late_mount(self) -> None:
+        """After a loss of power, nodes run for a while without their logs, or their pools."""
+        pond, what = self._pond, self._rng.choice(["log", "pool"])
+        demand_health(pond)
+        nodes = pond.names("node")
+        files = [pond.folder / node / drive / what
+                 for node in nodes for drive in pond.drives(node).values()]
+        with self._down("power loss", pond.names("host")), self._noted(f"late {what}s", nodes):
+            for hidden in (True, False):
+                with self._down("power loss", nodes):
+                    for node in nodes:
+                        pond.unplug(node)
+                    for file in files:
+                        kept = file.with_suffix(".unmounted")
+                        file.rename(kept) if hidden else kept.replace(file)
+                if hidden:
+                    start = time.monotonic()
+                    self._linger()
+            pond.recorder.add(Fault(AWAY, nodes, start, time.monotonic()))
+        demand_health(pond)
+
+    def _restore(self) -> None:
+        """Of all of etcd, from a backup that lacks nothing. So `accept-loss` may lose nothing."""
+        pond, backup = self._pond, self._pond.folder / "backup.db"
+        demand_health(pond)
+        members = pond.names("etcd")
+        with self._down("kill all", [name for name in pond.names() if name not in members]):
+            time.sleep(1)  # For the last commits to be applied.
+            demand(pond, "the metadata can be backed up",
+                   lambda: pond.command("metadata", "backup", str(backup)).outcome == DONE)
+            with self._down("kill", members), self._noted("restore", members):
+                for member in members:
+                    demand(pond, f"{member} can be restored", lambda: DONE == pond.command(
+                        "metadata", "restore", str(backup), "--name", member).outcome)
+                    shutil.rmtree(self._old_copy(member), ignore_errors=True)
+            backup.unlink()
+        self._linger()
+        demand(pond, "a restore can be completed", self._complete_restore)
+        demand_health(pond)
+
+    def _complete_restore(self) -> bool:
+        pond = self._pond
+        for prefix in (self._site.prefix, IMPORTING, STORMS):
+            listing = pond.command("disk", "ls", prefix, "--json")
+            for disk in json.loads(listing.output) if listing.outcome == DONE else []:
+                if disk["loss"]:
+                    pond.command("disk", "accept-loss", disk["name"])
+        return pond.command("resume-deletion").outcome == DONE and pond.is_healthy()
+
     def _long_outage(self) -> None:
         """Of the managers or etcd. Commands give up, and what they had asked for arrives later."""
         managers, members = self._pond.names("manager"), self._pond.names("etcd")
@@ -198,7 +278,7 @@ class Faults:
             self._passing()
         else:
             pond.kill([old])
-        with self._noted("remove drained" if drained else "remove dead", [old]):
+        with self._noted(DRAINED if drained else "remove dead", [old]):
             for drive in pond.drives(old):
                 demand(pond, f"{drive} can be removed",
                        functools.partial(self._site.unmake, "node", "remove", drive))

@@ -8,13 +8,15 @@ from collections.abc import Callable
 
 from .link import Link
 from .pond import Pond
-from .record import DONE
+from .record import DONE, Sighting
 
 DISK_SECTORS = 8192  # Of a new disk.
 MOST_SECTORS = 10240
 STRIDE = 2048
 STREAMS_A_SECOND = 0.05  # Of each guest that may stream.
 STREAM_DEPTH = 12
+TUNNEL_LIFE = 1.5  # On average.
+LEAVING = 20.0  # A client that is shut down in a calm cluster has closed its disk by then.
 
 Plan = tuple[str, int, int]
 
@@ -33,7 +35,8 @@ def strides(kind: str, sectors: int) -> list[Plan]:
 
 def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], bool]) -> str:
     """Reads, writes or trims a whole export. Returns DONE, the first error, or "" if cut short."""
-    link = Link(pond, export, host)
+    token = pond.holders.pop(export, "") if pond.is_remote(host) else ""
+    link = Link(pond, export, host, token := token or pond.token_if_needed(export, host))
     try:
         if not link.open(give_up):
             return ""
@@ -46,14 +49,16 @@ def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], b
                     return request.outcome
         return "" if plans or link.pending else DONE
     finally:
-        link.close()
+        link.leave(0 if give_up() else LEAVING)
+        if token and link.may_hold():
+            pond.holders[export] = token
 
 
 class Guest(threading.Thread):
     """A VM on one host. Like QEMU, it reconnects for ever and resends what was not answered."""
 
     def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float,
-                 streams: bool = True) -> None:
+                 streams: bool = True, token: str = "") -> None:
         """With `streams`, it sometimes keeps large writes queued, which go straight to the pool."""
         super().__init__(daemon=True)
         self.disk, self.host = disk, host
@@ -61,6 +66,7 @@ class Guest(threading.Thread):
         self.last_write = 0.0
         self.connected = False
         self.writing = True
+        self.steady = False  # Whether its tunnel is spared.
         self._pond, self._edges = pond, edges
         self._rng = random.Random(seed)
         self._depth = self._rng.choice([1, 4, 16])
@@ -69,11 +75,14 @@ class Guest(threading.Thread):
                                          else math.inf)
         self._large_left = 0  # Writes of the present stream.
         self._recent = [0]
+        self._token, self._patience = token, 0.0
         self._killed = threading.Event()
         self._held = False
         self._opening = threading.Lock()
 
-    def kill(self) -> None:
+    def kill(self, patience: float = 0.0) -> None:
+        """For that long, it tries to close its disk in order."""
+        self._patience = patience
         self._killed.set()
         self.join()
 
@@ -92,7 +101,7 @@ class Guest(threading.Thread):
                     backlog += strides("read", link.sectors())
                 self._work(link, backlog)
                 self.connected = False
-                link.close()
+                link.leave(self._patience)
                 backlog[:0] = [(sent.kind, sent.first, sent.last) for sent in link.pending.values()]
             self._killed.wait(self._rng.uniform(0, 0.4))
 
@@ -100,16 +109,18 @@ class Guest(threading.Thread):
         with self._opening:
             if self._held:
                 return None
-            link = Link(self._pond, self.disk, self.host)
+            link = Link(self._pond, self.disk, self.host, self._token)
             if link.open(lambda: self._held or self._killed.is_set()):
                 return link
             link.close()
             return None
 
     def _work(self, link: Link, backlog: list[Plan]) -> None:
-        due = 0.0
+        due, breaks = 0.0, time.monotonic() + self._rng.expovariate(1 / TUNNEL_LIFE)
         while link.alive and not self._killed.is_set():
             now = time.monotonic()
+            if link.tunnel and now > breaks and not self.steady:
+                return self._break_tunnel(link)
             if now > self._next_stream:
                 self._next_stream = now + self._rng.expovariate(STREAMS_A_SECOND)
                 self._large_left = self._rng.choice([16, 32, 80])
@@ -129,6 +140,21 @@ class Guest(threading.Thread):
                     self.last_answer = request.end
                 if request.kind == "write" and request.outcome == DONE:
                     self.last_write = request.start
+
+    def _break_tunnel(self, link: Link) -> None:
+        """It dies, or holds writes up until the guest has resent and overwritten them."""
+        assert link.tunnel
+        if late := self._rng.random() < 0.6:
+            link.tunnel.stall(self._rng.choice([0.5, 1, 3]))
+        for _ in range(4):
+            kind, first, last = self._draw()
+            if first < link.sectors():
+                link.send(kind, first, min(last, first + 32, link.sectors()))
+        if not late:
+            link.tunnel.kill()
+        link.alive = False
+        self._pond.recorder.add(
+            Sighting("tunnels that delivered late" if late else "tunnels that died", 1))
 
     def _draw(self) -> Plan:
         rng, cells = self._rng, len(self._edges) - 1

@@ -46,7 +46,8 @@ class Life:
 
 
 class History:
-    """Relies on names never being reused, and on no connection opening during a rollback.
+    """Relies on no connection opening during a rollback, and on the removal of a disk having
+    succeeded, with no command about it left open, before its name is used again.
 
     Everything but `spoken` calls a disk by its first name. Storms' disks are left out.
     """
@@ -67,6 +68,7 @@ class History:
         self.cuts: dict[str, Cut] = {}
         self.lives: dict[str, list[Life]] = defaultdict(list)
         self.files: dict[str, str] = {}  # The snapshot that each exported file holds.
+        self._removed: set[str] = set()
         for command in self.commands:
             self._note(command)
         for link in self.connections.values():
@@ -92,6 +94,13 @@ class History:
                 self.lives[disk].append(Life(disk, -math.inf, None))
             case ["clone", parent, disk] if disk not in self.lives:
                 self.lives[disk].append(Life(disk, -math.inf, parent))
+            case ["disk", "rm", disk] if command.outcome == DONE:
+                self._removed.add(disk)
+            case ["disk", "create", disk, *_] | ["clone", _, disk] if (
+                    disk in self._removed and command.outcome != REFUSED):
+                self._removed.remove(disk)
+                origin = command.words[1] if command.words[0] == "clone" else None
+                self.lives[disk].append(Life(disk, command.start, origin))
             case ["disk", "rollback", snapshot] if command.outcome == DONE:
                 disk = snapshot.partition("@")[0]
                 self.lives[disk].append(Life(disk, command.start, snapshot, command))

@@ -24,7 +24,8 @@ def check_holds(history: History, findings: Findings) -> None:
         # A disk with no recorded connection is QEMU's, which `check_naps` judges.
         if IN_USE in command.output and (links or attach):
             findings.check(Promise.VANISHED, _is_transferred(disk, command, history)
-                           or any(_may_hold(link, command, history) for link in links),
+                           or any(_may_hold(link, command, history)
+                                  for link in _latest(links, command)),
                            "long after its last client", command)
         elif command.outcome == DONE and attach:
             findings.checked[Promise.VANISHED] += any(link.vanished and link.end < command.start
@@ -37,6 +38,21 @@ def _is_transferred(disk: str, refusal: Command, history: History) -> bool:
                for run in history.runs_of("disk", "import-diff", disk))
 
 
+def _latest(links: list[Connection], refusal: Command) -> list[Connection]:
+    """A client that has come back holds the disk by its new connection, and not by the old."""
+    back: dict[tuple[str, str], float] = {}
+    for link in sorted(links, key=lambda link: link.start):
+        if link.opened is not None and link.opened < refusal.start:
+            back[link.host, link.token] = link.start
+    return [link for link in links
+            if _recorded_end(link) >= back.get((link.host, link.token), -math.inf)]
+
+
+def _recorded_end(link: Connection) -> float:
+    """A host may see a connection for longer than its client does."""
+    return link.end + (HOLD if link.vanished else LETTING_GO)
+
+
 def _may_hold(link: Connection, refusal: Command, history: History) -> bool:
     """Soon after its end. Or until force, if the host that is named never saw its client go."""
     if link.start > refusal.end:
@@ -45,9 +61,14 @@ def _may_hold(link: Connection, refusal: Command, history: History) -> bool:
     if refusal.start < due:
         return True
     return (link.host in WHERE.findall(refusal.output)
-            and (link.dropped or _restarted(link, due, history)
+            and (link.dropped or _hung_up(link) or _restarted(link, due, history)
                  or link.vanished and _moved(link, due, history))
             and refusal.start < _forced(link, history))
+
+
+def _hung_up(link: Connection) -> bool:
+    """With a token and no goodbye, which may be the doing of a proxy."""
+    return bool(link.token) and not (link.let_go or link.vanished or link.refused)
 
 
 def _recorded(closed: float, history: History) -> float:

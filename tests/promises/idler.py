@@ -24,12 +24,12 @@ class Idler(threading.Thread):
 
     def run(self) -> None:
         for number in itertools.count():
-            if self._site.calm.wait(self._rng.uniform(0, 1)):
+            if self._site.calm.wait(self._rng.uniform(0, 1)) or not self._hosts:
                 return
             disk, host = f"{self.name}-{number}", self._rng.choice(self._hosts)
             if self._site.make("disk", "create", disk, "--size", str(DISK_SECTORS * SECTOR)):
-                self._pond.command("disk", "attach", disk, "--host", host)
-                link, deadline = Link(self._pond, disk, host), time.monotonic() + 5
+                token = self._pond.attach(disk, host) * self._pond.is_remote(host)
+                link, deadline = Link(self._pond, disk, host, token), time.monotonic() + 5
                 if link.open(lambda: time.monotonic() > deadline):
                     self._try(link, disk, self._rng.choice(
                         [other for other in self._pond.hosts if other != host]))
@@ -50,7 +50,7 @@ class Idler(threading.Thread):
             self._pond.command("disk", *self._rng.choice(
                 [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
         self._pond.command("disk", "info", disk, "--json")
-        link.close()
+        link.leave(1)
         for _ in range(self._rng.choice([2, 6, 15])):
             if self._site.calm.wait(1):
                 return

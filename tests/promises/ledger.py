@@ -16,6 +16,7 @@ from .register import Register, Span
 from .stamp import SECTOR
 
 NO_DISK = re.compile(rf"{MISSING} disk named (\S+);")
+NO_LIMITS = (1, 0)
 
 Fact = tuple[str, str]  # What of which name.
 
@@ -96,6 +97,8 @@ class Ledger:
 
         def make(name: str, size: object) -> None:
             put("size", name, size)
+            if self._writes.get(("limits", name)):  # Of an earlier disk of that name.
+                put("limits", name, NO_LIMITS)
             self._flip(command, name, True)
 
         if command.outcome == REFUSED:
@@ -126,7 +129,7 @@ class Ledger:
                 put("size", name, self._size_of(snapshot))
             case ["disk", "limit", name, "--weight", weight, "--iops", iops]:
                 put("limits", name, (int(weight), int(iops)))
-            case ["disk", "attach", name, "--host", host] if command.start > self._history.calm:
+            case ["disk", "attach", name, "--host", host, *_] if command.start > self._history.calm:
                 put("owner", name, host)
             case ["disk", "detach", name] if command.start > self._history.calm:
                 put("owner", name, None)

@@ -18,6 +18,7 @@ import nbd
 from .pond import Pond
 from .record import DONE, Connection, Request
 from .stamp import SECTOR, ZERO, identify, payload
+from .tunnel import Tunnel
 
 TICK_MS = 50
 SO_ATTACH_FILTER = 26
@@ -29,9 +30,11 @@ _numbers = itertools.count(os.getpid() * 10**8)  # Loads that share a cluster sh
 class Link:
     """Owned by one thread. Every write gets a new stamp, so a resent one is told from the first."""
 
-    def __init__(self, pond: Pond, export: str, host: str) -> None:
+    def __init__(self, pond: Pond, export: str, host: str, token: str = "") -> None:
+        """With a token, it reaches a local host through a tunnel."""
         self._pond = pond
-        self._record = Connection(next(_numbers), export, host, time.monotonic())
+        self._record = Connection(next(_numbers), export, host, time.monotonic(), token=token)
+        self.tunnel: Tunnel | None = None
         self._socket: socket.socket | None = None
         self._handle = nbd.NBD()
         self._buffers: dict[int, bytearray | None] = {}
@@ -40,14 +43,17 @@ class Link:
 
     def open(self, give_up: Callable[[], bool]) -> bool:
         try:
-            self._socket = self._pond.connect(self._record.host)
+            address, token = self._pond.hosts[self._record.host], self._record.token
+            if token and isinstance(address, Path):
+                self.tunnel, self._record.proxied = Tunnel(address), True
+            self._socket = (self.tunnel.near if self.tunnel
+                            else self._pond.connect(self._record.host))
             if self._socket.family != socket.AF_UNIX:
-                self._record.remote = True
                 self._handle.set_tls(nbd.TLS_REQUIRE)
                 self._handle.set_tls_username(self._pond.remote_key.read_text().partition(":")[0])
                 self._handle.set_tls_psk_file(str(self._pond.remote_key))
             self._handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-            self._handle.set_export_name(self._record.export)
+            self._handle.set_export_name(self._record.export + f"~{token}" * bool(token))
             self._handle.aio_connect_socket(self._socket.dup().detach())
             while self._handle.aio_is_connecting() and not give_up():
                 self._poll(TICK_MS)
@@ -102,14 +108,41 @@ class Link:
         _deafen(self._socket)
         self._record.end, self._record.vanished = time.monotonic(), True
 
+    def leave(self, patience: float) -> None:
+        """Closes the disk as QEMU does. A client with no token need only hang up."""
+        def wait_while(busy: Callable[[], object]) -> None:
+            while self.alive and busy() and time.monotonic() < deadline:
+                self.collect()
+
+        deadline = time.monotonic() + patience
+        if self._record.token:
+            wait_while(lambda: self.pending)
+        if self._record.token and self.alive and not self.pending:
+            with contextlib.suppress(nbd.Error):
+                flush = self._handle.aio_flush()
+                wait_while(self._handle.aio_in_flight)
+                if self.alive and self._handle.aio_command_completed(flush):
+                    self._record.left = True
+                    self._handle.aio_disconnect()
+                    wait_while(lambda: True)
+                    self._record.let_go = self._handle.aio_is_closed() and not self._record.error
+        self.close()
+
+    def may_hold(self) -> bool:
+        """Once it is closed."""
+        return not (self._record.let_go or self._record.refused)
+
     def close(self) -> None:
         """Hangs up without a word, as a killed client does."""
         self._record.end = self._record.end or time.monotonic()
-        self._record.dropped = self._record.opened is not None and not self.alive
+        self._record.dropped = (self._record.opened is not None and not self.alive
+                                and not self._record.let_go)
         if self._socket:
             with self._socket, contextlib.suppress(OSError):
                 self._socket.shutdown(socket.SHUT_RDWR)
         del self._handle
+        if self.tunnel:
+            self.tunnel.close()
         for request in self.pending.values():
             request.end = self._record.end
             self._pond.recorder.add(request)

@@ -18,7 +18,7 @@ class Moment:
     def __init__(self, faults: list[Fault], everyone: set[str]) -> None:
         self._out = {name for fault in faults if fault.kind in (*ENDING, "freeze")
                      for name in fault.targets}
-        self._parted = {frozenset(pair) for fault in faults for pair in _parted(fault)}
+        self._parted = {frozenset(pair) for fault in faults for pair in parted(fault)}
         self.managers = [name for name in everyone - self._out if name.startswith("manager")]
         members = [name for name in everyone if name.startswith("etcd")]
         self.voters = {name for majority in itertools.combinations(members, len(members) // 2 + 1)
@@ -94,7 +94,7 @@ def _from_its_signal(fault: Fault, faults: list[Fault]) -> Fault:
          and away.start < fault.start < away.end), default=fault.start))
 
 
-def _parted(fault: Fault) -> Iterator[tuple[str, str]]:
+def parted(fault: Fault) -> Iterator[tuple[str, str]]:
     if "from" in fault.targets:
         at = fault.targets.index("from")
         yield from itertools.product(fault.targets[:at], fault.targets[at + 1 :])

@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection, upgraded_at
+from .tokens import may_have_had_a_rival
 
 
 class Leave(NamedTuple):
@@ -72,10 +73,12 @@ class Ownership:
         """For each connection, the time after which its unanswered writes can take no effect.
 
         Besides a takeover: on one host, a new connection waits out the writes of a broken one.
+        A proxy's may still be open, until its own client comes back.
         """
         fenced = self._ousted.copy()
         for (old, _), (new, opened) in itertools.product(self._opened, repeat=2):
-            if new.host == old.host and new.start > old.end:
+            if (new.host == old.host and new.start > old.end
+                    and (not old.proxied or new.token == old.token)):
                 fenced[old.id] = min(fenced[old.id], opened)
         return fenced
 
@@ -84,7 +87,9 @@ class Ownership:
             ousted, rewind = self._ousted[sent.connection], self._rewinds.get(sent.connection)
             if sent.outcome == "EPERM":
                 link = self._history.connections[sent.connection]
-                findings.check(Promise.NO_ERRORS, self._may_have_migrated(link, sent.end),
+                life = self._history.life(self._disk, link.start)
+                findings.check(Promise.NO_ERRORS, self._may_have_migrated(link, sent.end)
+                               or sent.changes and may_have_had_a_rival(life, link, sent.end),
                                self._disk, sent)
             elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
@@ -95,9 +100,6 @@ class Ownership:
             host, ousted = claim.link.host, self._ousted[claim.link.id]
             lifted = min((leave.start for leave in self._leaves
                           if leave.host == host and leave.end > claim.start), default=math.inf)
-            old = claim.link
-            if old.remote and not old.dropped and self._may_have_migrated(old, old.end):
-                lifted = min(lifted, old.end)  # Its hanging up stands for its exit.
             for new in self._links:
                 if new.host == host and ousted < new.start and (new.opened or new.end) < lifted:
                     findings.check(Promise.BARRED, new.opened is None, claim.link,
@@ -137,20 +139,22 @@ class Ownership:
     def _was_taken(self, claim: Claim) -> bool:
         """Whether the disk was taken from under this link, and not given up by an idle host.
 
-        A rewinding bars a host that has restarted too, unless it may have had a client since.
+        A host that has restarted is barred too, unless it may have had the client again since.
+        A client with a token is not of its host's machine, and `check_tokens` keeps it out.
         """
         old, ousted = claim.link, self._ousted[claim.link.id]
         rewound = old.id in self._rewinds and self._rewinds[old.id].end == ousted
-        if not rewound and self._may_have_died(claim, ousted):
+        died = not rewound and self._may_have_died(claim, ousted)
+        if old.token or died and claim.start < upgraded_at(self._history.faults):
             return False
-        if ousted < old.end:
+        if ousted < old.end and not died:
             return True
         detached = any(command.start < ousted and claim.start < latest_effect(command)
                        for command in self._history.runs_of("disk", "detach", self._disk))
         reopened = any(link.host == old.host and link.start < ousted and old.end < link.end
-                       for link in self._links
-                       if link.opened is not None or (rewound and not link.error))
-        return old.dropped and not (detached or reopened)
+                       for link in self._links if not link.token
+                       and (link.opened is not None or ((rewound or died) and not link.error)))
+        return (old.dropped or ousted < old.end) and not (detached or reopened)
 
     def _may_have_died(self, claim: Claim, ousted: float) -> bool:
         """Whether the process that served this link may have been replaced before `ousted`.

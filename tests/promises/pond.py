@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -28,11 +29,27 @@ class Pond:
         self.program, self.config, self.recorder, self.clock = program, config, recorder, clock
         self.hosts: dict[str, Address] = {}
         self.remote_key = Path()
+        self.tunnels = False  # Whether guests may come through proxies.
+        self.doubted: set[str] = set()  # Every word of the commands that were not answered.
+        self.holders: dict[str, str] = {}  # For a disk, a token whose pass over it was cut short.
         self.faults_end = 0.0  # Until then, faults that this process does not know of may go on.
 
     def tables(self, role: str) -> dict[str, dict[str, Any]]:
         """What the configuration says of each process of a role."""
         return dict(tomllib.loads(self.config.read_text()).get(role, {}))
+
+    def is_remote(self, host: str) -> bool:
+        return not isinstance(self.hosts[host], Path)
+
+    def attach(self, disk: str, host: str, *options: str) -> str:
+        """Returns a new token, if it succeeds."""
+        wanted = ["--token"] * (self.tunnels or any(map(self.is_remote, self.hosts)))
+        command = self.command("disk", "attach", disk, "--host", host, *options, *wanted)
+        found = re.search(r"~([0-9a-f]{16})", command.output)
+        return found[1] if found and command.outcome == DONE else ""
+
+    def token_if_needed(self, disk: str, host: str) -> str:
+        return self.attach(disk, host) if self.is_remote(host) and "@" not in disk else ""
 
     def connect(self, host: str) -> socket.socket:
         address = self.hosts[host]
@@ -68,6 +85,8 @@ class Pond:
         outcome = DONE if status == 0 else REFUSED if status == 1 else UNANSWERED
         command = Command(list(words), start, self.clock(), outcome, output)
         self.recorder.add(command)
+        if outcome == UNANSWERED:
+            self.doubted.update(words)
         fitting = [0, 3 if OPEN in output else 1, *(meddling.statuses() if meddling else [])]
         if status not in fitting:
             self.recorder.add(Demand(f"{words} exits {fitting}", start, command.end, False, output))

@@ -8,8 +8,8 @@ from typing import Any
 from .echoes import Echoes
 from .findings import Findings, Promise
 from .outages import Outages
-from .record import (AWAY, DONE, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command, Fault,
-                     upgraded_at)
+from .record import (AWAY, DONE, DRAINED, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command,
+                     Fault, upgraded_at)
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
 SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
@@ -22,6 +22,7 @@ class Presence:
         self._commands, self._outages, self._copies = commands, Outages(faults, commands), copies
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
         self._echoes = Echoes(faults)
+        self._removals = [fault for fault in faults if fault.kind == DRAINED]
         self._upgraded = upgraded_at(faults)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
@@ -61,6 +62,9 @@ class Presence:
 
     def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
         kept = self._may_be_up(name, command) if up else self._was_away(name, command)
+        kept |= up is None and any(_process(name) in removal.targets and removal.start < command.end
+                                   and command.start < removal.end + SETTLE
+                                   for removal in self._removals)
         findings.check(Promise.PRESENCE, kept, name,
                        {True: "was called up", False: "was called down", None: "was left out"}[up],
                        f"from {command.start:.3f} to {command.end:.3f} by", *command.words)

@@ -42,6 +42,7 @@ AWAY = "away"  # No fault, but all the time for which one may have kept a proces
 DRILL = "drill"  # From just before the cluster's only fault, until it is healed.
 SLOW = "slow drive"  # It works, so this excuses nothing.
 HOG = "hog"  # A client was filling the pool.
+DRAINED = "remove drained"  # A node that still runs is being removed.
 UPGRADE = "upgrade"  # A process changed to the new program.
 SKEW = 0.25  # Machines' clocks must agree within this.
 
@@ -69,7 +70,15 @@ class Connection:
     dropped: bool = False  # Whether it was the host that ended it.
     sectors: int = 0  # The size that it was told.
     vanished: bool = False  # Whether the client fell silent at `end`, and closed nothing.
-    remote: bool = False  # Whether its host cannot see the client's process.
+    token: str = ""  # Those with none are all one client to a host, since they share a process.
+    proxied: bool = False  # Whether the host may get its requests after its end.
+    left: bool = False  # Whether a client with a token tried to close the disk in order.
+    let_go: bool = False  # Whether its host surely heard that.
+
+    @property
+    def refused(self) -> bool:
+        """By the host, or by its machine."""
+        return any(words in self.error for words in ("handshake: server", "[Errno"))
 
 
 @dataclass

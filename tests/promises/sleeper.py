@@ -17,10 +17,14 @@ OPENING = 5.0
 
 
 class Qemu:
-    def __init__(self, socket: Path, disk: str) -> None:
-        options = f"driver=nbd,server.type=unix,server.path={socket},export={disk}"
+    def __init__(self, socket: Path, exports: list[str]) -> None:
+        """Each of its writes goes to all the exports, and succeeds only if it does in all."""
+        options = [f"driver=quorum,vote-threshold={len(exports)}"] + [
+            f"children.{number}.{option}" for number, export in enumerate(exports)
+            for option in ("driver=nbd", "server.type=unix", f"server.path={socket}",
+                           f"export={export}", "reconnect-delay=2")]
         self._process = subprocess.Popen(
-            ["qemu-io", "--image-opts", f"{options},reconnect-delay=2"], bufsize=0,
+            ["qemu-io", "--image-opts", ",".join(options)], bufsize=0,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
 
     def listen(self, patience: float) -> str | None:
@@ -45,7 +49,7 @@ class Qemu:
 
 
 class Sleeper(threading.Thread):
-    """Only its VM opens its disks, each of which serves for one try."""
+    """Only its VM opens its disks, each of which serves for one try. It has one or two."""
 
     def __init__(self, site: Site, name: str, seed: float) -> None:
         super().__init__(daemon=True, name=name)
@@ -57,19 +61,26 @@ class Sleeper(threading.Thread):
         for number in itertools.count():
             if self._site.calm.wait(self._rng.uniform(0, 1)) or not self._sockets:
                 return
-            disk, host = f"{self.name}-{number}", self._rng.choice(list(self._sockets))
-            if not (self._create(disk) and self._site.make("snapshot", "create", f"{disk}@s")):
+            host = self._rng.choice(list(self._sockets))
+            disks = [f"{self.name}-{number}{letter}" for letter in self._rng.choice(["a", "ab"])]
+            if not all(self._create(disk) and self._site.make("snapshot", "create", f"{disk}@s")
+                       for disk in disks):
                 continue
-            vm = Qemu(self._sockets[host], disk)
+            tokens = [self._pond.attach(disk, host) if self._rng.random() < 0.3 else ""
+                      for disk in disks]
+            vm = Qemu(self._sockets[host],
+                      [disk + f"~{token}" * bool(token) for disk, token in zip(disks, tokens)])
             try:
                 if vm.listen(OPENING) is not None and vm.writes():
                     self._site.calm.wait(self._rng.uniform(0, 8))
-                    self._disturb(vm, disk, host)
+                    for disk in disks:
+                        self._disturb(vm, disk, host)
             finally:
                 vm.kill()
-            self._site.insist("snapshot", "rm", f"{disk}@s")
-            self._site.insist("disk", "detach", disk, "--force")
-            self._site.insist("disk", "rm", disk)
+            for disk in disks:
+                self._site.insist("snapshot", "rm", f"{disk}@s")
+                self._site.insist("disk", "detach", disk, "--force")
+                self._site.insist("disk", "rm", disk)
 
     def _create(self, disk: str) -> bool:
         return self._site.make("disk", "create", disk, "--size", "65536")

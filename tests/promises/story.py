@@ -28,8 +28,9 @@ class Story:
         self.events.append(command)
         return command
 
-    def open(self, export: str, host: str, sectors: int = 8) -> Connection:
-        link = Connection(self.now(), export, host, self.now(), self.now(), 1e9, sectors=sectors)
+    def open(self, export: str, host: str, sectors: int = 8, token: str = "") -> Connection:
+        link = Connection(self.now(), export, host, self.now(), self.now(), 1e9, sectors=sectors,
+                          token=token, proxied=bool(token))
         self.events.append(link)
         return link
 

@@ -4,7 +4,7 @@ import pytest
 
 from .findings import Promise
 from .record import (CLEARED, DONE, EMPTY, OPEN, REFUSED, SKEW, STILL_OPEN, TAKEN, TIDY, UNANSWERED,
-                     Demand, Event, Fault, Shape)
+                     UPGRADE, Demand, Event, Fault, Shape)
 from .stamp import GARBAGE, SECTOR, ZERO, identify, payload
 from .story import Story, both
 from .verdict import judge
@@ -124,10 +124,10 @@ def test_zombie_reconnects(planted: bool, dropped: bool) -> None:
 @both
 @pytest.mark.parametrize("proof", ["opening", "answer"])
 def test_zombie_of_a_host_that_had_just_restarted_reconnects(planted: bool, proof: str) -> None:
-    """Only a link that may be the dead process's leaves its successor unbarred."""
+    """Before 0.3.0, a link that may be the dead process's left its successor unbarred."""
     story = Story()
     outage = Fault("power loss", ["host0"], story.now(), 0)
-    story.events.append(outage)
+    story.events += [outage, Fault(UPGRADE, [], 1000, 1001)]
     if proof == "opening" and planted:
         story.vm.start, story.vm.opened = story.now(), story.now()
     outage.end = story.now()
@@ -136,6 +136,29 @@ def test_zombie_of_a_host_that_had_just_restarted_reconnects(planted: bool, proo
     story.open("a", "host1").end = story.now()
     story.open("a", "host0")
     story.expect(Promise.BARRED, planted)
+
+
+@both
+def test_zombie_whose_host_died_under_it_reconnects(planted: bool) -> None:
+    story = Story()
+    story.events.append(Fault("kill", ["host0"], story.now(), story.now()))
+    story.vm.end, story.vm.dropped = story.now(), True
+    if not planted:
+        story.open("a", "host0").end = story.now()
+    story.open("a", "host1").end = story.now()
+    story.open("a", "host0")
+    story.expect(Promise.BARRED, planted)
+
+
+@both
+def test_removed_disk_shows_through_the_next_of_its_name(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.vm.end = story.now()
+    story.command("disk rm a")
+    story.command("disk create a --size 4096")
+    story.read(story.open("a", "host0"), 1 if planted else ZERO)
+    story.expect(Promise.CLONES, planted)
 
 
 @both
@@ -431,14 +454,13 @@ def test_restore_misses_a_trim(planted: bool, export: str) -> None:
 
 
 @both
-@pytest.mark.parametrize("flaw", ["connected", "local"])
-def test_a_migrations_source_is_followed_on_its_host(planted: bool, flaw: str) -> None:
-    """The host refuses new clients until the source has exited, or a remote one has hung up."""
+@pytest.mark.parametrize("connected", [False, True])
+def test_a_migrations_source_is_followed_on_its_host(planted: bool, connected: bool) -> None:
     story = Story()
     story.command("disk migrate a --to host1")
     story.write(destination := story.open("a", "host1"), 1)
     destination.end = story.now()
-    story.vm.end = story.vm.end if flaw * planted == "connected" else story.now()
-    story.vm.remote = flaw * planted != "local"
+    story.vm.end = story.vm.end if connected else story.now()
+    story.command("disk attach a --host host0", REFUSED if planted else DONE)
     story.open("a", "host0")
     story.expect(Promise.BARRED, planted)

@@ -78,3 +78,22 @@ def test_host_may_stop_before_it_has_recorded_a_close(planted: bool) -> None:
     story.events.append(Fault("kill", ["host0"], killed, killed + 1))
     refuse(story, HOLD + 10, line="disk rm a")
     story.expect(Promise.VANISHED, planted)
+
+
+@both
+def test_client_that_came_back_and_closed_lets_go(planted: bool) -> None:
+    story = Story()
+    story.vm.end, story.vm.dropped = story.now(), True
+    back = story.open("a", "host0")
+    back.start += LETTING_GO
+    back.opened, back.end, back.dropped = back.start + 1, back.start + 2, not planted
+    refuse(story, HOLD + 10)
+    story.expect(Promise.VANISHED, planted)
+
+
+@both
+def test_token_lets_go_by_a_goodbye(planted: bool) -> None:
+    story = Story()
+    story.vm.end, story.vm.token, story.vm.let_go = story.now(), "t", planted
+    refuse(story, LETTING_GO + 1)
+    story.expect(Promise.VANISHED, planted)

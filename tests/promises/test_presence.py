@@ -6,7 +6,7 @@ import pytest
 
 from .findings import Promise
 from .presence import FRESH, SETTLE
-from .record import AWAY, DONE, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
+from .record import AWAY, DONE, DRAINED, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
 from .story import Story, both
 
 NODES = {"node0": True, "node1": True, "node2": True}
@@ -116,4 +116,11 @@ def test_export_finds_no_host(planted: bool) -> None:
 def test_health_is_ok_with_every_host_down(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["host0"], 90, 110))
     ask(story, 100, "status", NODES, {"host0": False}, "ok" if planted else "unavailable")
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_running_node_is_left_out(planted: bool) -> None:
+    story = seen_whole(Fault(DRAINED, ["node1" if planted else "node0"], 99, 100.5))
+    ask(story, 100, "node ls", {"node1": True, "node2": True}, {})
     story.expect(Promise.PRESENCE, planted)

@@ -6,35 +6,38 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import History, latest_effect
-from .record import DONE, SLOW, Command, Fault, Nap
+from .outages import parted
+from .record import AWAY, DONE, ENDING, Command, Fault, Nap
 
-OPENING_REFUSED = ("handshake: server", "[Errno")  # By the host, or by its machine.
 SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
+NOTED_LATE = 1.0  # A fault may have begun so long before it is known to hold.
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
     """Only force, or a fault of its host or of several nodes, takes a VM's disk, and for good."""
     for nap in naps:
         silenced = _may_lose_disks(nap.host, nap.start - SILENCE_LINGERS,
-                                   nap.end + SILENCE_LINGERS, faults)
+                                   nap.end + NOTED_LATE, faults)
         findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 
 
 def _may_lose_disks(host: str, start: float, end: float, faults: list[Fault]) -> bool:
-    """Whether a fault struck the host then, or more than one node."""
-    struck = {target for fault in faults for target in fault.targets
-              if fault.kind not in ("absent", SLOW)
-              and fault.start < end and start < fault.end}
-    return host in struck or sum(name.startswith("node") for name in struck) > 1
+    """Whether the host was out then, or cut from a manager or a node; or several nodes were out."""
+    near = [fault for fault in faults if fault.start < end and start < fault.end]
+    out = {name for fault in near if fault.kind in (*ENDING, "freeze", AWAY)
+           for name in fault.targets}
+    cut = {name for fault in near for pair in parted(fault) if host in pair for name in pair}
+    return (host in out or any(name.startswith(("node", "manager")) for name in cut)
+            or sum(name.startswith("node") for name in out) > 1)
 
 
 def check_idle_disks(history: History, findings: Findings) -> None:
     """A disk loses its owner only while a command or an opening can still take effect on it."""
     causes: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for link in history.connections.values():
-        refused = any(words in link.error for words in OPENING_REFUSED)
-        causes[link.export].append((link.start, link.opened or (link.end if refused else math.inf)))
+        causes[link.export].append(
+            (link.start, link.opened or (link.end if link.refused else math.inf)))
     for command in history.commands:
         if command.words[1:2] not in (["info"], ["ls"]):
             for word in command.words:

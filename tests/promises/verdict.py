@@ -18,6 +18,7 @@ from .record import (AWAY, CLEARED, DRILL, EMPTY, SKEW, TIDY, Cached, Command, D
 from .room import Room
 from .storm_verdict import check_storm, check_storms_left
 from .timing import check_drills
+from .tokens import check_tokens
 from .upkeep import check_idle_disks, check_naps
 
 DEMANDED_BY = {TIDY: Promise.LEFTOVERS, EMPTY: Promise.SPACE, CLEARED: Promise.SPACE}
@@ -36,6 +37,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         for lives in history.lives.values():
             ownership = Ownership(history, lives)
             ownership.check(findings)
+            check_tokens(lives, findings)
             fences = ownership.fenced_at()
             for life in lives:
                 contents.check(life, fences)

@@ -9,7 +9,8 @@
 //   cut           no write or sync returns after the answer
 //   restore       those fail, as do all files that are open; answers how many sectors were harmed
 //   fail /PATH    the same harm to a file, or those in a folder, and then I/O errors; `fail` mends
-//   slow MS       each read, write and sync takes that much longer, until `slow 0`
+//   unreadable NAME   reads of the files of that name fail, and nothing is harmed; `unreadable`
+//   mends slow MS       each read, write and sync takes that much longer, until `slow 0`
 #define FUSE_USE_VERSION 312
 #include <fcntl.h>
 #include <fuse.h>
@@ -111,7 +112,8 @@ class Drive {
   int read(const Handle& handle, char* data, size_t size, off_t offset) {
     std::unique_lock lock(mutex_);
     dawdle(lock);
-    return is_broken(handle) ? -EIO : or_errno(pread(handle.file->fd, data, size, offset));
+    if (is_broken(handle) || handle.file->path.filename() == unreadable_) return -EIO;
+    return or_errno(pread(handle.file->fd, data, size, offset));
   }
 
   int write(const Handle& handle, const char* data, size_t size, off_t offset, bool durable) {
@@ -155,6 +157,8 @@ class Drive {
     changed_.notify_all();
     if (order == "restore") ++era_;
     if (order.starts_with("fail")) failed_ = order == "fail" ? "" : order.substr(5);
+    if (order.starts_with("unreadable"))
+      unreadable_ = order == "unreadable" ? "" : order.substr(11);
     size_t harmed = 0;
     for (const auto& [inode, file] : files_) {
       if (order == "restore" || has_failed(*file)) harmed += file->harm(random_);
@@ -198,6 +202,7 @@ class Drive {
   bool powered_ = true;
   std::chrono::milliseconds delay_{0};
   std::string failed_;
+  std::string unreadable_;
   uint64_t era_ = 0;  // how often power has been lost
   uint64_t writes_ = 0;
 };
