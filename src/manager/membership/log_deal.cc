@@ -17,6 +17,7 @@ struct Log {
   // A spare's load is anything from none to a first choice's, so each is evened out by itself.
   uint64_t first_choice_of = 0;
   uint64_t spare_of = 0;
+  std::multiset<NodeId> stands_in_for{};
 };
 
 using Nodes = absl::flat_hash_set<NodeId>;
@@ -38,30 +39,34 @@ Nodes partners_of(const Memberships& memberships, const std::vector<const Log*>&
 uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
 
 // Gives the hand the log of the least rank, among those in other domains.
-void deal_one(std::vector<Log>& logs, uint64_t Log::* load, std::vector<const Log*>& hand,
+Log* deal_one(std::vector<Log>& logs, uint64_t Log::* load, std::vector<const Log*>& hand,
               const auto& rank) {
   Log* best = nullptr;
   for (Log& log : logs) {
     if (std::ranges::count(hand, log.domain, &Log::domain) != 0) continue;
     if (best == nullptr || rank(log) < rank(*best)) best = &log;
   }
-  if (best == nullptr) return;
+  if (best == nullptr) return nullptr;
   ++(best->*load);
   hand.push_back(best);
+  return best;
 }
 
 // Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
-// below `bound`. So when a host or a node comes or goes, most hosts keep their logs.
+// below `bound`. So when a host or a node comes or goes, most hosts keep their logs. A log reaches
+// its bound only if it is in each of the `hands_left`, this one included, once it lacks as many.
 void deal_first_choice(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
-                       uint64_t bound, std::vector<const Log*>& hand) {
+                       uint64_t bound, uint64_t hands_left, std::vector<const Log*>& hand) {
   const Nodes partners = partners_of(memberships, hand);
   deal_one(logs, &Log::first_choice_of, hand, [&](const Log& log) {
     const uint64_t load = log.first_choice_of;
-    return std::tuple(!partners.contains(log.node), load < bound ? 0 : load, mix(host, log.node));
+    return std::tuple(!partners.contains(log.node), load < bound ? 0 : load,
+                      load + hands_left > bound, mix(host, log.node));
   });
 }
 
-// Likewise. Whichever first choice it stands in for, it should make a group with the rest.
+// Likewise. Whichever first choice it stands in for, it should make a group with the rest. A
+// log that fails should hand its hosts to as many others as it can.
 void deal_spare(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
                 uint64_t bound, std::vector<const Log*>& hand) {
   std::vector<Nodes> fits;
@@ -70,11 +75,18 @@ void deal_spare(std::vector<Log>& logs, const Memberships& memberships, uint64_t
     std::erase(rest, absent);
     fits.push_back(partners_of(memberships, rest));
   }
-  deal_one(logs, &Log::spare_of, hand, [&](const Log& log) {
+  Log* const spare = deal_one(logs, &Log::spare_of, hand, [&](const Log& log) {
     const auto misfits =
         std::ranges::count_if(fits, [&](const Nodes& nodes) { return !nodes.contains(log.node); });
-    return std::tuple(log.spare_of < bound ? 0 : log.spare_of, misfits, mix(host, log.node));
+    size_t inherited = 0;
+    for (const Log* first : hand)
+      inherited = std::max(inherited, log.stands_in_for.count(first->node));
+    return std::tuple(log.spare_of < bound ? 0 : log.spare_of, misfits, inherited,
+                      mix(host, log.node));
   });
+  for (const Log* first : hand) {
+    if (spare != nullptr && first != spare) spare->stands_in_for.insert(first->node);
+  }
 }
 
 }  // namespace
@@ -106,7 +118,8 @@ bool LogDeal::update(const Roster::Records& records) {
   for (const auto& [name, host] : records.hosts) {
     std::vector<const Log*> hand;
     for (size_t i = 0; i < copies; ++i) {
-      deal_first_choice(logs, memberships, hash_of(name), first_bound, hand);
+      deal_first_choice(logs, memberships, hash_of(name), first_bound,
+                        records.hosts.size() - hands_.size(), hand);
     }
     deal_spare(logs, memberships, hash_of(name), spare_bound, hand);
     for (const Log* log : hand) hands_[name].push_back(log->node);

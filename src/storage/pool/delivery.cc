@@ -43,6 +43,13 @@ Task<bool> is_backlogged(Peers& peers, NodeId node) {
   co_return (co_await peers.ping(node, kPingTimeout)).backlogged();
 }
 
+// A link may be slow only with the queue that this segment is in. The bytes would cross it all the
+// same, and sending them elsewhere too would fill the next link.
+bool is_slow_itself(Peers& peers, NodeId id) {
+  const pb::NodeView* node = peers.directory().node(id);
+  return node == nullptr || !node->up() || node->ailment() > pb::SLOW_LINK;
+}
+
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
                                         const Rope& body) {
@@ -54,14 +61,14 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());
-  const bool was_sound = peers.takes_segments_well(transfer.node);
+  const bool was_sound = !is_slow_itself(peers, transfer.node);
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
       co_await is_backlogged(peers, transfer.node);
       // It could hold the disk's records in every log for minutes. One that was known to be slow
       // has been chosen for want of a better, and is waited for.
-      if (!result && was_sound && !peers.takes_segments_well(transfer.node)) {
+      if (!result && was_sound && is_slow_itself(peers, transfer.node)) {
         probe("pool.slow_write_given_up");
         throw Error(Code::kUnavailable, "the node has been found to be slow");
       }

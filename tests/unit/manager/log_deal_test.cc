@@ -51,6 +51,31 @@ TEST(LogDeal, NoLogGetsMoreThanOneHostAboveItsShare) {
   }
 }
 
+TEST(LogDeal, TheLastHostIsNotLeftWithOneFreeLog) {
+  for (NodeId draw = 0; draw < 100; ++draw) {
+    Roster::Records records = site_of(3, 3);
+    for (pb::Node& node : records.nodes) node.set_id(node.id() + 3 * draw);
+    ASSERT_EQ(std::ranges::max(loads_of(records) | std::views::values), 2) << draw;
+  }
+}
+
+TEST(LogDeal, TheHostsOfALogThatFailsGoToDifferentSpares) {
+  size_t doubled = 0;
+  for (NodeId draw = 0; draw < 100; ++draw) {
+    Roster::Records records = site_of(16, 8);
+    for (pb::Node& node : records.nodes) node.set_id(node.id() + 8 * draw);
+    LogDeal deal;
+    deal.update(records);
+    std::set<std::pair<NodeId, NodeId>> heirs;
+    for (const auto& [name, host] : records.hosts) {
+      const std::vector<NodeId> hand = deal.of(name);
+      for (const size_t i : {0, 1}) doubled += heirs.emplace(hand.at(i), hand.at(2)).second ? 0 : 1;
+    }
+  }
+  // Only the last hosts, which have little choice, may share one.
+  EXPECT_LT(doubled, 150);
+}
+
 TEST(LogDeal, FirstChoicesAreAGroupAndStayEven) {
   constexpr int kNodes = 132;
   Roster::Records records = site_of(4 * kNodes, kNodes);
