@@ -91,6 +91,8 @@ bool Links::note_ailments() {
     if (ails) ailing.until = now + kAilingRememberedFor;
     const bool is_link = ails && !is_choked && view->ailment() <= pb::SLOW_LINK;
     if (is_link && shared_.window.is_crowded()) ailing.since = now;
+    // Once it is spared, only long calls show whether it is still narrow.
+    if (is_link && !shared_.window.is_crowded()) shared_.directory.suspect(at->first);
     const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;
     const bool believed = ailing.is_believed
                               ? now < ailing.until
