@@ -94,11 +94,20 @@ void Channel::note_arrival(const FrameHeader& header, Time now) {
   answered_at_ = now;
 }
 
-void Channel::check_silence(Time now) {
+void Channel::note_partial_arrival(Time now) {
   if (arriving_ && std::exchange(arrived_bytes_, stream_->buffered()) != stream_->buffered()) {
     note_arrival(*arriving_, now);
     unanswered_since_ = now;
   }
+}
+
+Time Channel::last_answered() {
+  note_partial_arrival(env_.now());
+  return answered_at_;
+}
+
+void Channel::check_silence(Time now) {
+  note_partial_arrival(now);
   if (pinged_at_ == kNever && now - unanswered_since_ >= kPingAfter) {
     pinged_at_ = now;
     send(Kind::kPing, 0, 0, {});

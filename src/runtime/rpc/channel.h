@@ -33,6 +33,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   }
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
+  Time last_answered() override;
   void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) override;
   size_t backlog() const override { return stream_->backlog(); }
   bool is_open() const override { return open_; }
@@ -51,6 +52,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
 
   void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
   void send_failure(uint32_t call, const Error& error);
+  void note_partial_arrival(Time now);
   void check_silence(Time now);
   void note_arrival(const FrameHeader& header, Time now);
   // When the connection last brought something that `call` may be queued behind.

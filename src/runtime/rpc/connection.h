@@ -66,6 +66,8 @@ class Caller {
   }
 
   virtual Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) = 0;
+  // When any part of an answer was last seen to have arrived.
+  virtual Time last_answered() = 0;
 };
 
 // Stays valid, and closed, after its stream has ended. The last reference may be dropped anywhere.

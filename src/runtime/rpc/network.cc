@@ -40,6 +40,8 @@ class Peer final : public Caller {
     co_return co_await connection_->call_bytes(method, std::move(request), timeout);
   }
 
+  Time last_answered() override { return connected() ? connection_->last_answered() : Time::min(); }
+
  private:
   bool connected() const { return connection_ && connection_->is_open(); }
 

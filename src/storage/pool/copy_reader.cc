@@ -111,11 +111,17 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
   HedgedCalls calls(env, hedging_);
   for (size_t i = 0; i < nodes.size() && !round.complete; ++i) {
     round.waited_for.push_back(nodes[i]);
+    const size_t waiting = round.waited_for.size();
     calls.start(ask_one(round, nodes[i]));
     if (i + 1 == nodes.size()) break;
-    if (!co_await calls.wait_for_turn(extra_patience(round)) && !round.complete) {
-      probe("pool.hedged_read");
+    const Time asked = env.now();
+    bool has_ended = false;
+    for (Time since = asked; !has_ended;) {
+      has_ended = co_await calls.wait_for_turn(extra_patience(round));
+      if (has_ended || round.waited_for.size() != waiting) break;
+      if (!is_in_a_queue(round, asked, std::exchange(since, env.now()))) break;
     }
+    if (!has_ended && !round.complete) probe("pool.hedged_read");
   }
   while (!round.complete && !round.waited_for.empty()) {
     const Time deadline = round.answers.proved_absent ? env.now() + kPatienceIfAbsent : kNever;
@@ -156,6 +162,18 @@ Duration CopyReader::extra_patience(const Round& round) const {
   // A stream's reads wait for each other, and a second copy would only lengthen that queue.
   const int64_t others = round.lane() == Lane::kLongRead ? long_blocks_asked_ - round.count : 0;
   return kPatiencePerBlock * (round.count + std::min(others, kMostBlocksAhead));
+}
+
+// With the budget spent, a read is not late if its connection has brought answers `since` the last
+// look, or if others of its kind have just taken about as long. The link is full, and a second copy
+// would only cross it too.
+bool CopyReader::is_in_a_queue(const Round& round, Time asked, Time since) {
+  if (hedging_.has_credit() || !peers_.is_up(round.waited_for.back())) return false;
+  const Time heard =
+      peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
+  const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
+  return heard > since ||
+         (at + took / 2 > asked && peers_.env().now() < std::max(asked, heard) + 2 * took);
 }
 
 Task<> CopyReader::ask_one(Round& round, NodeId node) {
@@ -218,6 +236,7 @@ void CopyReader::note_answer(const Round& round, NodeId node, Time asked) {
   const Time now = peers_.env().now();
   Health& health = peers_.health(node);
   health.late_reads = 0;
+  last_answers_.at(std::to_underlying(round.lane())) = {now, now - asked};
   if (round.lane() != Lane::kSmall) return health.reads.succeeded(now);
   hedging_.note_answer(now, now - asked);
   // One stall would otherwise hide another copy's slowness for dozens of reads.

@@ -4,6 +4,8 @@
 // The next copy is asked at once after a bad answer, and after a few milliseconds without one.
 #pragma once
 
+#include <array>
+
 #include "runtime/io/task_group.h"
 #include "storage/pool/group_records.h"
 #include "storage/pool/peers.h"
@@ -38,6 +40,10 @@ class CopyReader {
 
  private:
   struct Round;
+  struct LastAnswer {
+    Time at = Time::min();
+    Duration took{};
+  };
 
   // If `blocks` has no elements, it is given them only once some copy proves to be damaged.
   Task<Answers> ask(Nodes nodes, Address address, uint32_t count, SealedBlocks& blocks,
@@ -45,6 +51,7 @@ class CopyReader {
   void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
   void rank(Nodes& nodes, Address address);
   Duration extra_patience(const Round& round) const;
+  bool is_in_a_queue(const Round& round, Time asked, Time since);
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
   void note_answer(const Round& round, NodeId node, Time asked);
@@ -55,6 +62,7 @@ class CopyReader {
   Peers& peers_;
   GroupRecords& groups_;
   Hedging hedging_{peers_.extras()};
+  std::array<LastAnswer, 3> last_answers_;  // by lane
   int64_t long_blocks_asked_ = 0;
   uint32_t hints_in_flight_ = 0;
   TaskGroup hints_;

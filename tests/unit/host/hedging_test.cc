@@ -38,5 +38,40 @@ TEST_P(Hedging, AReadStopsWaitingForTheLogsOnceItsBlockIsInThePool) {
   EXPECT_GT(overtaken(), 0U);
 }
 
+// Gives how many of `count` reads, 32 at a time, went to a second copy.
+class FullLink : public Site {
+ protected:
+  uint64_t hedges_among(uint64_t count, uint32_t blocks) {
+    constexpr uint64_t kAtOnce = 32;
+    create("wide", 2 * count * blocks);
+    const std::unique_ptr<Client> writer = open(0, "wide");
+    for (uint64_t i = 0; i < count; ++i) {
+      EXPECT_TRUE(writer->succeeds(writer->send_write(2 * i * blocks, 1, blocks)));
+    }
+    snapshot("wide@s");
+    world.run_for(20s);
+    const std::unique_ptr<Client> reader = open(1, "wide@s");
+    host(1).downlink.speed = kMiB / 16 * blocks;
+
+    const ProbeCount hedges("pool.hedged_read");
+    std::vector<Client::Ticket> reads;
+    for (uint64_t i = 0; i < count + kAtOnce; ++i) {
+      if (i >= kAtOnce) EXPECT_TRUE(reader->succeeds(reads[i - kAtOnce], 1min));
+      if (i >= count) continue;
+      // Backwards, so that nothing is fetched ahead.
+      reads.push_back(reader->send_read(2 * (count - 1 - i) * blocks, blocks * kBlockBytes));
+    }
+    return hedges();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLink, kSeeds);
+
+// A full budget holds 64, and its debt as many.
+TEST_P(FullLink, SmallReadsKeepToTheBudgetForHedges) {
+  EXPECT_LE(hedges_among(512, 16), 128 + 512 / 10);
+}
+
+TEST_P(FullLink, SoDoLongOnes) { EXPECT_LE(hedges_among(512, 48), 128 + 512 / 10); }
+
 }  // namespace
 }  // namespace millpond::host
