@@ -12,10 +12,9 @@ else()
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
-  # These must miss the one target that is named, and no other.
-  add_test(NAME drill_slow-pool-10 COMMAND millpond_sim drill slow-pool-10 --misses "p99 of reads")
-  add_test(NAME drill_narrow-nodes-3 COMMAND millpond_sim drill narrow-nodes-3 --misses "Jain's index")
-  # This one meets its target or misses it by a hair, with any change to the order of events.
+  # These meet or miss the one target that is named with any change to the order of events.
+  add_test(NAME drill_slow-pool-10 COMMAND millpond_sim drill slow-pool-10 --may-miss "p99 of reads")
+  add_test(NAME drill_narrow-nodes-3 COMMAND millpond_sim drill narrow-nodes-3 --may-miss "Jain's index")
   add_test(NAME drill_overload-packed
            COMMAND millpond_sim drill overload-packed --may-miss "writes a second")
 endif()

@@ -5,9 +5,6 @@
 namespace millpond::host {
 namespace {
 
-class KnownFaults : public Site {};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
-
 class KnownFaultsOfLargeLogs : public Site {
  protected:
   KnownFaultsOfLargeLogs() : Site(8 * kGiB, kGiB) {}
