@@ -10,7 +10,15 @@ that the backup lacks are kept while deletion is stopped.
 **Fix.** A quiet log writes an empty batch when its floor has risen, and a node that is told to stop waits for that. The first
 half alone left the find's script failing: settling lets go of the pins only at the very end.
 
-**Cost.** Records that such disks had not destaged are still kept until `resume-deletion`. After a power cut, so is all
-that follows the oldest chunk that the pool had pinned, which can still fill a log. A stop may take a second longer.
+That left a power cut, after which a start brings back all that follows the oldest chunk that the pool had pinned. So a log now notes, in a spare block, the generation before
+which it has released everything. Of a disk that the metadata lacks it keeps only what lies from there on.
 
-**Test.** `tests/cluster/test_restore.py`: `test_the_logs_are_empty_after_a_restore`. Its case with a power cut is expected to fail.
+**Cost.** A stop may take a second longer. A log that lends to its pool writes 4 KiB more each second.
+
+**Still so.** What such disks had not destaged is kept until `resume-deletion`, with whatever was released among it or in the last second. If the log was nearly full of
+that at the power cut, writes wait. That is data which a later backup would need, so it is not given up unasked.
+
+**Test.** `tests/cluster/test_restore.py`: `test_the_logs_are_empty_after_a_restore`, and `RestoredMetadata.KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged`.
+
+**Tried.** On paper: releasing such disks whole once guests wait. It ends every wait, and destroys writes while deletion is said to be stopped. Not indexing
+what lies before the note at all: a disk that the backup has may need those records. A batch's header has no room for a second floor.

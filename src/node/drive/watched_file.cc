@@ -89,6 +89,13 @@ Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
   co_return false;
 }
 
+Task<bool> WatchedFile::keep_note(ByteSpan note) {
+  Bytes block = Bytes::allocate_aligned(kBlockBytes);
+  std::memset(block.mutable_data(), 0, kBlockBytes);
+  std::ranges::copy(note, block.mutable_data());
+  return try_write(kNoteBlock, std::move(block));
+}
+
 Task<pb::Echo> WatchedFile::try_now(pb::Echo request) {
   co_await try_write(kTrialBlock, Bytes::zeros(kBlockBytes));
   if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);

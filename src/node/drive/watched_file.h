@@ -39,7 +39,7 @@ class WatchedFile final : public File {
   void watch();
 
   // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
-  Task<bool> keep_note(Bytes block) { return try_write(kNoteBlock, std::move(block)); }
+  Task<bool> keep_note(ByteSpan note);
 
   // Answers cluster::kTryDrive.
   Task<pb::Echo> try_now(pb::Echo request);

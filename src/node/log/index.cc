@@ -108,17 +108,37 @@ void Index::release(const pb::Release& release) {
   if (found == disks_.end()) return;
   auto& [id, disk] = *found;
   const uint64_t live_before = space_.live_bytes();
-  uint64_t since = UINT64_MAX;
   for (auto& [epoch, entries] : disk.epochs) {
     const Span counts = what_counts(release, epoch);
     drop(id, disk, epoch, entries.upper_bound(counts.through), entries.end());
     drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
-    if (!entries.empty()) since = std::min(since, space_.distance(entries.begin()->position()));
   }
-  if (space_.live_bytes() == live_before) return;
-  disk.since = since;
+  if (space_.live_bytes() != live_before) tidy(id);
+}
+
+void Index::release_before(DiskId id, Generation generation) {
+  const auto found = disks_.find(id);
+  if (found == disks_.end()) return;
+  Disk& disk = found->second;
+  const uint64_t live_before = space_.live_bytes();
+  for (auto& [epoch, entries] : disk.epochs) {
+    for (auto entry = entries.begin(); entry != entries.end();) {
+      const bool stays = space_.generation_at(entry->position()) >= generation;
+      if (!stays) forget(disk, {id, epoch, *entry});
+      entry = stays ? std::next(entry) : entries.erase(entry);
+    }
+  }
+  if (space_.live_bytes() != live_before) tidy(id);
+}
+
+void Index::tidy(DiskId id) {
+  Disk& disk = disks_.at(id);
   std::erase_if(disk.epochs, [](const auto& epoch) { return epoch.second.empty(); });
-  if (disk.epochs.empty()) disks_.erase(found);
+  disk.since = UINT64_MAX;
+  for (const auto& [epoch, entries] : disk.epochs) {
+    disk.since = std::min(disk.since, space_.distance(entries.begin()->position()));
+  }
+  if (disk.epochs.empty()) disks_.erase(id);
 }
 
 void Index::release_all(DiskId disk) {

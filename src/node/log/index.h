@@ -51,8 +51,11 @@ class Index {
   // Drops the records that no longer count. Any committed state of the disk is safe, however old.
   void release(const pb::Release& release);
   void release_all(DiskId disk);
+  // Those of the disk that lie in earlier generations.
+  void release_before(DiskId id, Generation generation);
 
  private:
+  void tidy(DiskId id);
   void forget(Disk& disk, const Listing& listing);
   void drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator from,
             Entries::iterator to);

@@ -159,8 +159,12 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   for (size_t i = 0; i < disks.size(); ++i) {
     if (records[i]) {
       index_.release(log::release_for(records[i]->record));
-    } else if (trust_absence && !confirmed[i]) {
+    } else if (confirmed[i]) {
+      continue;
+    } else if (trust_absence) {
       index_.release_all(disks[i]);
+    } else {
+      index_.release_before(disks[i], live_floor_.stored());
     }
   }
   if (space_.live_bytes() < live_before) probe("log.released_by_audit");

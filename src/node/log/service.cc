@@ -76,6 +76,7 @@ class Service::State {
   Fetcher fetcher_;
   Peers peers_;
   Writer writer_;
+  LiveFloor live_floor_;
   Reclaimer reclaimer_;
   Compactor compactor_;
   Auditor auditor_;
@@ -99,7 +100,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
               std::bind_front(&State::answer, this)),
-      reclaimer_(env_, storage_->space, index_, writer_),
+      live_floor_(env_, storage_->device, storage_->space),
+      reclaimer_(env_, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
       suspects_(env_, writer_, options_.node, options_.boot),
@@ -296,6 +298,7 @@ Task<pb::Leap> Service::State::fence_when_asked(meta::Client meta, pb::Leap leap
 Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   storage_->device.drive().watch();
   TaskGroup upkeep(env_);
+  upkeep.spawn(live_floor_.run());
   upkeep.spawn(reclaimer_.ask_owners());
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(compactor_.run());

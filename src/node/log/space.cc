@@ -30,6 +30,13 @@ double Space::fill() const {
   return static_cast<double>(chunks * layout_.chunk_bytes) / static_cast<double>(ordinary_bytes());
 }
 
+Generation Space::live_floor() const {
+  for (const auto& [generation, id] : in_use_) {
+    if (chunks_[id].held || chunks_[id].live_bytes > 0) return generation;
+  }
+  return 0;
+}
+
 bool Space::can_lend() const { return 3 * in_use_.size() <= 2 * size_t{ordinary_chunks()}; }
 
 void Space::pin(ChunkId id) {

@@ -54,6 +54,11 @@ class Space {
   // The share of ordinary_bytes() that is in use: at 1 the log is full.
   double fill() const;
   Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }
+  // The same, but for chunks that are only pinned.
+  Generation live_floor() const;
+  Generation generation_at(uint64_t position) const {
+    return chunks_[layout_.chunk_at(position)].generation;
+  }
   // Whether a start would bring back nothing that is free, or that is only pinned.
   bool is_floor_stored() const { return pinned_ == 0 && stored_floor_ >= floor(); }
   void note_floor_stored(Generation floor) { stored_floor_ = floor; }

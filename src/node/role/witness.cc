@@ -21,14 +21,11 @@ struct Note {
 };
 static_assert(sizeof(Note) == 48);
 
-Bytes encode(const pb::Sight& sight) {
+Note encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
   note.origin = sight.origin();
   note.checksum = checksum(bytes_of(note));
-  Bytes block = Bytes::allocate_aligned(kBlockBytes);
-  std::memset(block.mutable_data(), 0, kBlockBytes);
-  std::ranges::copy(bytes_of(note), block.mutable_data());
-  return block;
+  return note;
 }
 
 pb::Sight decode(const Bytes& block) {
@@ -120,7 +117,7 @@ Task<> Witness::keep(meta::Reader& reader, pb::Lineage lineage) {
   const bool is_passing = lineage.unasked() && co_await meta::went_back_unasked(reader);
   is_kept_ = false;
   sight_ = std::move(now);
-  is_kept_ = is_passing || co_await pool_.keep_note(encode(*sight_));
+  is_kept_ = is_passing || co_await pool_.keep_note(bytes_of(encode(*sight_)));
   changed_.notify_all();
 }
 

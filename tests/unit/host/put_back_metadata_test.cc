@@ -9,6 +9,7 @@ namespace {
 
 class PutBackMetadata : public Site {
  protected:
+  using Site::Site;
   using Copy = sim::MemoryStore::Copy;
 
   void restart_with(Copy copy, const std::vector<sim::Member*>& members) {
@@ -26,6 +27,14 @@ class PutBackMetadata : public Site {
   void expect_alarm() {
     world.run_for(5s);
     EXPECT_TRUE(is_alarmed());
+  }
+  void write_noise(Client& guest, int times) {
+    for (int i = 0; i < times; ++i) {
+      Bytes noise = Bytes::allocate(16 * kBlockBytes);
+      for (size_t at = 0; at < noise.size(); ++at) noise.mutable_data()[at] = stage.env.random();
+      const uint64_t offset = i % 64 * noise.size();
+      guest.write_bytes(offset, std::move(noise));
+    }
   }
   Copy copy_when_detached() {
     client->write(0, 1);
@@ -116,11 +125,7 @@ TEST_P(PutBackMetadata, LeavesNoTraceOnceTheNewestIsBack) {
   Copy old = cluster.store().save();
   // The logs turn over, so they cannot show that an idle disk has had no write.
   const std::unique_ptr<Client> busy = open(1, "busy");
-  for (int i = 0; i < 400; ++i) {
-    Bytes noise = Bytes::allocate(16 * kBlockBytes);
-    for (size_t at = 0; at < noise.size(); ++at) noise.mutable_data()[at] = stage.env.random();
-    busy->write_bytes(i % 64 * noise.size(), std::move(noise));
-  }
+  write_noise(*busy, 400);
   busy->write(0, 7);
   world.run_for(3s);
   Copy newest = cluster.store().save();
@@ -133,6 +138,51 @@ TEST_P(PutBackMetadata, LeavesNoTraceOnceTheNewestIsBack) {
   EXPECT_EQ(open(0)->read(0), 0);
   EXPECT_EQ(open(1, "busy")->read(0), 7);
   EXPECT_EQ(record().loss(), "");
+}
+
+class RestoredMetadata : public PutBackMetadata {
+ protected:
+  RestoredMetadata() : PutBackMetadata(256 * kMiB, 32 * kMiB) {}
+
+  // The store gets another id.
+  void restore_after_a_power_cut(Copy backup) {
+    restart_all_with(std::move(backup));
+    pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
+    record.set_store_id(record.store_id() + 1);
+    pb::CommitRequest change;
+    pb::Entry& put = *change.add_puts();
+    put.set_key(meta::cluster_key().text);
+    put.set_value(meta::encode_value(1, record));
+    cluster.store().commit_now(change);
+    world.run_for(10s);
+  }
+  uint64_t logged_bytes() {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    uint64_t most = 0;
+    for (const pb::NodeStatus& node : status.nodes())
+      most = std::max(most, node.log().used_bytes());
+    return most;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RestoredMetadata, kSeeds);
+
+TEST_P(RestoredMetadata, KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged) {
+  Copy backup = copy_when_detached();
+  create("later");
+  client = open(0, "later");
+  write_noise(*client, 160);
+  snapshot("later@s");
+  world.run_for(300ms);
+  write_noise(*client, 20);
+  world.run_for(1500ms);
+  const uint64_t tail = logged_bytes();
+  ASSERT_GT(tail, kMiB);
+  ASSERT_GT(command(admin::kStatus, {}).unsettled_bytes(), 4 * kMiB);
+
+  restore_after_a_power_cut(std::move(backup));
+  ASSERT_TRUE(command(admin::kStatus, {}).deletion_stopped());
+  EXPECT_GE(logged_bytes(), tail);
+  EXPECT_LT(logged_bytes(), tail + 2 * kMiB);
 }
 
 }  // namespace
