@@ -172,10 +172,10 @@ Task<> fence_log(rpc::Network& network, pb::Node node, pb::Leap leap,
 
 // Disks open again once deletion resumes. An owner that the metadata has forgotten goes on for as
 // long as logs in `copies` failure domains have not heard of the leap.
-Task<> shut_out_former_owners(Context& context, meta::Reader& reader, uint32_t copies) {
-  const auto lineage = co_await reader.get(meta::lineage_key());
+Task<> shut_out_former_owners(Context& context, meta::Reader& reader, uint32_t number,
+                              uint32_t copies) {
   pb::Leap leap;
-  leap.set_number(lineage ? lineage->record.leap() : 0);
+  leap.set_number(number);
   std::map<std::string, std::string> unfenced;  // a node of each such domain
   std::vector<Task<>> calls;
   for (const auto& node : co_await reader.list(meta::nodes())) {
@@ -193,10 +193,12 @@ Task<bool> try_resume_deletion(Context& context, Revision seen) {
   meta::Reader reader(context.meta);
   auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster || !cluster->record.deletion_stopped()) co_return true;
-  if (cluster->revision > seen) {
-    throw Error(Code::kBusy, "the cluster's record changed meanwhile; see `millpond status`");
+  const auto lineage =
+      (co_await reader.get(meta::lineage_key())).value_or(meta::Versioned<pb::Lineage>{});
+  if (meta::has_leapt_since(lineage, seen)) {
+    throw Error(Code::kBusy, "the metadata has gone back again meanwhile; see `millpond status`");
   }
-  co_await shut_out_former_owners(context, reader, cluster->record.copies());
+  co_await shut_out_former_owners(context, reader, lineage.record.leap(), cluster->record.copies());
   cluster->record.clear_deletion_stopped();
   meta::Transaction transaction(context.meta);
   transaction.expect(meta::cluster_key(), cluster->revision);

@@ -37,6 +37,13 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
   return (next != 0 ? next : lineage.revision) <= sight.revision();
 }
 
+// A leap ends with the first start.
+bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision) {
+  const pb::Lineage& record = lineage.record;
+  if (record.leap() == 0 || record.forgotten() != 0) return false;
+  return (record.starts_size() > 1 ? record.starts(0).revision() : lineage.revision) > revision;
+}
+
 Task<bool> refute(Client client, pb::Sight sight) {
   Reader reader = Reader::certain(client, Urgency::kUrgent);
   auto lineage = (co_await reader.get(lineage_key())).value_or(Versioned<pb::Lineage>{});

@@ -27,6 +27,8 @@ constexpr bool is_leap_between(uint32_t term, uint32_t later) {
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);
 // Whether that store has lost something that it had at `sight`. It must have been read afterwards.
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
+// Whether its last leap ended after that revision.
+bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision);
 inline bool is_as_late(const pb::Sight& sight, const pb::Sight& as) {
   return std::pair(sight.leap(), sight.revision()) >= std::pair(as.leap(), as.revision());
 }

@@ -354,6 +354,20 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
   EXPECT_FALSE(deletion_stopped());
 }
 
+TEST_F(Restore, IsAcceptedThoughGroupsAreMadeDuringTheCommand) {
+  start(1, 3, 0);
+  ++store_id;
+  world.run_for(3s);
+  ASSERT_TRUE(deletion_stopped());
+  const size_t groups = records(meta::groups()).size();
+  // The command waits a second for this one.
+  nodes["n2"].process->kill();
+  for (const char* name : {"n3", "n4"}) start_node(name, name);
+  ask(admin::kResumeDeletion);
+  EXPECT_GT(records(meta::groups()).size(), groups);
+  EXPECT_FALSE(deletion_stopped());
+}
+
 TEST_F(Restore, LeapsEachCounterOnceHoweverManyManagersSeeIt) {
   start(3, 3, 0);
   desktops(500);
