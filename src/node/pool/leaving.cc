@@ -3,17 +3,43 @@
 #include <algorithm>
 
 #include "protocol/meta/lineage.h"
+#include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
 namespace {
 
+constexpr Duration kHandOverTimeout = 30s;
+
 bool includes(const pb::Group& group, NodeId node) {
   return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
 }
 
+// The group may have been rebuilt with holes while this node counted as gone. Throws unless every
+// member that is up, and one at least, has taken the blocks that it lacked.
+Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
+  bool is_taken = false;
+  for (const NodeId member : group.nodes()) {
+    if (!peers.is_up(member)) continue;
+    pb::CatchUpRequest request;
+    request.set_node(member);
+    request.set_group(group.id());
+    request.set_version(group.version());
+    request.set_leaver(self);
+    for (bool more = true; more;) {
+      const pb::CatchUpReply reply = co_await peers.caller(member, pool::Lane::kSmall)
+                                         .call(pool::kCatchUp, request, kHandOverTimeout);
+      if (reply.unreadable()) throw Error(Code::kIo, "a block may yet be read");
+      more = reply.has_next();
+      *request.mutable_from() = reply.next();
+    }
+    is_taken = true;
+  }
+  if (!is_taken) throw Error(Code::kUnavailable, "no member of the group is up");
+}
+
 // The node reads the record itself, so no order that was delayed can make it drop a group.
-Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
+Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, GroupId id) {
   meta::Reader reader = meta::Reader::certain(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
@@ -29,6 +55,7 @@ Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
     if (!compared || compared->record.leap() != leap) co_return;
   }
   if (!group && leap == 0) co_return;
+  if (group) co_await hand_over(peers, store.id(), group->record);
   probe("poolstore.group_dropped");
   // One with no record was made after the backup.
   co_await store.drop(
@@ -37,7 +64,8 @@ Task<> drop_if_left(Store& store, meta::Client meta, GroupId id) {
 
 }  // namespace
 
-Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Client meta) {
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta) {
+  const cluster::Directory& directory = peers.directory();
   while (true) {
     std::vector<GroupId> left;
     for (const auto& [id, held] : store.groups()) {
@@ -48,7 +76,7 @@ Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Clien
               : view->group().version() >= held.version && !includes(view->group(), store.id());
       if (held.bytes > 0 && has_left) left.push_back(id);
     }
-    for (const GroupId id : left) co_await attempt(drop_if_left(store, meta, id));
+    for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, id));
     co_await meta.env.sleep(1s);
   }
 }

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "node/pool/store.h"
-#include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
+#include "storage/pool/peers.h"
 
 namespace millpond::poolstore {
 
 // Until cancelled.
-Task<> drop_groups_left(Store& store, cluster::Directory& directory, meta::Client meta);
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta);
 
 }  // namespace millpond::poolstore

@@ -229,7 +229,13 @@ Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
   };
   Slice slice;
   if (request.audit()) slice.reply.set_mended_segments(co_await audit());
+  if (request.leaver() != 0) {
+    const auto flaw = store_.flaws().lower_bound({request.group()});
+    if (flaw == store_.flaws().end() || flaw->first.group != request.group()) co_return {};
+    request.add_sources(request.leaver());
+  }
   std::vector<pool::StoredSegment> segments = co_await list_all(request, slice);
+  if (request.leaver() != 0) std::erase_if(segments, is_missing);
   if (!request.scrub()) {
     std::erase_if(segments, [&](const pool::StoredSegment& segment) {
       return !is_missing(segment) && !store_.flaws().contains({segment.group, segment.id});

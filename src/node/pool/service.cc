@@ -53,6 +53,7 @@ class Handlers {
 
   rpc::Router& router() { return router_; }
   Mender& mender() { return mender_; }
+  pool::Peers& peers() { return peers_; }
 
  private:
   template <class Method, class Reply, class Request>
@@ -277,7 +278,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   background.spawn(borrower.return_pins());
   background.spawn(settler.run());
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
-  co_await drop_groups_left(*state.store, directory, meta);
+  co_await drop_groups_left(*state.store, handlers.peers(), meta);
 }
 
 }  // namespace millpond::poolstore

@@ -309,6 +309,23 @@ TEST_P(Scattered, ADriveStartsWithABadSectorInItsLog) {
   expect_written(1);
 }
 
+TEST_P(Scattered, ANodeThatWasTakenForGoneFillsTheHolesOfItsGroups) {
+  write_clone();
+  destage();
+  second->process.kill();
+  const std::array hidden{second->log().save(), second->pool().save()};
+  restart(*first, [&] { first->log().wipe(); });
+  wipe(*second);
+  world.run_for(3min);
+  restart(*second, [&] {
+    second->log().restore(hidden[0]);
+    second->pool().restore(hidden[1]);
+  });
+  world.run_for(1min);
+  expect_written(1);
+  world.run(stage.process, sim::await_health(stage));
+}
+
 TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
   write_clone();
   destage();
