@@ -16,7 +16,18 @@ exit 3, and a repeat tells the owner again.
 **Test.** `Limiting.SucceedsOnlyOnceTheHostHasHeard`. A first test, with a cut that healed during the command, passed without the fix.
 
 **Tried, or set aside.** Having hosts reread their disks' records on a timer would load etcd for a rare case, and the command
-would still return before its effect. Left open: a host that was silent, and comes back before any other has taken its disk, is
-not told.
+would still return before its effect.
 
-**Still open.** `KnownFaults.ASilentHostThatKeepsItsDiskLearnsOfALimit` is expected to fail. Repeating the command tells the host.
+## A silent host that comes back
+
+The first fix left out a host that is silent, and returns before any other has taken its disk. Waiting for it would refuse every
+`limit` and `resize` on a site whose only host is stopped.
+
+**Fix.** The command's commit also rewrites the disk's entry in its owner's list. A host already reads that list every 30 s, and now reads
+the record of a disk whose entry is newer than its own copy. That adds no load. Such a host applies the change within 30 s of its return.
+
+**A wrong guess.** That alone did not pass the test. The returning host had already read the record, when a commit for a new epoch met the change,
+but limits were only applied after a destage or an order. Now they are applied wherever the record is read. An order to read it also
+answered "done" when the reading had failed; it now fails, and the command tries again.
+
+**Test.** `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit`. As an expected failure it waited 10 s after the host's return; it now waits 31 s.

@@ -14,7 +14,9 @@ Disk::Disk(Context& context, Claim claim)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
-      tenure_(context, std::move(claim.disk), [this] { on_end(); }),
+      tenure_(
+          context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
+          [this] { on_end(); }),
       meter_(context.env, record(), context.reads, context.writes, &context.slow),
       stack_(context, tenure_, std::move(claim.layers)),
       tail_(context.tails, record().destaged()),
@@ -132,8 +134,6 @@ void Disk::on_destaged() {
     tenure_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }
   turnstile_.note_destaged(tail_.destaged(), destager_.tail_fill());
-  // The commit may have met new limits of which no order had told.
-  turnstile_.set_limits(record().limits());
   progress_.notify_all();
 }
 
@@ -182,10 +182,7 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   co_return std::move(next.cleaned);
 }
 
-Task<> Disk::refresh() {
-  co_await tenure_.refresh(co_await tenure_.lock());
-  turnstile_.set_limits(record().limits());
-}
+Task<> Disk::refresh() { co_await tenure_.refresh(co_await tenure_.lock()); }
 
 Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
   co_await amend(co_await tenure_.lock(), std::move(change), era);

@@ -60,6 +60,7 @@ Task<meta::Reader> Tenure::refresh(const Lock& /*lock*/) {
   }
   check();
   disk_ = std::move(*found);
+  on_reread_();
   co_return reader;
 }
 

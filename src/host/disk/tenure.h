@@ -17,10 +17,12 @@ class Tenure {
   using Lock = Semaphore::Permit;
   using Edit = std::function<void(pb::Disk&, meta::Transaction&)>;
 
-  Tenure(Context& context, meta::Versioned<pb::Disk> record, std::function<void()> on_end)
+  Tenure(Context& context, meta::Versioned<pb::Disk> record, std::function<void()> on_reread,
+         std::function<void()> on_end)
       : context_(context),
         term_(record.record.term()),
         disk_(std::move(record)),
+        on_reread_(std::move(on_reread)),
         on_end_(std::move(on_end)) {}
 
   const pb::Disk& record() const { return disk_.record; }
@@ -53,6 +55,7 @@ class Tenure {
   Context& context_;
   const uint32_t term_;
   meta::Versioned<pb::Disk> disk_;
+  std::function<void()> on_reread_;
   std::function<void()> on_end_;
   Semaphore mutex_;
   uint32_t epochs_drafted_ = 0;

@@ -24,5 +24,20 @@ TEST_P(Limiting, SucceedsOnlyOnceTheHostHasHeard) {
   EXPECT_GT(world.now() - start, 5s);
 }
 
+TEST_P(Limiting, ASilentHostThatKeepsItsDiskLearnsOfALimit) {
+  for (const size_t other : {1, 2}) host(other).kill();
+  host(0).pause();
+  world.run_for(10s);
+  pb::LimitsRequest request;
+  request.set_operations_per_second(5);
+  request.set_name("d");
+  command(admin::kSetLimits, request);
+  host(0).resume();
+  world.run_for(31s);
+  const Duration start = world.now();
+  for (int read = 0; read < 50; ++read) client->read(0);
+  EXPECT_GT(world.now() - start, 5s);
+}
+
 }  // namespace
 }  // namespace millpond::host
