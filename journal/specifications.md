@@ -108,9 +108,6 @@ run by hand, with no load, and before the last ten rows of the table.
 Left as they are:
 
 - A device with logical sectors over 4 KiB is not supported, and fails at its first read.
-- A name server that takes longer than a connection may (1 s for etcd, 2 s between processes) makes that name
-  unreachable, and so does a first address that never answers, between processes.
-- A process that may not start its first worker thread aborts.
 
 ## OpenSSL
 

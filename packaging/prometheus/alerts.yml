@@ -3,8 +3,15 @@
 groups:
   - name: millpond
     rules:
+      # A manager that is cut off has its own story. So only those that reach etcd count, if any does.
+      - record: millpond:informed
+        expr: millpond_cluster_etcd_up == on (job) group_left max by (job) (millpond_cluster_etcd_up)
+      - record: millpond:unavailable
+        expr: >
+          min by (job) (millpond_cluster_health{health="unavailable"}
+          and on (job, instance) millpond:informed) == 1
       - alert: MillpondUnavailable
-        expr: min by (job) (millpond_cluster_health{health="unavailable"}) == 1
+        expr: millpond:unavailable
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -30,7 +37,7 @@ groups:
         annotations:
           summary: Guests on {{ $labels.host }} are waiting, and no request completes.
       - alert: MillpondPoolFull
-        expr: max by (job) (millpond_cluster_writable_bytes) == 0
+        expr: max by (job) (millpond_cluster_writable_bytes and on (job, instance) millpond:informed) == 0
         labels: {severity: critical}
         annotations:
           summary: Writes are refused. Remove disks or snapshots, or add a node.
@@ -41,54 +48,54 @@ groups:
           summary: A device of {{ $labels.node }} has failed or lost data. Read the node's log.
       - alert: MillpondRepairStalled
         expr: >
-          min by (job) (millpond_cluster_degraded_bytes) > 0
+          min by (job) (millpond_cluster_degraded_bytes and on (job, instance) millpond:informed) > 0
           unless sum by (job) (rate(millpond_pool_repaired_bytes_total[5m])) > 0
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize1024 }}B lack a copy, and nothing is being repaired."
       - alert: MillpondDegraded
-        expr: min by (job) (millpond_cluster_health{health="degraded"}) == 1
+        expr: max by (job) (millpond_cluster_health{health="ok"}) == 0 unless millpond:unavailable
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: It is not safe to stop a machine. Run `millpond status`.
       - alert: MillpondNodeDown
-        expr: max by (job, node) (millpond_cluster_node_up) == 0
+        expr: max by (job, node) (millpond_cluster_node_up and on (job, instance) millpond:informed) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} is down.
       - alert: MillpondNodeUseless
-        expr: min by (job, node) (millpond_cluster_node_useless) == 1
+        expr: min by (job, node) (millpond_cluster_node_useless and on (job, instance) millpond:informed) == 1
         labels: {severity: critical}
         annotations:
           summary: Node {{ $labels.node }} runs, but hosts cannot use it. Run `millpond status`.
       - alert: MillpondNodeSlow
-        expr: min by (job, node) (millpond_cluster_node_slow) == 1
+        expr: min by (job, node) (millpond_cluster_node_slow and on (job, instance) millpond:informed) == 1
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} is slow, or loses packets. Run `millpond status`.
       - alert: MillpondNoRoomToRebuild
-        expr: min by (job, node) (millpond_cluster_node_indispensable) == 1
+        expr: min by (job, node) (millpond_cluster_node_indispensable and on (job, instance) millpond:informed) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: If node {{ $labels.node }} were lost, its copies would not fit on the others.
       - alert: MillpondHostDown
-        expr: max by (job, host) (millpond_cluster_host_up) == 0
+        expr: max by (job, host) (millpond_cluster_host_up and on (job, instance) millpond:informed) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.host }} is down.
       - alert: MillpondManagerDown
-        expr: max by (job, manager) (millpond_cluster_manager_up) == 0
+        expr: max by (job, manager) (millpond_cluster_manager_up and on (job, instance) millpond:informed) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The manager at {{ $labels.manager }} is down.
       - alert: MillpondEtcdMemberDown
-        expr: max by (job, etcd_member) (millpond_cluster_etcd_member_up) == 0
+        expr: max by (job, etcd_member) (millpond_cluster_etcd_member_up and on (job, instance) millpond:informed) == 0
         for: 1m
         labels: {severity: warning}
         annotations:

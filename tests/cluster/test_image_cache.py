@@ -107,6 +107,23 @@ def test_a_warmed_host_boots_without_the_nodes_after_a_restart(learnt: Cluster) 
     assert IMAGE[:READ] not in file.read_bytes()
 
 
+def test_blocks_that_a_newer_image_shares_outlast_the_older(learnt: Cluster) -> None:
+    learnt.cli("clone", "golden@v1", "patched")
+    learnt.write("patched", READ, b"p" * READ, "host1")
+    learnt.cli("snapshot", "create", "patched@v2")
+    learnt.cli("image", "warm", "patched@v2", "--host", "host1")
+    file = learnt.dir / "host1" / "cache"
+    shared = IMAGE[8 * READ : 8 * READ + 4 * KIB]
+    assert shared in file.read_bytes()
+
+    learnt.cli("disk", "reset", "desk-0001", "desk-0002", "desk-0003", "--to", "patched@v2")
+    headers = file.read_bytes()[:MIB]
+    of_v1 = headers[4 * KIB + 24 : 4 * KIB + 32]  # the id of the image that the first chunk is of
+    learnt.cli("snapshot", "rm", "golden@v1")
+    wait_until(lambda: of_v1 not in file.read_bytes()[:MIB], "the old image going")
+    wait_until(lambda: shared in file.read_bytes(), "the shared blocks")
+
+
 def test_harm_to_the_file_in_the_middle_of_a_boot_changes_no_answer(learnt: Cluster) -> None:
     file, old = learnt.dir / "host0" / "cache", learnt.dir / "old-cache"
 
@@ -233,4 +250,6 @@ def test_hosts_warm_together_and_every_view_shows_it(
         for role in ("host", "manager")
     )
     assert re.search(r'millpond_host_cache_read_bytes_total{host="host0"} [1-9]', of_host)
-    assert 'millpond_cluster_image_warm_hosts{image="golden@v1"} 4' in of_manager
+    assert "golden" not in of_manager + of_host
+    (image,) = learnt.json("image", "ls")
+    assert f'millpond_cluster_image_warm_hosts{{image="{image["id"]}"}} 4' in of_manager

@@ -279,6 +279,20 @@ def test_a_smaller_disk_with_no_mark_is_not_passed_over(
     bench.refuses(bench.file("vm.tar", tar_of(members)), "holds 2 disks")
 
 
+def test_a_tar_that_is_cut_between_its_members(bench: Bench) -> None:
+    def up_to_the_end_of(members: dict[str, bytes]) -> bytes:
+        return tar_of(members)[: sum(512 + len(data) for data in members.values())]
+
+    bench.refuses(bench.file("vm.tar", up_to_the_end_of({"base.img": DISK})), "cut short")
+    # Some programs write an OVA with no end mark. Its description lists its files.
+    one = b'<?xml version="1.0"?><File ovf:href="disk 1.img"/>'
+    whole = up_to_the_end_of({"vm.ovf": one.ljust(512), "disk 1.img": DISK})
+    bench.gives(bench.file("vm.ova", whole))
+    two = one + b"<File ovf:href='disk2.img'/>"
+    cut = up_to_the_end_of({"vm.ovf": two.ljust(512), "disk 1.img": DISK})
+    bench.refuses(bench.file("vm.ova", cut), "cut short")
+
+
 def test_what_boots_or_describes_a_disk_is_no_second_disk(bench: Bench) -> None:
     initrd = gzip.compress(b"070701".ljust(512) + NOISE + NOISE)
     members = {

@@ -103,6 +103,34 @@ def test_the_rules_name_only_metrics_that_exist(shared_cluster: Cluster) -> None
     assert set(re.findall(r"millpond_\w+", ALERTS.read_text())) <= set(re.findall(r"\w+", text))
 
 
+def test_a_manager_that_is_cut_off_silences_no_alert(tmp_path: Path) -> None:
+    """Manager c reaches only its own machine, and a reaches all the others."""
+    told = {
+        "a": ['etcd_up{} 1', 'health{health="degraded"} 1', 'health{health="unavailable"} 0',
+              'health{health="ok"} 0', 'node_up{node="a"} 1', 'node_up{node="c"} 0',
+              'host_up{host="c"} 0', 'manager_up{manager="c"} 0', "degraded_bytes{} 9"],
+        "c": ['etcd_up{} 0', 'health{health="degraded"} 0', 'health{health="unavailable"} 1',
+              'health{health="ok"} 0', 'node_up{node="a"} 0', 'node_up{node="c"} 1',
+              'host_up{host="c"} 1', 'manager_up{manager="c"} 1', "degraded_bytes{} 0"],
+    }
+    series = [
+        {"series": "millpond_cluster_" + name.replace("{", f'{{job="millpond",instance="{who}",'),
+         "values": f"{value}+0x20"}
+        for who, lines in told.items() for name, value in map(str.split, lines)
+    ]
+    firing = [("Degraded", ""), ("RepairStalled", ""), ("NodeDown", ',node="c"'),
+              ("HostDown", ',host="c"'), ("ManagerDown", ',manager="c"')]
+    check = {
+        "expr": 'count by (alertname, node, host, manager) (ALERTS{alertstate="firing"})',
+        "eval_time": "15m",
+        "exp_samples": [{"labels": f'{{alertname="Millpond{name}"{more}}}', "value": 1}
+                        for name, more in firing],
+    }
+    case = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    (tmp_path / "case.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [case]}))
+    run("promtool", "test", "rules", tmp_path / "case.yml")
+
+
 def test_hosts_have_a_spare_log_by_the_time_dev_up_returns(
     make_cluster: Callable[..., Cluster],
 ) -> None:

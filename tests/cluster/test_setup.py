@@ -101,6 +101,21 @@ def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
         assert_same(d.read("disk", host="d"), data)
 
 
+def test_machines_whose_packets_leave_from_another_address_found_a_cluster(tmp_path: Path) -> None:
+    """What is sent to any address of loopback comes from 127.0.0.1."""
+    site = Site(tmp_path)
+    for number, name in enumerate("abc", 2):
+        site.addresses[name] = site.addresses[name].replace("127.0.0.1", f"127.0.0.{number}")
+    site.init()
+    for name in "bc":
+        site.join(name)
+    with contextlib.ExitStack() as processes:
+        for role in ("etcd", "manager", "node", "host"):
+            for name in "abc":
+                processes.enter_context(site.running(name, role))
+        site.machines["a"].wait_for_health("ok")
+
+
 def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
     site = Site(tmp_path)
     site.init()

@@ -17,3 +17,9 @@ def test_a_limited_disk_is_shown_waiting_for_its_limit(cluster: Cluster) -> None
     wait_until(lambda: ("limit", "host0") in longest_steps(), "the wait being explained")
     assert "limit on host0" in cluster.cli("slow").stdout
     assert "No slow request" in cluster.cli("slow", "--disk=another").stdout
+
+
+def test_a_host_that_is_down_is_named(cluster: Cluster) -> None:
+    cluster.kill("host1")
+    cluster.wait_for_member("host1", up=False)
+    assert "host host1 is left out" in cluster.refused("slow")

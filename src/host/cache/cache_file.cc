@@ -45,6 +45,7 @@ Task<std::unique_ptr<CacheFile>> CacheFile::open(Env& env, std::string path, uin
   for (uint32_t zone = 0; zone * kZoneChunks < cache->chunk_count_; ++zone) {
     co_await cache->load_zone(zone);
   }
+  co_await cache->condemn_beyond_size();
   co_return cache;
 }
 
@@ -79,6 +80,24 @@ Task<> CacheFile::load_zone(uint32_t zone) {
       probe("cache.header_damaged");
       condemned_.insert(first + i);
     }
+  }
+}
+
+// A device is not cut when its size is lowered. Chunks are used from the start, so the search ends
+// after a long stretch with none.
+Task<> CacheFile::condemn_beyond_size() {
+  constexpr uint32_t kLongestGap = 64 * kZoneChunks;
+  const uint32_t all = chunks_within(file_->size());
+  for (uint32_t first = chunk_count_, last_found = first;
+       first < all && first - last_found < kLongestGap;) {
+    const uint32_t count = std::min(kZoneChunks - first % kZoneChunks, all - first);
+    const Bytes headers = co_await file_->read(header_offset(first), count * kBlockBytes);
+    for (uint32_t i = 0; i < count; ++i) {
+      if (ChunkHeader::decode(headers.slice(i * kBlockBytes, kBlockBytes))) {
+        condemned_.insert(last_found = first + i);
+      }
+    }
+    first += count;
   }
 }
 
@@ -118,6 +137,7 @@ void CacheFile::keep_only(absl::FunctionRef<bool(const Provenance&)> holds) {
     if (!holds(stored.header.provenance)) unwanted.push_back(chunk);
   }
   for (const uint32_t chunk : unwanted) condemn(chunk);
+  losses_ += unwanted.size();  // Other images may share their blocks.
 }
 
 // The header goes last, so that a restart finds whatever is left.
@@ -132,7 +152,7 @@ Task<> CacheFile::erase_condemned() {
   co_await file_->write(header_offset(chunk), Bytes::zeros(kBlockBytes),
                         File::Durability::kAtNextSync);
   condemned_.erase(chunk);
-  free_.insert(chunk);
+  if (chunk < chunk_count_) free_.insert(chunk);
   unsynced_ = true;
 }
 

@@ -57,7 +57,7 @@ class CacheFile : public pool::LocalCopies {
   bool has_any_of(uint64_t image) const { return chunks_by_image_.contains(image); }
   uint64_t held_bytes() const { return held_blocks_ * kBlockBytes; }
   uint64_t capacity_bytes() const { return chunk_count_ * kChunkBytes; }
-  // It rises whenever a chunk proves to be damaged or cannot be read.
+  // It rises whenever a chunk is damaged, cannot be read, or goes with its image.
   uint64_t losses() const { return losses_; }
 
  private:
@@ -77,6 +77,7 @@ class CacheFile : public pool::LocalCopies {
 
   Task<> claim(const std::string& path);
   Task<> load_zone(uint32_t zone);
+  Task<> condemn_beyond_size();
   Index::const_iterator next_run(pool::Address address) const;
   const ChunkHeader::Run& run_of(const Place& place) const;
   void add(uint32_t chunk, ChunkHeader header);

@@ -184,8 +184,8 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
   } catch (const Error& error) {
     fail(request, error);
   }
-  // A loan lasts until the reply has left. Other replies are bounded by the check in receive().
-  if (charge.borrowed() && stream_->backlog() > read_allowance_.backlog_limit()) {
+  // A reply takes memory until it has left.
+  if (stream_->backlog() > read_allowance_.backlog_limit()) {
     watchers_.spawn(hold_until_sent(std::move(charge)));
   }
 }

@@ -2,12 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <optional>
 
+#include "runtime/base/address.h"
+#include "runtime/base/outcome.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/os/os.h"
@@ -38,6 +41,16 @@ int send_only_once(void* was_sent, char* /*far*/, char* /*near*/, int /*far_port
                    int /*near_port*/) {
   return std::exchange(*static_cast<bool*>(was_sent), true) ? CURL_PREREQFUNC_ABORT
                                                             : CURL_PREREQFUNC_OK;
+}
+
+// For CURLOPT_RESOLVE, since libcurl would drop an answer that came after its request had ended.
+// Empty if the URL has no name.
+Task<std::string> resolve_entry(Env& env, std::string url) {
+  const std::string address = std::vector<std::string>(absl::StrSplit(url, '/')).at(2);
+  std::vector<std::string> hosts = co_await os::hosts_of(env, address);
+  for (std::string& host : hosts) host = bracketed(host);
+  const bool is_numeric = address.starts_with('[') || address.starts_with(hosts.front() + ":");
+  co_return is_numeric ? "" : fmt::format("{}:{}", address, fmt::join(hosts, ","));
 }
 
 }  // namespace
@@ -110,25 +123,32 @@ void Http::set_up(Transfer& transfer, Response& response) const {
   transfer.set(CURLOPT_SSLCERT, credentials_.certificate.c_str());
   transfer.set(CURLOPT_SSLKEY, credentials_.key.c_str());
   transfer.set(CURLOPT_NOSIGNAL, 1L);
-  // Otherwise a request that ends while its name is being looked up blocks the loop until the
-  // resolver's thread has finished. Left alone, that thread frees what it holds.
-  transfer.set(CURLOPT_QUICK_EXIT, 1L);
   transfer.set(CURLOPT_TCP_KEEPALIVE, 1L);
   transfer.set(CURLOPT_CONNECTTIMEOUT_MS, long{kConnectTimeout / 1ms});
 }
 
 Task<Http::Response> Http::request(const std::string& url, const std::string* body,
                                    Duration timeout) {
+  const Time deadline = env_.now() + timeout;
   Response response;
+  const Result<std::string> place = co_await attempt(
+      with_timeout(env_, std::min(timeout, kConnectTimeout), resolve_entry(env_, url)));
+  if (!place) {
+    response.body = place.error().what();
+    co_return response;
+  }
+  const std::unique_ptr<curl_slist, void (*)(curl_slist*)> places(
+      curl_slist_append(nullptr, place->c_str()), curl_slist_free_all);
   Transfer transfer(multi_);
   set_up(transfer, response);
+  if (!place->empty()) transfer.set(CURLOPT_RESOLVE, places.get());
   transfer.set(CURLOPT_URL, url.c_str());
   if (body != nullptr) {
     transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
     transfer.set(CURLOPT_POSTFIELDS, body->data());
   }
   CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
-  co_await transfer.finished.wait_until(env_.now() + timeout);
+  co_await transfer.finished.wait_until(deadline);
 
   if (!transfer.result) {
     response.body = fmt::format("timed out after {} ms", timeout / 1ms);

@@ -189,6 +189,8 @@ class Starter {
         "--peer-trusted-ca-file=" + files.authority,
         "--peer-cert-file=" + files.certificate,
         "--peer-key-file=" + files.key,
+        // A machine's packets need not leave from the address that its certificate names.
+        "--experimental-peer-skip-client-san-verification",
         // A member that comes back from a partition does not depose the leader.
         "--pre-vote",
         // The strict check admits no learner while any voter is away, though it changes no quorum.

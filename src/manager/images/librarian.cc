@@ -233,6 +233,7 @@ Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> im
 void Librarian::describe(pb::ClusterStatus& status) const {
   for (const auto& [layer, image] : images_) {
     pb::ImageStatus& entry = *status.add_images();
+    entry.set_id(fmt::format("{:016x}", layer));
     entry.set_name(image.name());
     entry.set_boots(image.boots_size());
     entry.set_memory_only(image.memory_only());

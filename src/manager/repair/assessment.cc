@@ -26,7 +26,9 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
                              "them, or `millpond node remove` those that are lost"),
           node.name);
     }
-    if (!picture.shares_domain(id, partners)) return {};
+    // Not with one that is joining, which may be taking its place.
+    const auto& present = group.record.nodes();
+    if (!picture.shares_domain(id, without({present.begin(), present.end()}, id))) return {};
     return fmt::format(
         "on {} share a failure domain with a partner: they move when another has room", node.name);
   }

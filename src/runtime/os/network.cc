@@ -5,7 +5,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "runtime/os/endpoint.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/names.h"
 #include "runtime/os/silence.h"
 #include "runtime/os/socket_file.h"
 
@@ -104,17 +105,21 @@ class SocketListener final : public Listener {
 }  // namespace
 
 Task<std::unique_ptr<Stream>> connect(Loop& loop, std::string address) {
-  const auto endpoints = std::make_shared<std::vector<Endpoint>>(
-      Endpoint::resolve(address, Endpoint::Lookup::kNumbersOnly));
-  if (endpoints->empty()) {
-    co_await loop.resolvers().run([endpoints, address] {
-      *endpoints = Endpoint::resolve(address, Endpoint::Lookup::kNames);
-    });
-  }
+  // A name's address that never answers must leave time for the next.
+  constexpr Duration kPatienceWithOneOfMany = 700ms;
+  const std::vector<Endpoint> endpoints = co_await look_up(loop, address);
   int error = 0;
-  for (const Endpoint& endpoint : *endpoints) {
+  for (const Endpoint& endpoint : endpoints) {
     Descriptor fd = endpoint.make_socket();
-    error = fd ? co_await establish(loop, fd.get(), endpoint) : errno;
+    if (!fd) {
+      error = errno;
+    } else if (&endpoint == &endpoints.back()) {
+      error = co_await establish(loop, fd.get(), endpoint);
+    } else {
+      error = (co_await attempt(
+                   with_timeout(loop, kPatienceWithOneOfMany, establish(loop, fd.get(), endpoint))))
+                  .value_or(ETIMEDOUT);
+    }
     if (error == 0) co_return make_stream(loop, std::move(fd));
   }
   throw failure(error, "connect to", address, Code::kUnavailable);

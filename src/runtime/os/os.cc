@@ -12,6 +12,7 @@
 
 #include "runtime/os/endpoint.h"
 #include "runtime/os/loop.h"
+#include "runtime/os/names.h"
 
 namespace millpond::os {
 
@@ -101,6 +102,14 @@ Task<> reload_signal(Env& env) {
 
 Task<int> wait_ready(Env& env, int fd, int events) {
   return Loop::of(env).driver().wait_ready(fd, events);
+}
+
+Task<std::vector<std::string>> hosts_of(Env& env, std::string address) {
+  std::vector<std::string> hosts;
+  for (const Endpoint& endpoint : co_await look_up(Loop::of(env), std::move(address))) {
+    hosts.push_back(endpoint.host());
+  }
+  co_return hosts;
 }
 
 std::unique_ptr<Stream> adopt(Env& env, Descriptor socket) {

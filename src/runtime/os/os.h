@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/io/env.h"
 #include "runtime/os/descriptor.h"
@@ -34,6 +35,9 @@ Task<> reload_signal(Env& env);
 // those that it has at that moment, with POLLERR and POLLHUP. One waiter for a descriptor; cancel
 // it before the descriptor is closed.
 Task<int> wait_ready(Env& env, int fd, int events);
+
+// The numeric hosts that an address stands for, as connect() finds them. Throws as that does.
+Task<std::vector<std::string>> hosts_of(Env& env, std::string address);
 
 // Takes over a connected, non-blocking unix socket that a library has opened.
 std::unique_ptr<Stream> adopt(Env& env, Descriptor socket);

@@ -40,23 +40,27 @@ Workers::~Workers() {
 Task<> Workers::run(std::function<void()> work) {
   const auto job = std::make_shared<Job>(std::move(work));
   const absl::Cleanup abandon = [&] { job->abandoned = true; };
-  submit(job);
+  if (!submit(job)) {
+    job->work();
+    co_return;
+  }
   co_await job->finished.wait();
   if (job->exception) std::rethrow_exception(job->exception);
 }
 
-void Workers::submit(std::shared_ptr<Job> job) {
+bool Workers::submit(std::shared_ptr<Job> job) {
   std::unique_lock lock(mutex_);
   queued_.push_back(std::move(job));
   const bool short_handed = queued_.size() > idle_;
   lock.unlock();
   wanted_.notify_one();
-  if (!short_handed || threads_.size() == limit_) return;
+  if (!short_handed || threads_.size() == limit_) return true;
   try {
     threads_.emplace_back([this] { work(); });
   } catch (const std::system_error&) {
-    if (threads_.empty()) throw;
+    if (threads_.empty()) queued_.clear();
   }
+  return !threads_.empty();
 }
 
 void Workers::collect() {

@@ -24,7 +24,7 @@ class Workers {
   ~Workers();
 
   // Rethrows what `work` throws. `work` is destroyed on the loop's thread, and does not start once
-  // its caller is cancelled.
+  // its caller is cancelled. If no thread can be had, it runs on the loop's.
   Task<> run(std::function<void()> work);
 
   // The loop calls collect() whenever this is readable.
@@ -35,7 +35,8 @@ class Workers {
   struct Job;
   using Jobs = std::list<std::shared_ptr<Job>>;
 
-  void submit(std::shared_ptr<Job> job);
+  // False if there is no thread, and none can start.
+  bool submit(std::shared_ptr<Job> job);
   void work();
 
   const char* name_;

@@ -23,11 +23,22 @@ Task<> show_activity(Env& env, std::string activity) {
   }
 }
 
+Task<> learn_name(Env& env, std::string address) {
+  co_await attempt(os::hosts_of(env, std::move(address)));
+}
+
 Task<> with_client(rpc::Network& network, Context& context, std::string activity,
                    const std::function<Task<>(admin::Client&)>& question) {
-  admin::Client client(network, context.config().manager_addresses, context.patience);
   TaskGroup display(network.env());
   display.spawn(show_activity(network.env(), std::move(activity)));
+  // A slow name server must not use up the patience that is meant for the cluster.
+  std::vector<Task<>> look_ups;
+  look_ups.reserve(context.config().manager_addresses.size());
+  for (const std::string& manager : context.config().manager_addresses) {
+    look_ups.push_back(learn_name(network.env(), manager));
+  }
+  co_await run_all(network.env(), std::move(look_ups));
+  admin::Client client(network, context.config().manager_addresses, context.patience);
   co_await question(client);
 }
 

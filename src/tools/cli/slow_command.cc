@@ -151,8 +151,9 @@ void show_slow(Context& context, const SlowArguments& arguments) {
   std::vector<Found> found;
   context.run([&](rpc::Network& network) {
     std::vector<Task<>> asks;
+    asks.reserve(status.hosts_size());
     for (const pb::HostStatus& host : status.hosts()) {
-      if (host.up()) asks.push_back(ask_host(network, host, arguments, found, context));
+      asks.push_back(ask_host(network, host, arguments, found, context));
     }
     return run_all(network.env(), std::move(asks));
   });

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <clocale>
+#include <regex>
 
 #include "runtime/base/units.h"
 
@@ -152,6 +153,8 @@ class Unpacker {
     }
   }
 
+  // Where the last call of next() began to read.
+  uint64_t header_position() const { return archive_read_header_position(reader_.get()); }
   uint64_t used() const { return archive_filter_bytes(reader_.get(), -1); }
 
  private:
@@ -168,6 +171,19 @@ std::filesystem::path unpacked_path(std::filesystem::path path) {
   const std::optional<Kind> named = kind_named_by(path);
   if (!named || named->family != Kind::Family::kCompressed) return path;
   return path.replace_extension(ending_of(path).starts_with('t') ? "tar" : "");
+}
+
+// Whether they have the description of a VM, and all the files that it lists.
+bool are_a_whole_ova(const std::vector<FilePtr>& members) {
+  const auto description = std::ranges::find(
+      members, "ovf", [](const FilePtr& member) { return ending_of(member->path()); });
+  if (description == members.end()) return false;
+  const std::string text = (*description)->peek(0, kMiB);
+  const std::regex reference(R"(\bhref\s*=\s*(["'])(.{1,255}?)\1)");
+  return std::all_of(
+      std::sregex_iterator(text.begin(), text.end(), reference), {}, [&](const std::smatch& match) {
+        return std::ranges::count(members, std::filesystem::path(match.str(2)), &File::path) != 0;
+      });
 }
 
 }  // namespace
@@ -216,6 +232,11 @@ std::vector<FilePtr> extract(const File& file, const Kind& kind, const OnProgres
     unpacker.copy_to(*members.back());
     members.back()->extend_to(archive_entry_size(entry));
     members.back()->sync();
+  }
+  // libarchive takes the end of the file for a tar's end mark. Some OVAs are written without one.
+  if (kind.name == "tar" && unpacker.header_position() >= file.size() &&
+      !are_a_whole_ova(members)) {
+    throw unreadable(file, kind, "it has no end mark");
   }
   return members;
 }

@@ -36,6 +36,7 @@ Json json_of(const Caching& caching) {
 
 Json json_of(const pb::ImageStatus& image) {
   return {{"name", image.name()},
+          {"id", image.id()},
           {"boots", image.boots()},
           {"memory_only", image.memory_only()},
           {"warm_on", std::vector(image.warm_on().begin(), image.warm_on().end())}};

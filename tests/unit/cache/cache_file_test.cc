@@ -95,6 +95,17 @@ TEST_F(CacheFileTest, IsLeftAloneWhileItIsSlow) {
   EXPECT_TRUE(file->holds(place(1)));
 }
 
+TEST_F(CacheFileTest, ErasesWhatLiesBeyondASizeThatWasLowered) {
+  for (const uint32_t segment : {1, 2, 3}) store(segment);
+  ASSERT_FALSE(drive.peek(3 * kMiB, kBlockBytes) == Bytes::zeros(kBlockBytes));
+  file.reset();
+  file = world.run(host, CacheFile::open(host.env(), "cache", 2 * kMiB));
+  while (file->has_condemned()) world.run(host, file->erase_condemned());
+  EXPECT_TRUE(drive.peek(2 * kMiB, 2 * kMiB) == Bytes::zeros(2 * kMiB));
+  EXPECT_EQ(read(1, 0, 1), 1);
+  EXPECT_FALSE(file->has_room());
+}
+
 TEST_F(CacheFileTest, RefusesAFileThatHoldsSomethingElse) {
   file.reset();
   sim::Drive::Image other{.size = 8 * kMiB};

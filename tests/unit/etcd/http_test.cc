@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kUnanswered = "unanswered.invalid";
 
-// Never destroyed, since libcurl's thread may outlive the test.
+// Never destroyed, since a look-up may outlive the test.
 std::counting_semaphore<>& name_server_returns() {
   static auto* const semaphore = new std::counting_semaphore<>(0);
   return *semaphore;
@@ -25,7 +25,7 @@ std::atomic<int> look_ups_under_way = 0;
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                            addrinfo** found) {
-  if (name == nullptr || name != kUnanswered) {
+  if (name == nullptr || name != kUnanswered || (hints->ai_flags & AI_NUMERICHOST) != 0) {
     const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
     return real(name, service, hints, found);
   }
@@ -42,7 +42,7 @@ LOOP_TEST(Http, DoesNotWaitForALookUpThatItHasGivenUp) {
   const os::ScratchDirectory directory;
   create_authority(directory.path());
   Http http(env, issue_certificate(directory.path(), "client"), {});
-  const std::string url = fmt::format("https://{}/", kUnanswered);
+  const std::string url = fmt::format("https://{}:1/", kUnanswered);
   EXPECT_EQ((co_await http.get(url, 5s)).status, 0);
   EXPECT_EQ(look_ups_under_way, 1);
   name_server_returns().release();

@@ -64,6 +64,19 @@ TEST_F(ScarcityTest, RequestsOfAnyLengthWaitForNobody) {
   EXPECT_EQ(hoarders[1].reply().payload.size(), 16 * kMiB);
 }
 
+TEST_F(ScarcityTest, RepliesThatNobodyTakesCountAsMemory) {
+  constexpr size_t kStalled = 100;
+  std::vector<RawClient> stalled;
+  stalled.reserve(kStalled);
+  for (size_t i = 0; i < kStalled; ++i) {
+    RawClient& client = stalled.emplace_back(open("other"));
+    for (int n = 0; n < 16; ++n) client.request(kCmdRead, 0, 128 * kKiB);
+    world.run_for(100ms);
+  }
+  // Some of each one's replies are in its socket.
+  EXPECT_LE(other.read_bytes, kBudget + kStalled * 2 * kPieceBytes);
+}
+
 TEST_F(ScarcityTest, NoOtherReplyComesInTheMiddleOfOneInPieces) {
   RawClient client = open("other");
   other.writes_held = true;

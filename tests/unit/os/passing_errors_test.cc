@@ -1,6 +1,7 @@
 // Errors that say nothing of a file or a connection. They are planted in the calls to the C
 // library, and for transfers in those of the epoll driver, whose results take the same path as
 // io_uring's.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <grp.h>
 #include <netdb.h>
@@ -24,6 +25,8 @@ std::atomic<int> planted_for_names = 0;
 
 constexpr std::string_view kUnanswered = "unanswered.invalid";
 std::counting_semaphore<> name_server_returns(0);
+constexpr std::string_view kAnsweredLate = "late.invalid";
+std::counting_semaphore<> late_answers(0);
 
 bool fails(std::atomic<int>& planted) {
   const int number = planted.exchange(0);
@@ -68,6 +71,10 @@ int __wrap_getgrnam_r(const char* name, group* entry, char* scratch, size_t size
 }
 int __wrap_getaddrinfo(const char* name, const char* port, const addrinfo* hints,
                        addrinfo** found) {
+  if (name == kAnsweredLate && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    late_answers.acquire();
+    name = "127.0.0.1";
+  }
   if (name != kUnanswered || (hints->ai_flags & AI_NUMERICHOST) != 0) {
     return __real_getaddrinfo(name, port, hints, found);
   }
@@ -148,6 +155,37 @@ LOOP_TEST(LookUps, HoldUpNoFile) {
             std::nullopt);
   name_server_returns.release(kLookUps);
   co_await look_ups.join();
+}
+
+LOOP_TEST(LookUps, AnAnswerThatCameTooLateServesTheNextConnection) {
+  while (late_answers.try_acquire()) continue;
+  const auto listener = env.listen("127.0.0.1:0");
+  const std::string own = listener->address();
+  const std::string address = std::string(kAnsweredLate) + own.substr(own.rfind(':'));
+  EXPECT_FALSE(co_await attempt(with_timeout(env, 500ms, env.connect(address))));
+  late_answers.release();
+  bool connected = false;
+  for (int tries = 0; tries < 20 && !connected; ++tries) {
+    // This is the first look-up's only chance of the answer.
+    co_await env.sleep(500ms);
+    connected = (co_await attempt(with_timeout(env, 500ms, env.connect(address)))).has_value();
+  }
+  EXPECT_TRUE(connected);
+  late_answers.release(20);
+}
+
+// No thread can have a stack of this size.
+LOOP_TEST(Offloading, GoesOnWhenNoThreadCanStart) {
+  pthread_attr_t usual;
+  pthread_attr_t hopeless;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&hopeless);
+  pthread_attr_setstacksize(&hopeless, size_t{1} << 60);
+  pthread_setattr_default_np(&hopeless);
+  const absl::Cleanup restore = [&] { pthread_setattr_default_np(&usual); };
+  bool ran = false;
+  co_await env.offload([&] { ran = true; });
+  EXPECT_TRUE(ran);
 }
 
 }  // namespace

@@ -310,6 +310,20 @@ TEST_F(RepairTest, DrainingKeepsEveryCopy) {
   EXPECT_TRUE(assess().whole);
 }
 
+TEST_F(RepairTest, AMoveWithinAFailureDomainLeavesEveryCopyWhole) {
+  for (const char* domain : {"a", "a", "b"}) add_node(64 * kMiB, domain);
+  start_cluster(3);
+  write_mebibytes(20);
+  nodes[1].options.pace.limit = 2 * kMiB;
+  drain(nodes[0]);
+  uint64_t degraded = 0;
+  wait_until([&] {
+    degraded = std::max(degraded, assess().degraded_bytes);
+    return groups_on(nodes[0]) == 0;
+  });
+  EXPECT_EQ(degraded, 0);
+}
+
 TEST_F(RepairTest, SaysWhyANodeCannotBeDrained) {
   start_cluster(2);
   drain(nodes[0]);

@@ -1,0 +1,16 @@
+# One dead name server of two stopped every new connection
+
+**Found by** an independent test of the operator's tools, by a model. It was on record as a limit.
+
+**How it showed.** Machines were given by name. Other programs found them in 5 s. Every command failed, and a host that restarted served nothing.
+
+**Cause.** Each attempt looked the name up afresh within the connection's 2 s, or etcd's 1 s, and threw away the answer that came later.
+
+**Fix.** A process remembers each answer, also one that nobody waits for any more (`runtime/os/names.h`). After 5 s it asks again, waits 50 ms, and
+otherwise goes on with the old one. libcurl is given the addresses. A command looks its managers up before its patience begins. Each address of a name but the last gets 0.7 s.
+
+**Test.** `LookUps.AnAnswerThatCameTooLateServesTheNextConnection`. The limit for each address has no test.
+
+**Cost.** A name's new address is used up to 5 s later. A name that is withdrawn keeps its last address, where the cluster's key still decides who is let in.
+
+**Rejected.** A longer limit for a connection would slow every failover.

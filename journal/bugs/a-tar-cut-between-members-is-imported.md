@@ -1,0 +1,11 @@
+# A tar that was cut between two members imported the backing file
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** The archive held `base.qcow2` and then its overlay. Cut where the second began, it imported the base and exited 0.
+
+**Cause.** libarchive takes the end of the file at a header for the end of the archive.
+
+**Fix.** A tar needs its end mark. So as not to refuse an OVA that was written without one, an archive also passes if it has an `.ovf` file and every file that this lists.
+
+**Test.** `test_a_tar_that_is_cut_between_its_members`.

@@ -1,0 +1,20 @@
+# Promises 10 and 11, with many nodes on one machine
+
+Storms on many machines had broken both promises, and two had collapsed: a manager fell behind and called live hosts down, and congestion fed itself.
+Those machines were not to be had again. `bench/overload/failures` puts 12 nodes and 16 hosts on one, each node behind a narrow link.
+
+Release 0.3.0 and commit 7028fd5 ran in turn, three times each. [scale.md](../docs/scale.md#failures-on-one-machine) has the latter's figures. For 0.3.0:
+
+| Fault | Longest wait, ms |
+|---|---|
+| A node is killed | 96, 57, 88 |
+| A node freezes | 92, 64, 191 |
+| A node and three hosts are killed: the other hosts' desktops | 74, 117, 100 |
+| The same: those hosts' desktops | 3,246, 2,467, 2,444 |
+
+The writes' p99 was 16 to 31 ms in 0.3.0, and 10 to 14 ms now, leaving out the lost hosts' desktops.
+
+**What it shows.** Neither collapse appears at this size, in either version. Promise 11 held in all three runs. Promise 10 was missed twice in nine, both in one run, once by a
+read of 163 ms when the longest write took 36. The cause was not found: the run kept no record of when that read waited.
+
+**What it cannot show.** The site's 9,000 desktops on 32 nodes, links that are nearly full, or delay on a link, which this kernel could not add.
