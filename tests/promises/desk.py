@@ -33,6 +33,7 @@ class Desk(threading.Thread):
         self._snapshots: list[str] = []
         self._unread: list[str] = []
         self._litter: list[str] = []
+        self._tunnels = site.pond.tunnels
         self._freed: list[str] = []  # Names.
         self._tokens: list[str] = []  # For its disk, and not yet given to a guest.
         self._turn = threading.Lock()  # Another desk holds it while it snapshots this one's disk.
@@ -61,9 +62,13 @@ class Desk(threading.Thread):
             self.guests.pop(0).kill(LEAVING)
 
     def revive(self) -> None:
-        """Starts the VM afresh, with the attach that its host may need."""
+        """Starts the VM afresh, with the attach that its host may need.
+
+        That spares a hold of this very process, so it comes through no tunnel.
+        """
         self._kill_guests()
-        self._boot(self._host(), "--force", steady=True)
+        self._tunnels = False
+        self._boot(self._host(), "--force")
 
     def _tend(self) -> None:
         now, vm = time.monotonic(), self.guests[-1]
@@ -243,23 +248,22 @@ class Desk(threading.Thread):
                 self._drop_snapshot()
             self._litter.append(old)
 
-    def _boot(self, host: str, *options: str, steady: bool = False) -> None:
+    def _boot(self, host: str, *options: str) -> None:
         if token := self._pond.attach(self._disk, host, *options):
             self._tokens.append(token)
-        self._start_guest(host, steady=steady)
+        self._start_guest(host)
 
     def _token(self, host: str) -> str:
         """With none to spare, one is asked for where that moves no disk."""
-        if not (self._pond.is_remote(host)
-                or self._pond.tunnels and self._rng.random() < TUNNELLED):
+        if not (self._pond.is_remote(host) or self._tunnels and self._rng.random() < TUNNELLED):
             return ""
         return self._tokens.pop() if self._tokens else self._pond.attach(
             self._disk, self.guests[-1].host if self.guests else host)
 
-    def _start_guest(self, host: str, writing: bool = True, steady: bool = False) -> Guest:
+    def _start_guest(self, host: str, writing: bool = True) -> Guest:
         guest = Guest(self._pond, self._disk, host, self._site.edges, self._rng.random(),
                       token=self._token(host))
-        guest.writing, guest.steady = writing, steady
+        guest.writing = writing
         guest.start()
         self.guests.append(guest)
         return guest

@@ -66,7 +66,6 @@ class Guest(threading.Thread):
         self.last_write = 0.0
         self.connected = False
         self.writing = True
-        self.steady = False  # Whether its tunnel is spared.
         self._pond, self._edges = pond, edges
         self._rng = random.Random(seed)
         self._depth = self._rng.choice([1, 4, 16])
@@ -119,7 +118,7 @@ class Guest(threading.Thread):
         due, breaks = 0.0, time.monotonic() + self._rng.expovariate(1 / TUNNEL_LIFE)
         while link.alive and not self._killed.is_set():
             now = time.monotonic()
-            if link.tunnel and now > breaks and not self.steady:
+            if link.tunnel and now > breaks:
                 return self._break_tunnel(link)
             if now > self._next_stream:
                 self._next_stream = now + self._rng.expovariate(STREAMS_A_SECOND)

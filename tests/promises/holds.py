@@ -96,6 +96,9 @@ def _moved(link: Connection, due: float, history: History) -> bool:
 
 
 def _forced(link: Connection, history: History) -> float:
+    """An attach spares, on its own host, the process that runs it."""
+    own = ["attach", link.export, "--host", link.host]
     return min((command.end for command in history.runs_of("disk")
                 if command.words[2:3] == [link.export] and "--force" in command.words
-                and command.outcome == DONE and command.start > link.end), default=math.inf)
+                and command.outcome == DONE and command.start > link.end
+                and (link.token or command.words[1:5] != own)), default=math.inf)

@@ -276,6 +276,17 @@ def test_refused_write_appears(planted: bool) -> None:
 
 
 @both
+def test_long_trim_that_was_refused_appears(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.command("snapshot create a@s")
+    story.write(story.vm, ZERO, "ENOSPC").last = 2049
+    story.status(story.now(), 0.9)
+    story.read(story.vm, ZERO if planted else 1)
+    story.expect(Promise.FRESH, planted)
+
+
+@both
 def test_trim_is_refused(planted: bool) -> None:
     story = Story()
     story.snapshot("a@s", ZERO)

@@ -97,3 +97,12 @@ def test_token_lets_go_by_a_goodbye(planted: bool) -> None:
     story.vm.end, story.vm.token, story.vm.let_go = story.now(), "t", planted
     refuse(story, LETTING_GO + 1)
     story.expect(Promise.VANISHED, planted)
+
+
+@both
+def test_forced_attach_spares_only_the_client_that_runs_it(planted: bool) -> None:
+    story = Story()
+    story.vm.end, story.vm.dropped, story.vm.token = story.now(), True, "t" * planted
+    story.command("disk attach a --host host0 --force")
+    refuse(story, HOLD + 10)
+    story.expect(Promise.VANISHED, planted)

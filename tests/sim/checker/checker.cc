@@ -195,7 +195,8 @@ class Checker {
   void add_write(const Access& access) {
     const Tick overtaken = overtaken_[access.session];
     if (access.outcome == Outcome::kDenied) return;
-    if (access.outcome == Outcome::kNoSpace && access.count <= kRefusedWhole) return;
+    const bool is_whole = access.stamp == kZeros || access.count <= kRefusedWhole;
+    if (access.outcome == Outcome::kNoSpace && is_whole) return;
     contents_.add_write(
         history_.sessions[access.session].disk, access.first, access.count,
         {.time = {access.time.start, std::min(access.time.end, overtaken)},

@@ -483,6 +483,17 @@ TEST_F(CheckerTest, OnlyALongWriteThatIsRefusedMayChangeAnything) {
   EXPECT_EQ(reading(vm, {1}), kAllowed);
 }
 
+TEST_F(CheckerTest, ARefusedZeroingOfAnyLengthChangesNothing) {
+  history.pool_may_fill = true;
+  write(vm, 1);
+  snapshot();
+  History::Access& refused = send(vm, kZeros);
+  answer(refused, Outcome::kNoSpace);
+  refused.count = kMiB / kSectorBytes + 1;
+  EXPECT_EQ(reading(vm, {1}), kAllowed);
+  EXPECT_NE(reading(vm, {kZeros}), kAllowed);
+}
+
 TEST_F(CheckerTest, AWriteIsRefusedOnlyWhenThePoolIsFull) {
   answer(send(vm, 1), Outcome::kNoSpace);
   EXPECT_EQ(verdict(), kOverload);
