@@ -10,12 +10,19 @@ did nothing.
 **Fix.** `status` reads each member's links from its metrics, and is `degraded` while one is missing. A member that waits for
 others that run says so, and `start-without` applies to those too.
 
-**Cost.** If the leader stops during such a cut all the same, etcd still waits for the link or for an operator.
+That left the wait itself. A member with no leader asks for votes every second or two, and each request names the end of its log. So the waiting member opens the stream
+on which etcd sends those to it, and only listens. Every commit is in the best of the others' logs. If its own is as good, it starts. If not, it may still start if each of the others either has the
+best log or is behind it, and so gets no vote from it. It then runs first with an election timeout of 50 s, so that it cannot win itself, until it has caught up.
+That case is real: a leader that is told to stop hands over first, and its successor logs more before it notices.
 
-**Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`. `OneThatAloneReachesBothOthersMakesAQuorum`
-expects the wait as a failure, and shows that `start-without` ends it.
+**Cost.** About 10 s without a quorum, and a restart of the member in the second case. It depends on the format of etcd's stream between peers; if that is not understood, the member waits as before.
 
-**Tried.** Starting unasked, once the member's log covers what the others know to be committed, was rejected on paper. A running
-member tells its commit index but not its last entry, so an old disk could pass and help the laggard win.
+**Still so.** It waits if the laggard's log is at least as good as its own and another's is better, as when its own disk is old or the cut came as it stopped. Its vote could then lose a commit.
+
+**Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`, `OneThatAloneReachesBothOthersMakesAQuorum`,
+`OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatWouldElectTheWorseOfTwoWaits` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.
+
+**Tried.** Going by the others' commit index, which is all that their status tells, was rejected on paper: an old disk could pass and help the laggard win. So was having the laggard stop
+and join the roll call, since nothing may be there to start it again.
 A two-second cache of the links, with one try at the metrics, made the first `status` after a cut miss it; both were dropped. etcd's gauge
 counts a joining member's link to its first leader twice, so a later cut of that one link may still go unseen.

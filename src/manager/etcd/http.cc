@@ -151,7 +151,8 @@ Task<Http::Response> Http::request(const std::string& url, const std::string* bo
   co_await transfer.finished.wait_until(deadline);
 
   if (!transfer.result) {
-    response.body = fmt::format("timed out after {} ms", timeout / 1ms);
+    response.unfinished =
+        std::exchange(response.body, fmt::format("timed out after {} ms", timeout / 1ms));
   } else if (transfer.result == CURLE_OK) {
     curl_easy_getinfo(transfer.easy, CURLINFO_RESPONSE_CODE, &response.status);
   } else if (transfer.result == CURLE_ABORTED_BY_CALLBACK) {

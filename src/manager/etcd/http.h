@@ -17,9 +17,10 @@ namespace millpond::etcd {
 class Http {
  public:
   struct Response {
-    long status = 0;        // zero if there was no answer
-    bool was_sent = false;  // otherwise the server cannot have acted on the request
-    std::string body;       // or why there was no answer
+    long status = 0;         // zero if there was no answer
+    bool was_sent = false;   // otherwise the server cannot have acted on the request
+    std::string body;        // or why there was no answer
+    std::string unfinished;  // what had come of the body when the time ran out
     std::map<std::string, std::string> fields;  // its headers and trailers
   };
   enum class Version : uint8_t { k1, k2 };

@@ -143,8 +143,9 @@ class Starter {
     }
     const std::optional<View> view = co_await ask_others();
     if (!view) {
-      co_await roll_call(network).require_turn();
-      co_return from_disk;
+      const RollCall::Turn turn = co_await roll_call(network).require_turn();
+      co_return Start{.arguments = from_disk.arguments,
+                      .must_follow = turn == RollCall::Turn::kMustFollow};
     }
     roll_call_.reset();
     co_await claim_learners_place(*view);

@@ -41,7 +41,14 @@ struct MemberOptions {
 struct Start {
   std::vector<std::string> arguments;  // to run etcd with, without argv[0]
   uint64_t learner = 0;                // the id under which it has been admitted, if it rejoins
+  // It must not stand for election before it has caught up. So run it first with kFollowingFlags,
+  // until await_member returns. If that takes kLongestFollowing, stop it and prepare it again.
+  bool must_follow = false;
 };
+
+inline const std::vector<std::string> kFollowingFlags{"--election-timeout=50000",
+                                                      "--initial-election-tick-advance=false"};
+inline constexpr Duration kLongestFollowing = 20s;
 
 // Call before each start of a member.
 // Waits until the others have a quorum, or need this member's disk. Throws kBusy if it runs.

@@ -11,6 +11,8 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "manager/etcd/candidacy.h"
+
 namespace millpond::etcd {
 namespace {
 
@@ -19,12 +21,16 @@ constexpr Duration kRollTimeout = 1s;
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
 
-bool lists_as_voter(const nlohmann::json& members, const MemberAddress& member) {
+// Zero unless it is listed as a voter.
+uint64_t voters_id(const nlohmann::json& members, const MemberAddress& member) {
   const nlohmann::json urls = nlohmann::json::array({"https://" + member.peer});
-  return std::ranges::any_of(members, [&](const auto& each) {
-    return each.is_object() && each.value("peerURLs", nlohmann::json()) == urls &&
-           !each.value("isLearner", false);
-  });
+  for (const auto& each : members) {
+    if (each.is_object() && each.value("peerURLs", nlohmann::json()) == urls &&
+        !each.value("isLearner", false)) {
+      return each.value("id", uint64_t{0});
+    }
+  }
+  return 0;
 }
 
 // The id that etcd gives a founder. A restore, which has another token, gives another.
@@ -108,11 +114,16 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
   const std::string url = "https://" + member.peer + "/members";
   const Http::Response response = co_await http_.get(url, kRollTimeout);
   const nlohmann::json members = nlohmann::json::parse(response.body, nullptr, false);
-  if (response.status != 200 || lists_as_voter(members, member)) {
+  const uint64_t id = voters_id(members, member);
+  if (response.status != 200 || id != 0) {
     learning_since_.erase(name);
     if (response.status != 200) co_return Other{name};
-    co_return Other{name, Standing::kRunning, cluster_of(response),
-                    lists_only_founders(members, options_)};
+    co_return Other{name,
+                    Standing::kRunning,
+                    cluster_of(response),
+                    lists_only_founders(members, options_),
+                    member.peer,
+                    id};
   }
   const Time now = network_.env().now();
   const Time since = learning_since_.try_emplace(name, now).first->second;
@@ -158,7 +169,27 @@ void RollCall::require_kin(const std::vector<Other>& others) const {
               absl::StrJoin(strangers, " and "));
 }
 
-Task<> RollCall::require_turn() {
+// Every commit is on one of the others, even if this disk is old, and so in the best of their logs.
+// A member votes for no log that is worse than its own.
+Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
+    std::vector<Other> others) {
+  if (others.size() + 1 != options_.members.size()) co_return std::nullopt;
+  std::vector<Task<std::optional<Position>>> hearings;
+  for (const Other& other : others) {
+    if (other.standing != Standing::kRunning) co_return std::nullopt;
+    hearings.push_back(
+        hear_candidate(network_.env(), options_.credentials, *log_, other.peer, other.id));
+  }
+  const auto logs = co_await gather(network_.env(), std::move(hearings));
+  if (std::ranges::count(logs, std::optional<Position>()) != 0) co_return std::nullopt;
+  const Position best = *std::ranges::max(logs);
+  if (log_->last >= best) co_return Turn::kMayLead;
+  const auto would_get_its_vote = [&](const auto& log) { return log != best && log >= log_->last; };
+  if (std::ranges::any_of(logs, would_get_its_vote)) co_return std::nullopt;
+  co_return Turn::kMustFollow;
+}
+
+Task<RollCall::Turn> RollCall::require_turn() {
   if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
   }
@@ -184,6 +215,7 @@ Task<> RollCall::require_turn() {
   require_kin(others);
   const bool waited = network_.env().now() - began_ >= kSettlingTime;
   if (waited && running.size() > options_.members.size() / 2) {
+    if (const auto turn = co_await find_turn_among_candidates(others)) co_return *turn;
     throw Error(Code::kUnavailable,
                 "{} run, and have not chosen a leader. If that lasts, mend the network between "
                 "them. If that cannot be done, and this member's disk has not been put back from a "
@@ -195,6 +227,7 @@ Task<> RollCall::require_turn() {
   if (running.size() + ahead > options_.members.size() / 2 || !settled) {
     throw Error(Code::kUnavailable, "other members come first, and have not chosen a leader yet");
   }
+  co_return Turn::kMayLead;
 }
 
 Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> members,

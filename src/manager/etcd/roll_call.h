@@ -9,6 +9,9 @@
 // hears belong to its cluster than to others. A new cluster is founded only once every member has
 // said that it has never been part of one, since a machine that was reinstalled cannot know.
 //
+// If all the others run and cannot elect, as when only this member reaches them all, one of them
+// has the best log. This member then starts if it can make no other log win.
+//
 // A member that waits answers at its peer address, which etcd is not using yet.
 #pragma once
 
@@ -32,8 +35,9 @@ class RollCall {
 
   // Whether this member may help to found a new cluster now.
   Task<bool> may_found();
+  enum class Turn : uint8_t { kMayLead, kMustFollow };
   // Throws kUnavailable, with the reason, unless this member may start from its disk now.
-  Task<> require_turn();
+  Task<Turn> require_turn();
 
  private:
   enum class Standing : uint8_t { kUnheard, kRunning, kAhead, kBehind };
@@ -42,6 +46,8 @@ class RollCall {
     Standing standing = Standing::kUnheard;
     uint64_t cluster = 0;  // zero if it has none, or does not say
     bool founding = false;
+    std::string peer = {};  // these two only if it runs
+    uint64_t id = 0;
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.
@@ -60,6 +66,7 @@ class RollCall {
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.
   Task<std::vector<Other>> ask_all();
+  Task<std::optional<Turn>> find_turn_among_candidates(std::vector<Other> others);
   void require_kin(const std::vector<Other>& others) const;
 
   rpc::Network& network_;

@@ -68,20 +68,42 @@ Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, etcd::Sta
   start.arguments.insert(start.arguments.begin(), "etcd");
 }
 
+pid_t run_as_child(const std::vector<std::string>& arguments) {
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
+  if (child > 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  process::become(arguments);
+}
+
+Task<> await_following(Env& env, etcd::MemberOptions member, bool& has_caught_up) {
+  const Result<> result = co_await attempt(
+      with_timeout(env, etcd::kLongestFollowing, etcd::await_member(env, std::move(member))));
+  has_caught_up = result.has_value();
+}
+
+// The flags would slow every later election, so this step is left to a child too.
+bool catch_up_as_follower(etcd::Start start, const etcd::MemberOptions& member) {
+  if (!start.must_follow) return true;
+  spdlog::info("{} catches up before it stands for election", member.name);
+  std::ranges::copy(etcd::kFollowingFlags, std::back_inserter(start.arguments));
+  const pid_t child = run_as_child(start.arguments);
+  bool has_caught_up = false;
+  os::run([&](Env& env) { return await_following(env, member, has_caught_up); });
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  return has_caught_up;
+}
+
 // An etcd that joins with no log asks its peers for the list of members, once, and exits if they do
 // not answer. So that step is left to a child, which is stopped as soon as there is a log. It
 // takes its id from the first peer that answers, and one that is behind gives the id that was
 // removed, under which it would wait for ever.
 bool get_first_log(const etcd::Start& start, const etcd::MemberOptions& member) {
   if (start.learner == 0) return true;
-  const pid_t parent = getpid();
-  const pid_t child = fork();
-  if (child < 0) throw Error(Code::kIo, "cannot start a process: {}", std::strerror(errno));
-  if (child == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != parent) _exit(1);
-    process::become(start.arguments);
-  }
+  const pid_t child = run_as_child(start.arguments);
   const fs::path log = fs::path(member.directory) / "member" / "wal";
   while (waitpid(child, nullptr, WNOHANG) == 0) {
     if (fs::exists(log)) kill(child, SIGKILL);
@@ -103,7 +125,7 @@ void run_etcd(Context& context, const std::string& name) {
   etcd::Start start;
   for (;; std::this_thread::sleep_for(2s)) {
     context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });
-    if (get_first_log(start, member)) break;
+    if (get_first_log(start, member) && catch_up_as_follower(start, member)) break;
     spdlog::warn("{} could not join etcd, and tries again", member.name);
   }
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.

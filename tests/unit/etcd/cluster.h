@@ -63,7 +63,13 @@ class TestCluster {
   Task<> launch(size_t i) { return launch_as(i, member(i)); }
 
   Task<> launch_as(size_t i, MemberOptions options) {
-    arguments_[i] = (co_await prepare_member(network_, options)).arguments;
+    const Start start = co_await prepare_member(network_, options);
+    arguments_[i] = start.arguments;
+    if (start.must_follow) {
+      spawn(i, kFollowingFlags);
+      co_await await(i);
+      kill(i);
+    }
     spawn(i);
   }
 

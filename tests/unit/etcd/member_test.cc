@@ -4,7 +4,6 @@
 #include "manager/etcd/roll_call.h"
 #include "runtime/io/task_group.h"
 #include "unit/etcd/cluster.h"
-#include "unit/known_bug.h"
 
 namespace millpond::etcd {
 namespace {
@@ -182,26 +181,106 @@ Task<> cut_the_followers_apart(Env& env) {
 }
 TEST(Members, AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
 
+// Members 1 and 2 run, and accept only the certificate that this returns for member 0.
+MemberOptions run_the_others_apart(TestCluster& cluster) {
+  for (size_t i = 1; i < 3; ++i) cluster.spawn(i, {"--peer-cert-allowed-cn=other"});
+  MemberOptions between = cluster.member(0);
+  between.credentials = cluster.other_credentials();
+  return between;
+}
+
 Task<> restart_between_cut_followers(Env& env) {
   TestCluster cluster(env, 3);
   co_await cluster.start_all();
   const auto store = open_store(env, cluster.options());
   co_await store->commit(change("a", 0, "kept"));
+  for (size_t i = 0; i < 3; ++i) {
+    Options through_it = cluster.options();
+    through_it.endpoints = {through_it.endpoints[i]};
+    co_await read_patiently(env, *open_store(env, through_it), "a");
+  }
   for (size_t i = 0; i < 3; ++i) cluster.kill(i);
-  for (size_t i = 1; i < 3; ++i) cluster.spawn(i, {"--peer-cert-allowed-cn=other"});
-  MemberOptions between = cluster.member(0);
-  between.credentials = cluster.other_credentials();
+  co_await with_timeout(env, 60s, cluster.launch_as(0, run_the_others_apart(cluster)));
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, OneThatAloneReachesBothOthersMakesAQuorum) { os::run(restart_between_cut_followers); }
+
+Task<> commit_patiently(Env& env, meta::Store& store, std::string key) {
+  while (value_in(co_await read_patiently(env, store, key)) != "kept") {
+    co_await attempt(store.commit(change(key, 0, "kept")));
+  }
+}
+
+// Only members 0 and 1 have the last commit, and 0 then forgets it. Its log is then better than
+// that of 2, or else worse.
+Task<> put_an_old_disk_between_cut_followers(Env& env, bool beats_the_laggard) {
+  namespace fs = std::filesystem;
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  const auto commit = [&](const char* key) { return commit_patiently(env, *store, key); };
+  const std::string disk = cluster.member(0).directory;
+  const auto copy = [&] {
+    cluster.signal(0, SIGSTOP);
+    fs::copy(disk, disk + ".old", fs::copy_options::recursive);
+    cluster.signal(0, SIGCONT);
+  };
+  if (!beats_the_laggard) {
+    copy();
+    co_await commit("b");
+    Membership laggard(env, cluster.options().endpoints[2], cluster.options().credentials);
+    while (!co_await attempt(laggard.list())) co_await env.sleep(50ms);
+  }
+  cluster.kill(2);
+  co_await commit("c");
+  if (beats_the_laggard) copy();
+  co_await commit("a");
+  for (size_t i = 0; i < 2; ++i) cluster.kill(i);
+  fs::remove_all(disk);
+  fs::rename(disk + ".old", disk);
+
+  const MemberOptions between = run_the_others_apart(cluster);
+  if (beats_the_laggard) {
+    co_await with_timeout(env, 90s, cluster.launch_as(0, between));
+  } else {
+    EXPECT_EQ(co_await error_of(with_timeout(env, 15s, cluster.launch_as(0, between))),
+              Code::kUnavailable);
+    EXPECT_FALSE(cluster.is_running(0));
+    for (size_t i = 1; i < 3; ++i) cluster.kill(i);
+    co_await cluster.restart({0, 1, 2});
+  }
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Members, OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther) {
+  os::run([](Env& env) { return put_an_old_disk_between_cut_followers(env, true); });
+}
+TEST(Members, OneThatWouldElectTheWorseOfTwoWaits) {
+  os::run([](Env& env) { return put_an_old_disk_between_cut_followers(env, false); });
+}
+
+Task<> vouch_between_cut_followers(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await store->commit(change("a", 0, "kept"));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  const MemberOptions between = run_the_others_apart(cluster);
+  // This one stands too seldom to be heard, so nothing shows how far its log goes.
+  cluster.kill(2);
+  cluster.spawn(2, {"--peer-cert-allowed-cn=other", kFollowingFlags[0], kFollowingFlags[1]});
   TaskGroup starting(env);
   starting.spawn(cluster.launch_as(0, between));
-  co_await env.sleep(6s);
-  expect_to_fail("it starts by itself", cluster.is_running(0));
+  co_await env.sleep(10s);
+  EXPECT_FALSE(cluster.is_running(0));
 
   for (size_t i = 1; i < 3; ++i) {
     co_await start_without(cluster.network(), between.members, cluster.member(i).name);
   }
   EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
 }
-TEST(Members, OneThatAloneReachesBothOthersMakesAQuorum) { os::run(restart_between_cut_followers); }
+TEST(Members, OneThatCannotCompareItsLogStartsOnTheOperatorsWord) {
+  os::run(vouch_between_cut_followers);
+}
 
 Task<> excuse_soon(Env& env, TestCluster& cluster, size_t absent) {
   co_await env.sleep(2s);
