@@ -16,6 +16,8 @@ from cluster import MILLPOND, Cluster, run, wait_until
 
 HERE = Path(__file__).parent
 SOCKET = "/run/millpond/nbd.sock"
+# The end of the guest's loop, and what makes it idle.
+HALT_AND_REPEAT, HALT_FOR_EVER = b"\xf4\xeb", b"\xf4\xeb\xfd"
 QEMU_SETTINGS = """
 user = "root"
 group = "root"
@@ -109,7 +111,7 @@ class Machine:
     def wait_for_state(self, state: str) -> None:
         wait_until(lambda: self.virsh("domstate", "--reason", "vm") == state, state)
 
-    def migrate(self, to: "Machine", address: str = "127.0.0.1", status: int = 0) -> str:
+    def migrate(self, to: "Machine", address: str = "127.0.0.1", status: int | None = 0) -> str:
         words = ["migrate", "--live", "vm", to.uri, f"tcp://{address}"]
         return self.virsh(*words, "--listen-address", "127.0.0.1", status=status)
 
@@ -180,6 +182,32 @@ def test_a_restart_of_the_host_is_a_pause(
     assert a.virsh("domstate", "--reason", "vm") == "paused (user)"
     a.virsh("resume", "vm")
     a.wait_for_work()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request"
+)
+def test_an_idle_vm_migrates_after_its_hosts_restart(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a, b = machines
+    a.virsh("destroy", "vm")
+    shared_cluster.cli("disk", "detach", vm, f"{vm}-idle", "--force")
+    boot = shared_cluster.read(vm)[:512]
+    assert boot.count(HALT_AND_REPEAT) == 1
+    turn = boot.index(HALT_AND_REPEAT)
+    shared_cluster.write(vm, 0, boot[:turn] + HALT_FOR_EVER + boot[turn + 3 :])
+    (a.root / "var/log/serial").unlink()
+    a.virsh("start", "vm")
+    wait_until(a.console, "the guest's one write")
+
+    shared_cluster.kill("host0")
+    shared_cluster.start("host0")
+    shared_cluster.wait_for_health("ok")
+    a.migrate(b, status=None)
+    if b.virsh("domstate", "vm") != "running":
+        a.migrate(b)
+        pytest.fail("only the second try works")
 
 
 def test_migration_there_and_back(

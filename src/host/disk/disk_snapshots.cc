@@ -16,8 +16,12 @@ constexpr int kMostCuts = 16;
 Task<Tenure::Lock> Disk::lock_for_cut() {
   Tenure::Lock lock = co_await tenure_.lock();
   while (record().cuts_size() >= kMostCuts && !tenure_.has_ended()) {
+    if (const std::optional<Error> obstacle = destager_.obstacle()) {
+      throw Error(Code::kNoSpace, "disk {} has {} snapshots in a log that cannot be destaged: {}",
+                  record().name(), kMostCuts, obstacle->what());
+    }
     lock = {};
-    co_await progress_.wait();
+    co_await progress_.wait_until(context_.env.now() + 500ms);
     lock = co_await tenure_.lock();
   }
   tenure_.check();

@@ -48,8 +48,9 @@ Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
 
 Task<> SharedCuts::take_part(Key key, std::shared_ptr<Attachment> attachment) {
   const disk::SharedCut cut = parts_.at(key).cut;
-  if (!co_await attempt(attachment->disk->share_cut(cut))) probe("host.shared_cut_abandoned");
-  cut.abandon(given_up());
+  const Result<> shared = co_await attempt(attachment->disk->share_cut(cut));
+  if (!shared) probe("host.shared_cut_abandoned");
+  cut.abandon(!shared && shared.error().code() == Code::kNoSpace ? shared.error() : given_up());
   parts_.erase(key);
 }
 

@@ -2,6 +2,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -323,6 +324,24 @@ TEST_F(Failover, HoldsBackADiskThatKillsItsHosts) {
   for (const pb::Disk& each : records(meta::disks())) {
     EXPECT_TRUE(each.owner().empty() || hosts[each.owner()].uplink) << each.name();
   }
+}
+
+TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
+  for (const char* name : {"h4", "h5", "h6"}) start_host(name, name);
+  world.run_for(1s);
+  const auto alive = [&] {
+    return std::ranges::count_if(hosts, [](auto& each) { return each.second.uplink; });
+  };
+  poison = disk("desk-0007").id();
+  process("h0").kill();
+  world.run_until([] { return probe_counts()["manager.disk_held_back"] > 0; });
+  ASSERT_EQ(alive(), 4);
+  for (const char* name : {"m0", "m1", "m2"}) {
+    process(name).kill();
+    start_manager(name);
+  }
+  world.run_for(9s);
+  expect_to_fail("no further host is given the disk so soon", alive() == 4);
 }
 
 class Restore : public Site {

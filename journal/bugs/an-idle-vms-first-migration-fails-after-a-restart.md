@@ -1,0 +1,15 @@
+# Under libvirt 9.0, an idle VM's first migration fails after its host's restart
+
+Open. No data is at risk: the VM runs on, and a second try works.
+
+**Found by** an independent test of clients and caches, by a model.
+
+**How it showed.** A VM had written since its last flush, and was idle while its host restarted. `virsh migrate --live` and `managedsave` each failed once.
+
+**Cause.** libvirt before 9.2 cannot give QEMU a time to wait for its server. QEMU then reconnects only after a request has failed. Here that is the flush with
+which it stops the VM, to which no error policy applies.
+
+**Not built.** The resume service could suspend and resume every running VM when its host returns, to spend that failure. But libvirt does not record who suspended a VM, so the service
+would undo an operator's own suspend, or cross a migration, to save a repeated command.
+
+**Test.** `test_an_idle_vm_migrates_after_its_hosts_restart` is expected to fail.
