@@ -9,6 +9,7 @@
 #include "host/disk/destager.h"
 #include "host/disk/reading.h"
 #include "host/disk/shared_cut.h"
+#include "host/disk/snapshot_reader.h"
 #include "host/disk/takeover.h"
 #include "protocol/meta/withdrawal.h"
 #include "storage/admission/turnstile.h"
@@ -26,9 +27,14 @@ class Disk {
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
-  // It must serve no request: its tail belongs to snapshots that a rollback has left behind. The
-  // tenure ends once they are destaged.
+  // Its tail belongs to snapshots that a rollback has left behind, and the tenure ends once they
+  // are destaged. Until then it must serve requests only by the next three calls.
   bool is_on_detour() const { return detour_ != 0; }
+  // Gives the disk's contents. Each use of them must be admitted.
+  Task<std::unique_ptr<SnapshotReader>> open_past_detour();
+  Task<> admit_past_detour(uint64_t length, admission::Position position);
+  // For a change. It always throws: kNoSpace, or why the tenure has ended.
+  Task<> refuse_on_detour();
   bool has_ended() const { return tenure_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
   Task<Error> ended() { return tenure_.ended(); }

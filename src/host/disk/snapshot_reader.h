@@ -9,7 +9,13 @@ namespace millpond::disk {
 class SnapshotReader {
  public:
   SnapshotReader(Context& context, pb::Snapshot snapshot)
-      : context_(context), snapshot_(std::move(snapshot)) {}
+      : context_(context), snapshot_(std::move(snapshot)), pin_([this] { return named(); }) {}
+  // For a layer that need have no name. `pin` gives a reader at a revision at which it has all its
+  // blocks.
+  SnapshotReader(Context& context, LayerId layer, std::function<Task<meta::Reader>()> pin)
+      : context_(context), pin_(std::move(pin)) {
+    snapshot_.set_layer(layer);
+  }
 
   const pb::Snapshot& record() const { return snapshot_; }
 
@@ -28,7 +34,8 @@ class SnapshotReader {
 
  private:
   Context& context_;
-  const pb::Snapshot snapshot_;
+  pb::Snapshot snapshot_;
+  std::function<Task<meta::Reader>()> pin_;
   std::shared_ptr<const LayerView> view_;
   Semaphore reloading_;
 };

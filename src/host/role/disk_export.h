@@ -51,9 +51,10 @@ class DiskExport : public nbd::Export {
     use_->note_parting(parting, attachment_->yielded());
   }
 
- private:
+ protected:
   disk::Disk& disk() const { return *attachment_->disk; }
 
+ private:
   // The source of a migration flushes once more as it quits, and would wait to reconnect.
   Task<> until_gone() {
     while (attachment_->serving() || attachment_->yielded()) co_await attachment_->changed.wait();

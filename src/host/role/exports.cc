@@ -2,6 +2,7 @@
 
 #include "host/disk/snapshot_diff.h"
 #include "host/role/client.h"
+#include "host/role/detour_export.h"
 #include "host/role/disk_export.h"
 #include "host/role/pins.h"
 #include "host/role/snapshot_export.h"
@@ -254,10 +255,11 @@ Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Attachment> at
     if (co_await attempt(with_timeout(context_.env, kLongPatience, attachment->disk->ended()))) {
       throw Error(Code::kStale, "the disk is being opened anew");
     }
-    throw Error(Code::kUnavailable,
-                "disk {} opens once the snapshots from before its rollback have been destaged: see "
-                "`millpond status`",
-                attachment->disk->record().name());
+    std::unique_ptr<disk::SnapshotReader> contents =
+        co_await with_timeout(context_.env, kLongPatience, attachment->disk->open_past_detour());
+    if (!attachment->serving()) throw Error(Code::kStale, "the disk is being opened anew");
+    co_return std::make_unique<DetourExport>(attachment, holds_, std::move(use),
+                                             std::move(contents));
   }
   auto served = std::make_unique<DiskExport>(attachment, holds_, std::move(use));
   // A write of a broken connection must not appear after its replacement has read.

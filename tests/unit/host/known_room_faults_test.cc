@@ -43,19 +43,5 @@ TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
   expect_to_fail("no copy is lacking", lacking == 0);
 }
 
-TEST_P(KnownRoomFaults, ADiskOpensAfterARollbackPastASnapshotThatIsStuckInTheLog) {
-  snapshot("big@early");
-  world.run_for(2s);
-  ASSERT_TRUE(fill(kMiB));
-  for (const sim::Member* node : nodes()) node->pool().full = true;
-  snapshot("big@late");
-  big.reset();
-  pb::SnapshotRequest request;
-  request.set_snapshot("big@early");
-  command(admin::kRollback, request);
-  const bool opens = try_open(0, "big") != nullptr;
-  expect_to_fail("the disk opens", opens);
-}
-
 }  // namespace
 }  // namespace millpond::host

@@ -106,14 +106,33 @@ TEST_P(Wedged, SoDoesOneToASnapshotThatIsStillInTheLog) {
 TEST_P(Wedged, ARollbackPastSuchASnapshotKeepsIt) {
   take_stuck_snapshot();
   roll_back("d@old");
-  EXPECT_FALSE(try_open(0));
-  EXPECT_THAT(refusal, HasSubstr("have been destaged"));
+  client = open(0);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 0);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+  EXPECT_TRUE(client->is_open());
+  client.reset();
   host(0).kill();
   world.run_for(10s);
   set_room(true);
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 0);
+  EXPECT_EQ(open(1, "d@new")->read(0), 2);
+}
+
+TEST_P(Wedged, ItsClientReadsMeanwhileAndWritesOnceThereIsRoom) {
+  take_stuck_snapshot();
+  roll_back("d@old");
+  client = open(0);
+  remove("d@old");
+  world.run_for(2min);
+  EXPECT_EQ(client->read(0), 1);
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
+  client = open(0);
+  EXPECT_EQ(client->read(0), 1);
+  client->write(0, 4);
   EXPECT_EQ(open(1, "d@new")->read(0), 2);
 }
 

@@ -1,0 +1,18 @@
+# A disk did not open after a rollback past a snapshot that was stuck in the log
+
+**Found by.** Recorded during development, and shown on real processes by an independent tester, a model.
+
+**How it showed.** Another file had filled the pools' file system. `disk rollback` exited 0, and the disk then refused every client until there was room.
+
+**Cause.** The disk's tail belongs to the later snapshot, and must be destaged before anything is laid on the earlier one. Until then it served nobody.
+
+**Fix.** Nothing has been written since the rollback, so the disk is exactly the layer that it went back to. If the tail is not destaged within 10 s, a client reads
+that layer, under the disk's lease. Its writes get ENOSPC while destage has no room, and otherwise wait. Once the tail is destaged, the connection closes, and the next is an ordinary one.
+
+**Set aside.** Taking writes too. They would follow the later snapshot's records in one log, which every reader and takeover would have to tell apart, and a
+pool that cannot destage refuses them anyway.
+
+**Cost.** Such an opening takes 10 s, and its trims are refused like writes. A disk that is rolled back to a snapshot which is itself stuck in the log, past a later one,
+still does not open.
+
+**Test.** `Wedged.ARollbackPastSuchASnapshotKeepsIt`, which expected the refusal, and `Wedged.ItsClientReadsMeanwhileAndWritesOnceThereIsRoom`.

@@ -1,0 +1,38 @@
+// One NBD connection to a disk whose detour is stuck. It reads, and closes once the detour is over.
+#pragma once
+
+#include "host/role/disk_export.h"
+
+namespace millpond::host {
+
+class DetourExport final : public DiskExport {
+ public:
+  DetourExport(std::shared_ptr<Attachment> attachment, Holds& holds,
+               std::shared_ptr<Holds::Use> use, std::unique_ptr<disk::SnapshotReader> contents)
+      : DiskExport(std::move(attachment), holds, std::move(use)), contents_(std::move(contents)) {}
+
+  Task<Rope> read(uint64_t offset, uint32_t length) override {
+    return read_piece(offset, length, {});
+  }
+  Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
+    co_await disk().admit_past_detour(length, {place.before, place.after});
+    co_return co_await contents_->read(offset, length);
+  }
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
+    co_await disk().admit_past_detour(0, {});
+    co_return co_await contents_->allocation(offset, length);
+  }
+
+  Task<> write(uint64_t /*offset*/, Bytes /*data*/) override { return disk().refuse_on_detour(); }
+  Task<> write_piece(uint64_t /*offset*/, Bytes /*data*/, nbd::Place /*place*/) override {
+    return disk().refuse_on_detour();
+  }
+  Task<> zero(uint64_t /*offset*/, uint64_t /*length*/) override {
+    return disk().refuse_on_detour();
+  }
+
+ private:
+  const std::unique_ptr<disk::SnapshotReader> contents_;
+};
+
+}  // namespace millpond::host
