@@ -16,5 +16,18 @@ all of its free space, so they see the end coming late.
 
 **Test.** `TrueRoom.ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems`. The simulator's drives can now have a limit.
 
-**Left open.** Another file can still take the reserve at a stroke. Then whole disks can be removed, but merges wait until room is
-made on the file system. Allocating the reserve in the file was not tried.
+## Another file could still take the reserve at a stroke
+
+The reserve was only a part of the file system's free space. Once that was gone, whole disks could be removed, but merges and trims waited.
+
+**Fix.** A pool takes spare space from the file system ahead, with `fallocate`, and uses it last. It is sized so that a pool which is confined to its file still has
+the cleaner's reserve and some room for destage. It follows what the pool holds, so a new pool stays sparse and an emptied one shrinks.
+
+**Set aside.** Writing zeros needs no new call, but would write a quarter more at first, and again after each start. Just discarding less protects only a pool
+that was once fuller.
+
+**Cost.** A pool's file is larger by 1/16, or by up to 128 MiB while it is small. A start forgets which space that was, and takes as much again for half a minute.
+
+**Limits.** A file system that copies on write keeps no such promise. A node that restarts while its file system is full finds the space only by trying.
+
+**Test.** `TrueRoom.SpaceIsFreedAfterAnotherFileHasFilledTheFileSystems`.

@@ -69,6 +69,7 @@ class WatchedFile final : public File {
   Bytes write_buffer(size_t size) override { return file_->write_buffer(size); }
   Task<> sync() override { return timed(file_->sync()); }
   Task<> discard(uint64_t offset, uint64_t size) override { return file_->discard(offset, size); }
+  Task<> allocate(uint64_t offset, uint64_t size) override { return file_->allocate(offset, size); }
   Task<std::optional<Footprint>> footprint() override { return file_->footprint(); }
 
  private:

@@ -70,7 +70,9 @@ Runs Allocator::allocate(uint64_t count, bool avoid_cold) {
   while (count > 0) {
     const uint64_t worthwhile = avoid_cold ? 1 : std::min({count, kMinPieceBlocks, cold.longest()});
     const bool use_warm = warm.blocks() > 0 && warm.longest() >= worthwhile;
-    runs.push_back((use_warm ? warm : cold).take(count));
+    const bool use_held = held.blocks() > 0 && (avoid_cold || cold.blocks() == 0);
+    FreeSpace& rest = use_held ? held : cold;
+    runs.push_back((use_warm ? warm : rest).take(count));
     count -= runs.back().count;
   }
   return runs;

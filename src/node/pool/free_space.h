@@ -34,13 +34,14 @@ class FreeSpace {
 // Free space of two kinds. Warm space has been written before, and is used first: writing to a hole
 // in a file costs the file system a journal commit, which the log would wait for too.
 struct Allocator {
-  uint64_t free_blocks() const { return warm.blocks() + cold.blocks(); }
+  uint64_t free_blocks() const { return warm.blocks() + cold.blocks() + held.blocks(); }
 
   // Never fails if there are `count` free blocks, however scattered.
   Runs allocate(uint64_t count, bool avoid_cold = false);
 
   FreeSpace warm;
   FreeSpace cold;
+  FreeSpace held;  // taken from the file system ahead, and used only once that has no more
 };
 
 }  // namespace millpond::poolstore

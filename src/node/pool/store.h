@@ -153,6 +153,8 @@ class Store {
   Task<> barrier();
   Task<> sync_when_wanted();
   Task<> return_idle_space();
+  Task<> keep_spare_space();
+  Task<> hold_more(uint64_t blocks);
 
   uint64_t data_blocks() const;
   bool is_confined() const {

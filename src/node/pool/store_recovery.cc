@@ -98,6 +98,7 @@ Task<> Store::recover() {
   co_await file_->sync();
   tasks_.spawn(sync_when_wanted());
   tasks_.spawn(return_idle_space());
+  tasks_.spawn(keep_spare_space());
 }
 
 // Without its pins a scattered segment is of no use, and must not count as a copy.

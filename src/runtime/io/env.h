@@ -96,6 +96,8 @@ class File {
   virtual Task<> sync() = 0;
   // Gives the range's space back to the file system or device. Its contents become unspecified.
   virtual Task<> discard(uint64_t offset, uint64_t size) = 0;
+  // Takes the range's space from the file system, if that can be done ahead. Its contents stay.
+  virtual Task<> allocate(uint64_t offset, uint64_t size) = 0;
 
   struct Footprint {
     uint64_t taken_bytes = 0;  // by this file

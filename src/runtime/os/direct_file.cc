@@ -166,16 +166,10 @@ class DirectFile final : public File {
   // On a block device, punching a hole zeroes the range, and only if the device can do that without
   // writing.
   Task<> discard(uint64_t offset, uint64_t size) override {
-    check_range("discard", offset, size);
-    if (size == 0) co_return;
-    const auto error = std::make_shared<int>(0);
-    co_await loop_.blocking().run([fd = fd_, offset = start_ + offset, size, error] {
-      if (fallocate(fd->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                    static_cast<off_t>(offset), static_cast<off_t>(size)) != 0) {
-        *error = errno;
-      }
-    });
-    if (*error != 0 && *error != EOPNOTSUPP) throw failed(*error, "discard in");
+    return change_space("discard in", FALLOC_FL_PUNCH_HOLE, offset, size);
+  }
+  Task<> allocate(uint64_t offset, uint64_t size) override {
+    return change_space("allocate in", 0, offset, size);
   }
 
   Task<std::optional<Footprint>> footprint() override {
@@ -190,6 +184,19 @@ class DirectFile final : public File {
     if (offset <= size_ && size <= size_ - offset) return;
     throw Error(Code::kIo, "cannot {} {} bytes at {}: {} ends at {}", action, size, offset, path_,
                 size_);
+  }
+
+  Task<> change_space(std::string_view action, int mode, uint64_t offset, uint64_t size) {
+    check_range(action, offset, size);
+    if (size == 0) co_return;
+    const auto error = std::make_shared<int>(0);
+    co_await loop_.blocking().run([fd = fd_, mode, offset = start_ + offset, size, error] {
+      if (fallocate(fd->get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                    static_cast<off_t>(size)) != 0) {
+        *error = errno;
+      }
+    });
+    if (*error != 0 && *error != EOPNOTSUPP) throw failed(*error, action);
   }
 
   Task<> transfer(std::string_view action, FileCall call) {

@@ -91,6 +91,17 @@ class Drive::Handle final : public File {
     if (drive_.full || world_.random().chance(0.75)) drive_.discard(offset, size);
   }
 
+  Task<> allocate(uint64_t offset, uint64_t size) override {
+    check(offset, size);
+    for (uint64_t index = offset / kBlockBytes; index < (offset + size) / kBlockBytes; ++index) {
+      if (drive_.takes_space(index)) continue;
+      if (drive_.spare_bytes() < kBlockBytes)
+        throw Error(Code::kNoSpace, "the file system is full");
+      drive_.durable_.unwritten.insert(index);
+    }
+    co_return;
+  }
+
  private:
   static Error closed() { return {Code::kIo, "the file's process has died"}; }
 
@@ -158,6 +169,7 @@ uint64_t Drive::apply(const Write& write) {
   for (size_t at = 0; at < write.bytes.size(); at += kBlockBytes) {
     const uint64_t index = (write.offset + at) / kBlockBytes;
     durable_.blocks.try_emplace(index);
+    durable_.unwritten.erase(index);
     // A crowd writes gigabytes of a few blocks, which are each kept once.
     const Bytes block = write.bytes.slice(at, kBlockBytes);
     Bytes& alike = last_stored_[*block.data()];
@@ -170,7 +182,7 @@ uint64_t Drive::apply(const Write& write) {
 Result<> Drive::finish(const Write& write, File::Durability durability) {
   uint64_t spare = spare_bytes();
   for (size_t at = 0; spare < write.bytes.size() - at; at += kBlockBytes) {
-    if (!copies_on_write && durable_.blocks.contains((write.offset + at) / kBlockBytes)) continue;
+    if (!copies_on_write && takes_space((write.offset + at) / kBlockBytes)) continue;
     if (spare >= kBlockBytes) {
       spare -= kBlockBytes;
       continue;
@@ -207,6 +219,8 @@ void Drive::make_durable(uint64_t through, uint64_t offset, uint64_t size) {
 void Drive::discard(uint64_t offset, uint64_t size) {
   const uint64_t first = offset / kBlockBytes;
   const uint64_t end = first + size / kBlockBytes;
+  durable_.unwritten.erase(durable_.unwritten.lower_bound(first),
+                           durable_.unwritten.lower_bound(end));
   durable_.blocks.erase(durable_.blocks.lower_bound(first), durable_.blocks.lower_bound(end));
   unsynced_.erase(unsynced_.lower_bound(first), unsynced_.lower_bound(end));
 }

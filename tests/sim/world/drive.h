@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <map>
@@ -22,6 +23,7 @@ class Drive {
   struct Image {
     uint64_t size = 0;  // zero if there is no file
     absl::btree_map<uint64_t, Bytes> blocks;
+    absl::btree_set<uint64_t> unwritten{};  // absent ones that take space all the same
   };
 
   struct Counts {
@@ -57,7 +59,9 @@ class Drive {
   std::optional<uint64_t> rot();
 
   const Counts& counts() const { return counts_; }
-  uint64_t allocated_bytes() const { return durable_.blocks.size() * kBlockBytes; }
+  uint64_t allocated_bytes() const {
+    return (durable_.blocks.size() + durable_.unwritten.size()) * kBlockBytes;
+  }
 
   Latency read_latency{50us, 200us};
   Latency write_latency{100us, 600us};
@@ -90,6 +94,9 @@ class Drive {
 
   uint64_t spare_bytes() const {
     return full ? 0 : most_bytes - std::min(most_bytes, allocated_bytes());
+  }
+  bool takes_space(uint64_t index) const {
+    return durable_.blocks.contains(index) || durable_.unwritten.contains(index);
   }
   Bytes block(uint64_t index) const;
   Duration time_to_write(uint64_t bytes);

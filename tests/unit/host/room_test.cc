@@ -102,6 +102,24 @@ TEST_P(TrueRoom, ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems) {
   EXPECT_EQ(fill(filled + kStep), 0);
 }
 
+TEST_P(TrueRoom, SpaceIsFreedAfterAnotherFileHasFilledTheFileSystems) {
+  fill(48 * kMiB / kBlockBytes);
+  snapshot("big@s");
+  // Every segment of the snapshot stays half alive.
+  for (uint64_t block = 0; block < filled; block += 2 * kStep)
+    ASSERT_TRUE(big->succeeds(big->send_write(block, 2, kStep)));
+  world.run_for(3min);
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  world.run_for(5s);
+  const uint64_t used = status().pool().used_bytes();
+  pb::RemoveRequest removal;
+  removal.add_names("big@s");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  EXPECT_TRUE(eventually([&] { return status().pool().used_bytes() < used - 24 * kMiB; }, 3min));
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, 48 * kMiB)));
+  EXPECT_TRUE(eventually([&] { return status().pool().used_bytes() < 4 * kMiB; }, 3min));
+}
+
 TEST_P(TrueRoom, NodesOutliveAFullFileSystemThatCopiesOnWrite) {
   const ProbeCount waited("drive.waited_for_room");
   client->write(0, 1);
