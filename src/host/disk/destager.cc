@@ -216,7 +216,8 @@ Task<> Destager::destage(Flight& flight) {
   if (!flight.is_probe) memory = co_await context_.destaging.acquire(share);
 
   Batch batch = co_await build_in_time(flight, share);
-  pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
+  pool::Writer writer(context_.pool, stack_.next_segment(),
+                      batch.blocks.empty() ? pool::Purpose::kPage : pool::Purpose::kDestage);
   const std::vector<pool::Address> segments = co_await write(batch, writer);
   co_await remember(batch, segments);
   map::Extents changes = extents_of(batch, segments);

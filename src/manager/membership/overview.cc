@@ -10,6 +10,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {
@@ -190,6 +191,7 @@ void Overview::update() {
     hosts_up_ = count_hosts_up();
     diagnosed_ = env_.now();
   }
+  full_since_ = admission::is_full(directory_.view()) ? std::min(full_since_, env_.now()) : kNever;
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(least_level());
@@ -279,6 +281,9 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     }
     if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
+    }
+    if (full_since_ <= env_.now() - admission::kRefuseAfter && admission::is_awaited(node)) {
+      node.set_pool_used_bytes(std::max<uint64_t>(node.pool_capacity_bytes(), 1));
     }
   }
   return view;

@@ -75,6 +75,7 @@ class Overview {
 
   Diagnoses diagnoses_;
   std::map<NodeId, uint64_t> promised_;
+  Time full_since_ = kNever;  // a node that leaves a full pool takes no room with it
   uint32_t hosts_up_ = 0;
   Time updated_ = Time::min();
   Time diagnosed_ = Time::min();

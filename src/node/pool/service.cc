@@ -74,7 +74,7 @@ class Handlers {
     if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
     return {.name = {transfer.address.group, transfer.address.segment},
             .group_version = transfer.group_version,
-            .fill_limit = fill_limit(store_.capacity_bytes(), transfer.purpose),
+            .fill_limit = overfill_limit(store_.capacity_bytes(), transfer.purpose),
             .is_upkeep = transfer.purpose == pool::Purpose::kUpkeep,
             .is_awaited = transfer.purpose == pool::Purpose::kGuest};
   }

@@ -13,6 +13,16 @@ uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose) {
   return capacity_bytes - std::max(capacity_bytes / 32, std::min(capacity_bytes / 8, 64 * kMiB));
 }
 
+uint64_t overfill_limit(uint64_t capacity_bytes, Purpose purpose) {
+  constexpr uint64_t kOneVictim = (kMaxSegmentBlocks + 8) * kBlockBytes;
+  const uint64_t limit = fill_limit(capacity_bytes, purpose);
+  if (purpose == Purpose::kGuest) return limit;
+  const uint64_t reserve = capacity_bytes - limit;
+  const uint64_t for_pages = reserve / 8;
+  const uint64_t for_cleaner = std::min(std::max(reserve / 2, kOneVictim), reserve - for_pages);
+  return capacity_bytes - for_cleaner - (purpose == Purpose::kPage ? 0 : for_pages);
+}
+
 uint64_t repair_limit(uint64_t capacity_bytes, uint64_t owed_bytes) {
   const uint64_t limit = fill_limit(capacity_bytes, Purpose::kDestage);
   return limit - std::min(limit, owed_bytes);
@@ -44,10 +54,14 @@ Takers takers_in(const pb::ClusterView& view) {
 }
 
 std::optional<uint64_t> destage_room(const Takers& takers, uint32_t copies) {
+  return placeable(takers, copies,
+                   [](const pb::NodeView& node) { return room_on(node, Purpose::kDestage); });
+}
+
+std::optional<uint64_t> placeable(const Takers& takers, uint32_t copies,
+                                  const std::function<uint64_t(const pb::NodeView&)>& bytes_on) {
   std::map<std::string_view, uint64_t> by_domain;
-  for (const pb::NodeView* node : takers) {
-    by_domain[node->node().domain()] += room_on(*node, Purpose::kDestage);
-  }
+  for (const pb::NodeView* node : takers) by_domain[node->node().domain()] += bytes_on(*node);
   if (copies == 0 || by_domain.size() < copies) return std::nullopt;
   std::vector<uint64_t> rooms;
   rooms.reserve(by_domain.size());

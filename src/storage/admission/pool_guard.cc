@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/cluster/ailment.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/cost.h"
 
@@ -12,8 +13,8 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 // From a write to its place in the view: a node's heartbeat, a manager's round and a margin.
 constexpr Duration kSeenAfter = 1s;
-// A pool that the cleaner keeps just short of full slows writes down, and refuses none.
-constexpr Duration kGrace = 3s;
+// For the cleaner to find and delete what a node has kept during its absence, or had in its groups.
+constexpr Duration kGraceAfterReturn = 15s;
 // Longer than a quiet disk keeps its records in the log, where the cleaner cannot see what they
 // free.
 constexpr Duration kCleaningGrace = 3min;
@@ -25,6 +26,15 @@ void PoolGuard::look() {
   if (now < look_again_) return;
   look_again_ = now + kLookEvery;
   const pb::ClusterView& view = directory_.view();
+  std::set<NodeId> awaited;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (is_awaited(node)) {
+      awaited.insert(node.node().id());
+    } else if (cluster::is_readable(node) && awaited_.contains(node.node().id())) {
+      returned_at_ = now;
+    }
+  }
+  awaited_ = std::move(awaited);
   // With too few nodes in the view the last allowance stands, and nothing is taken as seen.
   const std::optional<Room> room = Room::of(view);
   if (!room) return;
@@ -101,7 +111,8 @@ Task<> PoolGuard::take(uint64_t pool_bytes, Need need) {
   Line& line = lines_.at(std::to_underlying(need));
   const Semaphore::Permit turn = co_await line.queue.acquire();
   while (!is_within(line)) {
-    if (line.full_since <= env_.now() - (need == Need::kPatching ? kCleaningGrace : kGrace)) {
+    if (line.full_since <= env_.now() - (need == Need::kPatching ? kCleaningGrace : kRefuseAfter) &&
+        env_.now() >= returned_at_ + kGraceAfterReturn) {
       probe("admission.no_space");
       throw Error(Code::kNoSpace, "the pool is full: remove disks or snapshots, or add a node");
     }

@@ -9,6 +9,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "protocol/cluster/directory.h"
 #include "runtime/io/env.h"
@@ -52,6 +53,8 @@ class PoolGuard {
   Env& env_;
   cluster::Directory& directory_;
   Time look_again_ = Time::min();
+  std::set<NodeId> awaited_;
+  Time returned_at_ = Time::min();  // the last of those
   bool wants_destage_ = false;
   std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
   std::array<Line, std::to_underlying(Need::kNone)> lines_;

@@ -36,24 +36,24 @@ std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& ta
   constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
   const std::optional<uint64_t> free = pool::destage_room(takers, view.copies());
   if (!free) return std::nullopt;
-  uint64_t capacity = 0;
-  uint64_t margin = 0;
-  uint64_t reserve = 0;
-  for (const pb::NodeView* node : takers) {
-    const uint64_t own = node->pool_capacity_bytes();
-    capacity += own;
-    // Less than a segment is of no use, and a view is not sent for a change below 1/256 of a pool.
-    margin += std::min(kSegmentBytes * 3 / 2, own / 10) + own / 128;
-    // Half of it is more than the garbage that a thorough cleaner leaves.
-    reserve += std::min(2 * kMiB, own / 32) + own / 64;
-  }
+  // Of a node that is larger than its partners together, only as much counts as can be used.
+  const auto in_all = [&](auto part_of) {
+    const auto part = [&](const pb::NodeView& node) { return part_of(node.pool_capacity_bytes()); };
+    return pool::placeable(takers, view.copies(), part).value_or(0);
+  };
+  // Less than a segment is of no use, and a view is not sent for a change below 1/256 of a pool.
+  const uint64_t margin =
+      in_all([](uint64_t own) { return std::min(kSegmentBytes * 3 / 2, own / 10) + own / 128; });
+  // Half of it is more than the garbage that a thorough cleaner leaves.
+  const uint64_t reserve =
+      in_all([](uint64_t own) { return std::min(2 * kMiB, own / 32) + own / 64; });
   // Each host may exceed its allowance by a record.
   const uint64_t overshoot = view.hosts() * pool_bytes_for(0, log::kMaxRecordBytes, false);
   return Room{.free = *free,
-              .capacity = capacity / view.copies(),
+              .capacity = in_all(std::identity()),
               .debt = debt_in(view),
-              .margin = margin / view.copies() + overshoot,
-              .reserve = reserve / view.copies()};
+              .margin = margin + overshoot,
+              .reserve = reserve};
 }
 
 int64_t Room::slack(Need need) const {
@@ -74,17 +74,16 @@ std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need) {
   return Room::of(view).transform([need](const Room& room) { return room.slack(need); });
 }
 
+// A manager that has started during a node's absence gives its pool no size.
+bool is_awaited(const pb::NodeView& node) {
+  if (node.node().draining()) return false;
+  if (node.pool_capacity_bytes() == 0) return node.pool_used_bytes() == 0;
+  return !cluster::is_readable(node) && node.pool_used_bytes() < node.pool_capacity_bytes();
+}
+
 bool is_full(const pb::ClusterView& view, Need need) {
-  pool::Takers takers = pool::takers_in(view);
-  const std::optional<Room> now = Room::of(view, takers);
-  if (!now || !now->is_spent(need)) return false;
-  for (const pb::NodeView& node : view.nodes()) {
-    if (cluster::is_readable(node) || node.node().draining()) continue;
-    // A manager that has started during its absence does not know its room.
-    if (node.pool_capacity_bytes() == 0 && node.pool_used_bytes() == 0) return false;
-    if (pool::room_on(node, pool::Purpose::kDestage) > 0) takers.push_back(&node);
-  }
-  return Room::of(view, takers).value_or(*now).is_spent(need);
+  const std::optional<Room> room = Room::of(view);
+  return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited);
 }
 
 std::string_view process_of(const pb::Node& node) {

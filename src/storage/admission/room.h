@@ -4,15 +4,19 @@
 // What the logs owe the pool is only an upper bound: a block counts each time that it is written,
 // a sector counts as a block, and a batch counts twice until it is committed. So a large debt is
 // first paid, and is no reason to refuse a write. Nor is a node's absence, until repair gives the
-// node up, from when views show its pool as full.
+// node up or if the pool was full before. Views then show that node's pool as full.
 #pragma once
 
 #include <optional>
 
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/pool/space.h"
+#include "runtime/base/units.h"
 
 namespace millpond::admission {
+
+// A pool that the cleaner keeps just short of full slows writes down, and refuses none.
+inline constexpr Duration kRefuseAfter = 3s;
 
 // What a record will do to the pool. Each may fill it further than the one before.
 enum class Need : uint8_t {
@@ -46,7 +50,10 @@ struct Room {
 };
 
 std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need = Need::kData);
-// Whether the room is spent, and would be with the absent nodes back.
+// Whether it is absent, and its return may bring room. How much cannot be told from its last
+// report: that has missed the deletions since, and the garbage in its groups waits for it too.
+bool is_awaited(const pb::NodeView& node);
+// Whether the room is spent, and no node is awaited.
 bool is_full(const pb::ClusterView& view, Need need = Need::kData);
 
 // The drives of one process stop together, and have the same shards.

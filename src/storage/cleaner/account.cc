@@ -83,6 +83,8 @@ Holding Account::holding(const Census::Layer& layer, Time now) const {
 void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
                               Time now) {
   for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
+  for (const pb::Segment& segment : cleaned.out_of_reach())
+    stock_[from_message(segment)].spared_until = now + 5s;
   for (const pb::Segment& segment : cleaned.emptied()) stock_.erase(from_message(segment));
   for (const pb::Segment& segment : cleaned.survivors())
     stock_[from_message(segment)] = {.time = now, .survivors = true};

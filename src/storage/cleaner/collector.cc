@@ -8,6 +8,7 @@
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "storage/admission/pool_guard.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -277,14 +278,15 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
     round.more = true;
     co_return;
   }
-  Result<Tally> tally =
-      co_await attempt(with_timeout(env, kWorkTimeout, take_tally(tools_.pages, layer.record)));
+  const Time began = env.now();
+  Result<Tally> tally = co_await attempt(with_timeout(
+      env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
   if (tally) {
     const LayerId id = layer.record.id();
     accounts_.at(id).record_scan(layer, std::move(*tally));
     for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
   } else {
-    rest(layer.record.id(), tally.error());
+    rest(layer.record.id(), tally.error(), began);
   }
 }
 
@@ -299,7 +301,8 @@ Task<> Collector::clean_layers(Round& round) {
       share * static_cast<double>(std::min(goal.blocks, 2 * round.space.garbage)));
 
   const Time began = env.now();
-  std::vector<Holding> work = co_await choose_work(round.census, goal);
+  std::vector<Holding> work =
+      co_await choose_work(round.census, goal, Gaps(directory_.view(), share));
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
@@ -319,7 +322,7 @@ Task<> Collector::clean_layers(Round& round) {
 
 // An idle pool cleans every segment that is empty enough, so a layer that had none has none until
 // it changes. Only when some room must be made are the best of all wanted.
-Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goal) {
+Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goal, Gaps gaps) {
   Env& env = tools_.meta.env;
   LayerSet layers = pressing_;
   if (goal.blocks > 0 && (!goal.idle || goal.urgency >= 1)) {
@@ -332,7 +335,8 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
   for (const LayerId id : layers) {
     const Account& account = accounts_.at(id);
     const Census::Layer& layer = *census.find(id);
-    if (!layer.can_clean || env.now() < account.rest_until) continue;
+    if (!layer.can_clean || !executor_.takes_orders(layer) || env.now() < account.rest_until)
+      continue;
     if (goal.idle) untidy_.erase(id);
     if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
     Holding holding = account.holding(layer, env.now());
@@ -344,9 +348,11 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
       holdings.push_back(std::move(holding));
     }
   }
-  std::vector<Holding> work = co_await compute(env, [all = std::move(holdings), goal]() mutable {
-    return choose_victims(std::move(all), goal);
-  });
+  std::vector<Holding> work =
+      co_await compute(env, [all = std::move(holdings), goal, gaps = std::move(gaps)]() mutable {
+        gaps.drop_costly(all, goal.most_use);
+        return choose_victims(std::move(all), goal);
+      });
   work.insert(work.begin(), chores.begin(), chores.end());
   for (const Holding& victims : work) untidy_.insert(victims.layer);
   co_return work;
@@ -365,13 +371,14 @@ Task<> Collector::clean(Round& round, Holding victims) {
     for (const Candidate& victim : taken) live += victim.live;
     const Semaphore::Permit permit = co_await round.moving->acquire(live);
 
+    const Time began = env.now();
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
-    if (!cleaned) co_return rest(victims.layer, cleaned.error());
+    if (!cleaned) co_return rest(victims.layer, cleaned.error(), began);
     round.more = true;
     accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();
-    if (std::cmp_less(cleaned->emptied_size(), taken.size())) {
+    if (std::cmp_less(cleaned->emptied_size() + cleaned->out_of_reach_size(), taken.size())) {
       spdlog::warn("layer {:016x} has a block with no good copy: run `millpond check`",
                    victims.layer);
     }
@@ -379,14 +386,18 @@ Task<> Collector::clean(Round& round, Holding victims) {
   }
 }
 
-void Collector::rest(LayerId layer, const Error& error) {
+void Collector::rest(LayerId layer, const Error& error, Time began) {
   const bool damaged = error.code() == Code::kDamaged;
   spdlog::log(damaged ? spdlog::level::warn : spdlog::level::debug,
               "cannot clean layer {:016x} now: {}", layer, error.what());
   // After kStale, the next round's census is all that is needed.
   if (error.code() == Code::kStale) return;
+  const Time now = tools_.meta.env.now();
+  // Each failure has held up the round, and so the other layers. A late owner will not do so again.
+  const Duration held_up = error.code() == Code::kBusy ? 0s : now - began;
   accounts_[layer].rest_until =
-      tools_.meta.env.now() + (damaged ? kRestAfterDamage : kRestAfterFailure);
+      now +
+      (damaged ? kRestAfterDamage : std::clamp(4 * held_up, kRestAfterFailure, kRestAfterDamage));
 }
 
 }  // namespace millpond::cleaner

@@ -3,6 +3,7 @@
 
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/executor.h"
+#include "storage/cleaner/gaps.h"
 #include "storage/cleaner/stock.h"
 
 namespace millpond::cleaner {
@@ -45,9 +46,9 @@ class Collector {
   Task<> scan_layers(Round& round);
   Task<> scan(Round& round, const Census::Layer& layer);
   Task<> clean_layers(Round& round);
-  Task<std::vector<Holding>> choose_work(const Census& census, Goal goal);
+  Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
   Task<> clean(Round& round, Holding victims);
-  void rest(LayerId layer, const Error& error);
+  void rest(LayerId layer, const Error& error, Time began);
 
   Tools tools_;
   Executor& executor_;

@@ -10,6 +10,8 @@ namespace millpond::cleaner {
 namespace {
 
 constexpr size_t kDropsPerCommit = 100;
+// A round waits for its orders, and guests for the next round.
+constexpr Duration kLeastPatience = 2s;
 
 Error overtaken() { return {Code::kStale, "a record changed while it was being cleaned"}; }
 
@@ -18,20 +20,62 @@ Error overtaken() { return {Code::kStale, "a record changed while it was being c
 Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning order) {
   order.set_disk(layer.record.disk());
   order.set_layer(layer.record.id());
-  pb::Cleaned cleaned;
-  if (layer.owner.empty()) {
-    Revision committed = 0;
-    cleaned = co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order, committed));
-    cleaned_bytes_ += cleaned.written_blocks() * kBlockBytes;
-    if (!cleaned.emptied().empty()) co_await herald_.announce(order.layer(), committed);
-  } else {
-    cleaned = co_await network_.peer(layer.owner, kOrderLane).call(kClean, order, kWorkTimeout);
-    probe("cleaner.by_owner");
+  if (!takes_orders(layer)) throw Error(Code::kBusy, "an earlier order is late");
+  if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
+  Revision committed = 0;
+  pb::Cleaned cleaned =
+      co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order, committed));
+  cleaned_bytes_ += cleaned.written_blocks() * kBlockBytes;
+  if (!cleaned.emptied().empty()) co_await herald_.announce(order.layer(), committed);
+  co_await erase_emptied(cleaned);
+  co_return cleaned;
+}
+
+bool Executor::takes_orders(const Census::Layer& layer) const {
+  const auto resting = resting_until_.find(layer.record.id());
+  return !late_owners_.contains(layer.owner) &&
+         (resting == resting_until_.end() || network_.env().now() >= resting->second);
+}
+
+Task<pb::Cleaned> Executor::send_to_owner(std::string owner, pb::Cleaning order) {
+  const auto errand = std::make_shared<Errand>();
+  orders_.spawn(run_errand(owner, std::move(order), errand));
+  co_await errand->done.wait_until(network_.env().now() + kLeastPatience + 4 * usual_);
+  if (!errand->result) {
+    probe("cleaner.order_left_running");
+    errand->is_late = true;
+    late_owners_.insert(std::move(owner));
+    throw Error(Code::kBusy, "its owner is late with an order");
   }
+  co_return unwrap(std::move(*errand->result));
+}
+
+Task<> Executor::run_errand(std::string owner, pb::Cleaning order, std::shared_ptr<Errand> errand) {
+  Env& env = network_.env();
+  const Time began = env.now();
+  Result<pb::Cleaned> cleaned =
+      co_await attempt(network_.peer(owner, kOrderLane).call(kClean, order, kWorkTimeout));
+  const Duration took = env.now() - began;
+  if (cleaned) {
+    probe("cleaner.by_owner");
+    // One order that waited for a fault to end says little about the next.
+    usual_ = std::clamp(took, usual_ - usual_ / 16, 2 * usual_ + 500ms);
+    if (const Result<> erased = co_await attempt(erase_emptied(*cleaned)); !erased) {
+      cleaned = std::unexpected(erased.error());
+    }
+  } else if (errand->is_late) {
+    std::erase_if(resting_until_, [&](const auto& each) { return each.second <= env.now(); });
+    resting_until_[order.layer()] = env.now() + took;
+  }
+  if (errand->is_late) late_owners_.erase(late_owners_.find(owner));
+  errand->result = std::move(cleaned);
+  errand->done.notify_all();
+}
+
+Task<> Executor::erase_emptied(const pb::Cleaned& cleaned) {
   std::vector<pool::StoredSegment> emptied;
   for (const pb::Segment& segment : cleaned.emptied()) emptied.push_back(from_message(segment));
-  co_await erase(std::move(emptied));
-  co_return cleaned;
+  return erase(std::move(emptied));
 }
 
 Task<meta::Versioned<pb::Layer>> Executor::take_term(LayerId id) {

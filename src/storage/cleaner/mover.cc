@@ -3,6 +3,7 @@
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -30,6 +31,11 @@ Task<map::LayerMap> Mover::finish() {
 }
 
 Task<> Mover::empty(pool::StoredSegment victim) {
+  if (tools_.pool.reach().is_silent(victim.group)) {
+    probe("cleaner.victim_out_of_reach");
+    *cleaned_.add_out_of_reach() = to_message(victim);
+    co_return;
+  }
   for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
     const pool::Address first{victim.id, victim.group, slot};
     const uint32_t count = std::min(kReadBlocks, victim.blocks - slot);

@@ -5,6 +5,7 @@
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 #include "storage/cleaner/liveness.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -75,7 +76,7 @@ Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
   std::vector<Task<>> searches;
   searches.reserve(forks.size());
   for (const Census::Layer* layer : forks)
-    searches.push_back(leave_failure(env, search(pass, *layer)));
+    searches.push_back(leave_failure(env, tools_.pool.reach().unless_stuck(search(pass, *layer))));
   std::vector<Task<>> both;
   both.push_back(run_all(env, std::move(merges), kMergesInFlight));
   both.push_back(run_all(env, std::move(searches), 1));

@@ -2,6 +2,7 @@
 
 #include "runtime/base/probe.h"
 #include "storage/cleaner/mover.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -93,10 +94,8 @@ void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
   }
 }
 
-}  // namespace
-
-Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
-                        meta::Transaction& transaction) {
+Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning order,
+                                  pool::SegmentSink& sink, meta::Transaction& transaction) {
   check_order(layer, order);
   pb::Cleaned cleaned;
   CountingSink counting(sink, cleaned);
@@ -114,6 +113,14 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
                                 [&](LayerId id) { return forgotten.contains(id); }),
                  absorbed.end());
   co_return {std::move(layer), std::move(cleaned)};
+}
+
+}  // namespace
+
+Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
+                        meta::Transaction& transaction) {
+  return tools.pool.reach().unless_stuck(
+      rewrite_patiently(tools, std::move(layer), std::move(order), sink, transaction));
 }
 
 uint64_t memory_for(const pb::Cleaning& order) {

@@ -28,7 +28,12 @@ Task<> erase_copies(Peers& peers, NodeId node, std::vector<StoredSegment> segmen
       pb::EraseRequest request;
       request.set_node(node);
       request.set_segments(encode_segments(piece));
-      co_await peers.caller(node, Lane::kSmall).call(kErase, std::move(request), 3s);
+      const auto send = [&] { return peers.caller(node, Lane::kSmall).call(kErase, request, 3s); };
+      const Time began = peers.env().now();
+      if (co_await attempt(send())) continue;
+      // The connection may be from before the node's absence, and only this call has found it dead.
+      if (peers.env().now() - began > 1s) throw Error(Code::kUnavailable, "the node is silent");
+      co_await send();
     }
   } catch (const Error&) {
     probe("pool.erase_lost");
@@ -68,6 +73,7 @@ Client::State::State(rpc::Network& network, cluster::Directory& directory, meta:
     : peers(network, directory),
       groups(directory, meta),
       copies(peers, groups),
+      reach(peers, groups),
       cached(network.env(), cache_bytes, std::bind_front(&State::load, this), Check::kYes),
       tidying(network.env()) {}
 
@@ -89,6 +95,8 @@ Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Clien
 Client::~Client() = default;
 
 ExtentCache& Client::cache() { return state_->cached.cache(); }
+
+Reach& Client::reach() { return state_->reach; }
 
 ReadCounts& Client::counts() { return state_->counts; }
 
@@ -139,7 +147,8 @@ bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data)
 
 Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
   check_range(address, count);
-  SealedRun run = co_await state_->copies.read(address, count, purpose);
+  SealedRun run =
+      co_await state_->reach.note(address.group, state_->copies.read(address, count, purpose));
   check_tags(address, {run}, tag);
   co_return Rope{std::move(run.data)};
 }
@@ -155,7 +164,8 @@ Task<> Client::read_ahead(Address address, uint32_t count) {
 }
 
 Task<std::vector<Block>> Client::read_blocks(Address address, uint32_t count) {
-  const SealedRun run = co_await state_->copies.read(address, count, Purpose::kUpkeep);
+  const SealedRun run = co_await state_->reach.note(
+      address.group, state_->copies.read(address, count, Purpose::kUpkeep));
   std::vector<Block> blocks;
   blocks.reserve(count);
   for (uint32_t i = 0; i < count; ++i) {

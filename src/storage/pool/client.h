@@ -11,6 +11,8 @@
 
 namespace millpond::pool {
 
+class Reach;
+
 // Blocks that are kept nearer than the nodes, outside the cache.
 class LocalCopies {
  public:
@@ -52,6 +54,8 @@ class Client : public BlockSource {
   Task<std::vector<SealedRun>> fetch(std::vector<Step> steps, Purpose purpose);
 
   ExtentCache& cache();
+  // It knows of the reads that go past the cache.
+  Reach& reach();
   ReadCounts& counts();
   // Guests' reads look there before they ask a node. Null for nowhere.
   void set_local_copies(LocalCopies* local);

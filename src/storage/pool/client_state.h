@@ -7,6 +7,7 @@
 #include "storage/pool/cached_reader.h"
 #include "storage/pool/client.h"
 #include "storage/pool/copy_reader.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::pool {
 
@@ -19,6 +20,7 @@ struct Client::State {
   Peers peers;
   GroupRecords groups;
   CopyReader copies;
+  Reach reach;
   CachedReader cached;
   LocalCopies* local = nullptr;
   ReadCounts counts;

@@ -4,6 +4,7 @@
 
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/space.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::pool {
 
@@ -19,7 +20,17 @@ constexpr Duration kLongestWaitIfPreferred = 2s;
 constexpr Duration kTrialLasts = 10s;
 
 // A group is as fit as its worst node.
-enum class Fitness : uint8_t { kOutOfReach, kFull, kDoubtful, kDraining, kSlow, kSlowLink, kGood };
+enum class Fitness : uint8_t {
+  kOutOfReach,
+  kFull,
+  kDoubtfulInReserve,
+  kInReserve,
+  kDoubtful,
+  kDraining,
+  kSlow,
+  kSlowLink,
+  kGood
+};
 
 Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
   if (group.closed()) return Fitness::kOutOfReach;
@@ -32,8 +43,12 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
     }
     Health& health = peers.health(id);
     if (node->ailment() == pb::SLOW_DRIVE) health.on_trial_until = now + kTrialLasts;
-    if (room_on(*node, purpose) < bytes || now < health.full_until) {
+    if (node->pool_used_bytes() + bytes > overfill_limit(node->pool_capacity_bytes(), purpose) ||
+        now < health.full_until) {
       worst = std::min(worst, Fitness::kFull);
+    } else if (room_on(*node, purpose) < bytes) {
+      worst = std::min(
+          worst, health.writes.is_avoided(now) ? Fitness::kDoubtfulInReserve : Fitness::kInReserve);
     } else if (health.writes.is_avoided(now)) {
       worst = std::min(worst, Fitness::kDoubtful);
     } else if (node->node().draining()) {
@@ -108,7 +123,7 @@ Placement placement_in(const pb::GroupView& view, Fitness fitness) {
           .version = static_cast<uint32_t>(group.version()),
           .revision = view.revision(),
           .nodes = Nodes(group.nodes().begin(), group.nodes().end()),
-          .doubtful = fitness == Fitness::kDoubtful};
+          .doubtful = fitness == Fitness::kDoubtful || fitness == Fitness::kDoubtfulInReserve};
 }
 
 }  // namespace
@@ -135,7 +150,9 @@ std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, 
   }
   if (best == Fitness::kOutOfReach) return std::nullopt;
   if (best == Fitness::kFull) throw Error(Code::kNoSpace, "the pool is full");
-  return placement_in(draw(peers, candidates, purpose), best);
+  if (best <= Fitness::kInReserve) probe("pool.reserve_borrowed");
+  return placement_in(
+      draw(peers, candidates, best <= Fitness::kInReserve ? Purpose::kUpkeep : purpose), best);
 }
 
 }  // namespace millpond::pool

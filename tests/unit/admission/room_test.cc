@@ -31,6 +31,13 @@ TEST_F(RoomTest, DrainedNodesNeitherAddNorTakeAny) {
   EXPECT_EQ(pool_slack(view), before);
 }
 
+TEST_F(RoomTest, ALargeNodeAddsRoomToSmallOnes) {
+  for (int i = 0; i < 3; ++i) add(512 * kMiB);
+  const std::optional<int64_t> before = pool_slack(view);
+  add(0, kTiB);
+  EXPECT_GT(pool_slack(view), before);
+}
+
 TEST_F(RoomTest, ADrainingNodeCountsWhileWritesNeedItAndAGroupHasIt) {
   add(0);
   add(0).mutable_node()->set_draining(true);
@@ -46,6 +53,8 @@ TEST_F(RoomTest, NodesOutOfReachHaveNoneAndAreAwaitedUntilTheyAreGivenUp) {
   EXPECT_LT(pool_slack(view), 0);
   EXPECT_FALSE(is_full(view));
   view.mutable_nodes(3)->set_pool_used_bytes(kGiB);
+  EXPECT_FALSE(is_full(view));
+  view.mutable_nodes(4)->set_pool_used_bytes(kGiB);
   EXPECT_TRUE(is_full(view));
 }
 

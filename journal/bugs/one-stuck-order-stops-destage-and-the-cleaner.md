@@ -1,0 +1,18 @@
+# One stuck cleaning order stopped its disk's destage, and its manager's whole cleaner
+
+Two finds of an independent test of the core on real processes, by a model. A host is cut from two nodes of four. Its log then filled, and held a sound
+host's guest until the cut healed. Or, with its own guest quiet, the sound host's guest got ENOSPC in a half-empty pool.
+
+**Cause.** An order keeps destage out, and its read of a victim with both copies out of reach waited for the order's whole 60 s. It was given again 2 s later.
+The manager's round waited for it too, and so deleted and cleaned nothing else.
+
+**Fix.** `pool::Reach` pings the nodes that a read is waiting for. An order, a scan or a search ends after 3 s if none of a group answers, and later orders
+pass over that group's segments and say so, so the rest of the disk is still cleaned. An order can wait for other things, such as a stuck destage, so
+the manager also leaves one running once it is 2 s late (plus four times what orders have taken of late), and gives that host no more until it ends.
+
+**Dropped.** A plain limit of 5 s on an order or a read: a busy pool gives upkeep a tenth of its time, and the cleaner would never finish one there.
+
+**Cost.** The first order after a cut still holds destage for 3 s. The survivors of an order that ends late are not kept apart as cold. The answer to an order has
+a new field; an older manager spares those segments for ten minutes, and logs that they have no good copy.
+
+**Test.** `CleaningRoom.AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk`.

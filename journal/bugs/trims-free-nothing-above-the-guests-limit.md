@@ -1,0 +1,23 @@
+# After a drain or a loss that did not fit, trims freed nothing, for good
+
+Found by an independent test of the core on real processes, by a model. No fault is needed: `node drain` at 65% live data on three nodes.
+Trimming three quarters of all data then freed nothing, every write was refused, and no disk could be detached.
+
+**Causes.** The cleaner [spent its reserve on live data](the-cleaner-empties-an-absent-node-into-the-others.md). And a destage was held to the
+guests' limit, even one that only writes a page of the map. The cleaner sees garbage only after that destage, so neither could move. A lost node or a
+shrinking file system can put the pools over that limit without the cleaner's help, so both needed mending.
+
+**Fix.** When no group has room, a destage borrows from the reserve (`overfill_limit`): data up to three eighths of it, and a batch of pages alone up to
+half, so that acknowledged data cannot lock trims out. The cleaner keeps the other half, and in a tiny pool as near to one whole segment as there is. Admission
+and repair count none of this as room. Nodes enforce it, since a host's view is too late to stop a large batch. No message changed: a batch of pages
+names the purpose `kPage`, which older nodes hold to the old limit.
+
+**Dropped.** Writing those pages as upkeep, as the finder suggested: nothing would have bounded it, and it does nothing for a trim that is behind a write in the log.
+
+**What remains.** Logs that owe more than can be borrowed still wait for room, with the trims behind them; other disks' trims and removals make it. A file
+system with nothing left at all has no reserve to lend. A pool that 0.4.0 has filled beyond half the reserve needs a removal or a new node.
+
+**Cost.** A host with a late view can take one node a little into its reserve, where it used to be refused and go elsewhere.
+
+**Tests.** `CleaningRoom.TrimsFreeAPoolAfterADrainThatDoesNotFit`, `...AfterALossThatDoesNotFit` and `WhatWasAcknowledgedIsDestagedAboveTheGuestsLimit`.
+The first two pass with the cleaner's fix alone.

@@ -1,0 +1,67 @@
+#include "storage/pool/reach.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace millpond::pool {
+namespace {
+
+constexpr Duration kBetweenLooks = 1s;
+constexpr Duration kSilentAfter = 1900ms;
+constexpr Duration kLeastWatch = 3s;
+
+}  // namespace
+
+Task<SealedRun> Reach::note(GroupId group, Task<SealedRun> read) {
+  const absl::Cleanup ended = [this, entry = reading_.insert(group)] { reading_.erase(entry); };
+  co_return co_await std::move(read);
+}
+
+// A queue can make a healthy read slow, so it is pings that have a short timeout.
+Task<> Reach::watch(Condition& done, std::function<bool()> is_done) {
+  Env& env = peers_.env();
+  for (const Time earliest = env.now() + kLeastWatch;;) {
+    co_await done.wait_until(env.now() + kBetweenLooks);
+    if (is_done()) co_return;
+    for (const GroupId group : reading_) {
+      if (env.now() >= earliest && is_silent(group)) co_return;
+      ask(group);
+    }
+  }
+}
+
+bool Reach::is_silent(GroupId group) {
+  const Nodes members = members_of(group);
+  const auto answered = [this](NodeId node) { return !silent_.contains(node); };
+  if (members.empty() || std::ranges::any_of(members, answered)) return false;
+  ask(group);
+  return true;
+}
+
+// No read waits for one that has been wiped or removed.
+Nodes Reach::members_of(GroupId group) const {
+  Nodes members;
+  const pb::GroupView* view = groups_.find(group);
+  if (view == nullptr) return members;
+  for (const NodeId node : view->group().nodes()) {
+    if (peers_.directory().node(node) != nullptr) members.push_back(node);
+  }
+  return members;
+}
+
+void Reach::ask(GroupId group) {
+  for (const NodeId node : members_of(group)) {
+    if (asked_.insert(node).second) pings_.spawn(ping(node));
+  }
+}
+
+Task<> Reach::ping(NodeId node) {
+  const Result<pb::PoolPingReply> reply = co_await attempt(peers_.ping(node, kSilentAfter));
+  asked_.erase(node);
+  if (reply) {
+    silent_.erase(node);
+  } else {
+    silent_.insert(node);
+  }
+}
+
+}  // namespace millpond::pool
