@@ -18,9 +18,9 @@ disk can no longer be renamed. That is as strict about the host. A second test n
 order too, because a host that knows a hold to be suspended opens nothing for it from memory.
 
 The drills `slow-pool-10`, `narrow-nodes-3` and `overload-packed` were not run by `make test`, because each misses one target. They now
-run, and every other target of theirs counts. The last gives 94.9% to 97.1% by the seed, against 95%, so it may miss by 2%.
+run, and every other target of theirs counts. The last gives 94.9% to 97.1% by the seed, against 95%, so it may miss by 2%. The other two have since been brought as near.
 
-**What it found.** Promise 3a's bar on a machine was not kept where either client has a token. It now is for a new one: see `BarringTokens` in
+**What it found.** Promise 3a's bar on a machine was not kept where either client has a token. It now is, unless the old one is remote or behind a proxy: see `BarringTokens` in
 `tests/unit/host/fencing_test.cc`. Of 6,000 seeds, one left a hold to a tunnelled guest that had hung up during its opening, and in
 one a forced attach succeeded and took nothing, because it shared a guest's opening. Two more were the simulator's own error: it mounted late
 the pool of a drive that had not yet registered, and called it a failure that the drive stopped. That refusal is right, since a stand-in with
