@@ -20,8 +20,8 @@ own retry made it happen unasked.
 **Cost.** If only one of two lost logs comes back, or the epoch knows no ids because it is from 0.3.0, the disk needs `accept-loss`,
 which keeps all that is there. A takeover of such a disk waits for every member to answer or be removed.
 
-**Still open.** If every lost log is replaced by an old copy of itself, the loss ends. Nobody knows which records are missing, and
-nothing on a log shows its age. `Checking.OldCopiesOfEveryLostLogDoNotEndALoss` is expected to fail. A host of 0.3.0 judges as before.
+**Old copies of every lost log** still ended the loss, until [hosts kept their marks](both-copies-of-a-write-are-lost.md) in the metadata:
+`Checking.OldCopiesOfEveryLostLogDoNotEndALoss`. Copies from after the last mark was kept still do. A host of 0.3.0 judges as before.
 
 **Tests.** `tests/unit/appender/history_test.cc`: `RecordedLoss`. `tests/unit/host/check_test.cc`: `AnOldCopyOfOneLogDoesNotEndALoss`,
 `AcceptingALossKeepsWhatHasComeBack`.

@@ -12,9 +12,21 @@ Two copies cannot survive these. What matters is that each is reported where any
 `UnreadRotAndALostPartnerAreReported`. On real processes, with the rotten node left running, the block was still read back rightly,
 presumably from that node's cache, while `status` already named the loss.
 
-**Both logs are put back to old copies, and the host is lost. This one is open.** If a later write, a snapshot or an epoch's end
-shows that the write existed, the disk stays down: `Takeover.AHoleBelowTheMarkKeepsTheDiskDownUntilItIsAccepted`. Otherwise the disk
-opens with older bytes and health is `ok`: `LogsThatArePutBackToBeforeALastWriteAreReported` is expected to fail. The cluster is
-then just as it would be had the write never been sent. A log's id does not help, since an old copy has the same one. Telling a
-third log of each write would be a third copy of the evidence, on the path of every write; telling it lazily would only shorten the
-window. Neither was built.
+**Both logs are put back to old copies, and the host is lost.** Unless a later write, a snapshot or an epoch's end showed that the write
+existed, the disk opened with older bytes and health was `ok`. An old copy has the same id, and nothing showed its age.
+
+*Fix.* Each host keeps its disks' marks in one record of the metadata, which it rewrites twice a second while they change. A claim copies
+the mark to the open epoch, and the takeover treats it as any mark: the disk stays down until those records are back, or `accept-loss`. That
+holds whatever took the records, also rot, or a log that was put back before a restore. Tests: `LogsThatArePutBackAreReportedUntilTheRealOnesReturn`,
+`ALossThatOnlyAMarkShowsCanBeAccepted`, and `test_a_log_that_was_put_back_does_not_vouch_after_a_restore`.
+
+*Cost.* Up to 20 commits a second in all, of about 25 bytes for each written disk of the host, and one more read in a takeover. No write waits for them.
+
+*What remains.* The writes of a host's last half second, or of 50 ms for each host if there are more than ten, and those made while the metadata was away
+or by a host of 0.4.0. After a restore, likewise those just before the backup. If only they are lost with both logs, every drive and the metadata are just as if they had never been sent, so no
+judgement could tell. Only a third durable copy before each answer would, which is `copies = 3`.
+`LogsThatArePutBackToBeforeALastWriteAreReported` shows it, and is expected to fail.
+
+*Rejected.* A log's position, kept by its pool: a machine that is put back takes its pool along. The same in the metadata: an old copy that runs on
+passes the position, and the real log then looks old, so it needs a history of boots; and it would alarm for disks that lost nothing. Marks in the renewals to the
+third log: that one may be put back too, or not exist. Marks in each disk's record: a commit for each disk, under the lock that destage needs.

@@ -18,5 +18,10 @@ most. Damage to what was written in the last 100 ms before a crash still passes.
 **Tried or rejected.** Calling a last batch with a good header and bad data lost. A power cut tears batches in just that way, so
 with one node lost as well a disk would stay down with nothing missing.
 
-**Still open.** `BothCopies.RotInALastWriteIsReportedAfterACrashAtOnce` is expected to fail. `RotInALastWriteIsReportedAfterAPause`
-is the same fault 150 ms later, and passes.
+Telling rot from a tear by its shape: a CRC can find one flipped bit, but drives spoil whole sectors, and a packed record's checksum is not of what is stored.
+
+**No fix is possible for the rest.** Take two histories. In one the write was acknowledged, the host and one node were lost within 0.1 s, and the other
+copy rotted. In the other the power failed while that copy was being written, nothing was acknowledged, and one node was lost. They leave the same bytes
+everywhere, and the second is promised to recover unaided. Only a second write to the log before each answer would part them, which doubles a write's
+time. A last batch that cannot be *read* is known for damage. `BothCopies.RotInALastWriteIsReportedAfterACrashAtOnce` is expected to fail.
+`RotInALastWriteIsReportedAfterAPause` is the same fault 150 ms later, and passes.

@@ -1,5 +1,6 @@
 """Restoring the metadata of a cluster that has lived on since its backup."""
 
+import base64
 import json
 import os
 import shutil
@@ -156,11 +157,14 @@ def test_logs_that_were_replaced_since_the_backup_vouch_for_nothing(
     assert is_whole_or_down(cluster, "a", b"n" * 4096)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=OpenBug, reason="an old copy of a log cannot know what it lacks"
-)
+@pytest.mark.parametrize("is_marked", [
+    pytest.param(True, id="marked"),
+    pytest.param(False, id="at once", marks=pytest.mark.xfail(
+        raises=OpenBug, reason="the backup races with the host's next note of its marks"
+    )),
+])
 def test_a_log_that_was_put_back_does_not_vouch_after_a_restore(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster], tmp_path: Path, is_marked: bool
 ) -> None:
     cluster = make_cluster(nodes=2, hosts=1, log_size="16M")
     cluster.create("a")
@@ -170,6 +174,14 @@ def test_a_log_that_was_put_back_does_not_vouch_after_a_restore(
     old = cluster.save("node0")
     cluster.thaw("node0")
     cluster.write("a", 0, b"n" * 4096)
+
+    def has_mark() -> bool:
+        found = json.loads(cluster.etcdctl("get", "millpond/marks/host0", "-wjson")).get("kvs")
+        # The record ends with the number of the last write.
+        return bool(found) and base64.b64decode(found[0]["value"]).endswith(b"\x18\x02")
+
+    if is_marked:
+        wait_until(has_mark, "the second write's mark")
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.cli("disk", "detach", "a")
     churn(cluster, "busy", 48 * MIB)

@@ -29,6 +29,7 @@ Appender::Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknow
       disk_(disk),
       copies_(links.copies()),
       events_(std::move(events)),
+      inherited_(acknowledged),
       acknowledged_(acknowledged),
       tasks_(links.env()) {
   CHECK(links_.tenants().emplace(disk_, static_cast<Tenant*>(this)).second);
@@ -124,6 +125,15 @@ void Appender::check_running() const {
 size_t Appender::index_of(const NodeLink& link) const {
   const auto is_link = [&](const Member& member) { return member.link.get() == &link; };
   return std::ranges::find_if(members_, is_link) - members_.begin();
+}
+
+std::optional<pb::Mark> Appender::mark() const {
+  if (acknowledged_ == inherited_) return std::nullopt;
+  pb::Mark mark;
+  mark.set_disk(disk_);
+  mark.set_epoch(epoch_.id());
+  mark.set_acknowledged(acknowledged_);
+  return mark;
 }
 
 void Appender::on_lease(const NodeLink& link, Time until) {

@@ -87,6 +87,7 @@ class Appender : private Tenant {
 
   uint32_t term() const override { return log::term_of(epoch_.id()); }
   bool uses(const NodeLink& link) const override { return index_of(link) < members_.size(); }
+  std::optional<pb::Mark> mark() const override;
   void on_lease(const NodeLink& link, Time until) override;
   void on_fenced() override;
   void on_ack(NodeLink& link, const log::Ack& ack) override;
@@ -112,6 +113,7 @@ class Appender : private Tenant {
   pb::Epoch epoch_;
   std::vector<Member> members_;
 
+  const Seq inherited_;
   Seq acknowledged_;
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;

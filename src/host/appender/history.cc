@@ -53,7 +53,9 @@ bool may_be_released(const pb::Epoch& epoch, int copies, const Testimonies& test
 
 History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
   History history{.mark = disk.destaged()};
-  for (const pb::Epoch& epoch : disk.epochs()) history.mark = std::max(history.mark, epoch.end());
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    history.mark = std::max(history.mark, epoch.has_end() ? epoch.end() : epoch.acknowledged());
+  }
   for (const pb::Cut& cut : disk.cuts()) history.mark = std::max(history.mark, cut.through());
 
   absl::flat_hash_map<Seq, const log::RecordHeader*> found;

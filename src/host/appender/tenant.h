@@ -3,7 +3,10 @@
 
 #include <absl/container/btree_map.h>
 
+#include <optional>
+
 #include "protocol/log/protocol.h"
+#include "protocol/meta/marks.pb.h"
 
 namespace millpond::appender {
 
@@ -16,6 +19,8 @@ class Tenant {
 
   virtual uint32_t term() const = 0;
   virtual bool uses(const NodeLink& link) const = 0;
+  // Nothing until it has had a record acknowledged.
+  virtual std::optional<pb::Mark> mark() const = 0;
 
   virtual void on_lease(const NodeLink& link, Time until) = 0;
   virtual void on_fenced() = 0;

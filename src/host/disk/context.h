@@ -7,6 +7,7 @@
 #include <string>
 
 #include "host/appender/links.h"
+#include "host/appender/marks.h"
 #include "host/cache/host_cache.h"
 #include "host/disk/budget.h"
 #include "host/disk/meter.h"
@@ -58,6 +59,7 @@ struct Context {
         session(host_session),
         budget(memory_bytes),
         links(network, directory, host, session),
+        marks(links, meta, host),
         pool_guard(env, directory),
         pool(network, directory, meta, budget.blocks),
         pages(env, pool, budget.pages),
@@ -77,6 +79,7 @@ struct Context {
   const Budget budget;
 
   appender::Links links;
+  appender::MarkKeeper marks;
   admission::PoolGuard pool_guard;
   pool::Client pool;
   map::PageCache pages;

@@ -140,6 +140,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
   claim.needs_recovery = !disk.epochs().empty();
+  if (claim.needs_recovery) co_await appender::inherit_mark(reader, disk);
   if (disk.owner().empty())
     co_await require_destaged_parent(context, reader, claim.layers.front().record);
   co_await context.links.wait_for_log_set();

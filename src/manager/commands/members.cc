@@ -8,6 +8,7 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/lineage.h"
+#include "protocol/meta/marks.h"
 
 namespace millpond::manager {
 namespace {
@@ -153,6 +154,7 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   }
   meta::Transaction transaction(context.meta);
   transaction.expect(key, host->revision);
+  transaction.erase(meta::marks() / seen.name());
   transaction.erase(key);
   co_return (co_await transaction.commit()).has_value();
 }

@@ -163,7 +163,34 @@ TEST_P(BothCopies, RotInALastWriteIsReportedAfterAPause) {
   EXPECT_TRUE(is_down_for_a_loss());
 }
 
-// The last two are open bugs.
+TEST_P(BothCopies, LogsThatArePutBackAreReportedUntilTheRealOnesReturn) {
+  client->write(0, 1);
+  Logs logs{first->log().save(), second->log().save(), spare->log().save()};
+  client->write(0, 2);
+  world.run_for(600ms);
+  swap_logs(logs);
+  ASSERT_TRUE(is_down_for_a_loss());
+  crash([] {});
+  ASSERT_TRUE(is_down_for_a_loss());
+  swap_logs(logs);
+  EXPECT_EQ(open(1)->read(0), 2);
+}
+
+TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
+  client->write(0, 1);
+  Logs old{first->log().save(), second->log().save()};
+  client->write(0, 2);
+  world.run_for(600ms);
+  swap_logs(old);
+  ASSERT_TRUE(is_down_for_a_loss());
+  accept_loss();
+  EXPECT_EQ(open(1)->read(0), 1);
+  crash([] {});
+  EXPECT_EQ(open(1)->read(0), 1) << "the mark has ended with its epoch";
+}
+
+// No fix is possible for the last two: the drives and the metadata are just as they would be if the
+// write had never been acknowledged.
 
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);

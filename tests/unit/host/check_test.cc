@@ -4,7 +4,6 @@
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -276,7 +275,6 @@ TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
 }
 
-// An open bug: nothing on a log shows that it is an old copy.
 TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
   const std::array old{first->log().save(), second->log().save()};
   log_noise();
@@ -286,7 +284,7 @@ TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
     restart(*nodes()[i], [&] { nodes()[i]->log().restore(old[i]); });
   }
   world.run_for(1min);
-  expect_to_fail("the disk stays down", !record().loss().empty());
+  EXPECT_NE(record().loss(), "");
 }
 
 TEST_P(Checking, TheLossOfARemovedImageCanBeAccepted) {

@@ -1,0 +1,32 @@
+// Keeps the marks of a host's disks in the metadata, off the path of any write. Nothing on a log
+// shows that it is an old copy, so this is how a takeover knows of writes that every log has lost.
+// Owned by the host's thread.
+//
+// A mark is only ever too low. It stays with its host until a claim has copied it to its epoch.
+#pragma once
+
+#include "host/appender/links.h"
+#include "protocol/meta/client.h"
+#include "protocol/meta/marks.h"
+
+namespace millpond::appender {
+
+class MarkKeeper {
+ public:
+  MarkKeeper(Links& links, meta::Client meta, const std::string& host);
+
+ private:
+  Task<> run();
+  Task<> store();
+
+  Links& links_;
+  meta::Client meta_;
+  meta::Key<pb::Marks> key_;
+  std::optional<meta::Versioned<pb::Marks>> stored_;  // if that is known
+  TaskGroup tasks_;
+};
+
+// For the commit that takes `disk` from its owner.
+Task<> inherit_mark(meta::Reader& reader, pb::Disk& disk);
+
+}  // namespace millpond::appender
