@@ -1,7 +1,5 @@
 # An interrupted `accept-loss` gives writes up later
 
-Open, with no test yet.
-
 **Found by** an independent test of that day's fixes, by a model.
 
 **How it showed.** Two logs were hidden and the third node was dead. `accept-loss` waited, naming no node, and was interrupted. When that node
@@ -10,4 +8,13 @@ returned the loss was accepted, and with both logs back the disk read older byte
 **Cause.** The host keeps the order while its survey waits for the silent member. Only the end of the era voids it, and only a task in one
 manager's memory [ends that](an-interrupted-command-takes-effect-long-afterwards.md).
 
-**To try.** Bound a survey that accepts a loss to a few seconds, and then refuse, naming the node.
+**Fix.** The order lapses on the host's own clock if it waits 5 s for its claim, or 5 s for the logs. The takeover then goes on as any other, and
+records the loss again. Reading the records does not count, or a long tail could never be accepted. The manager first refuses if a node of the disk's epochs is
+down, and names it. An acceptance now also checks its era when the logs no longer show the loss, which it did not.
+
+**What remains.** An interrupted command can act within those seconds, as any can. A node that the host cannot reach, and the manager can, still makes it wait.
+
+**Tests.** `Checking.AnInterruptedAcceptanceGivesNothingUpLater`, `AcceptingALossNamesANodeThatIsDown`.
+
+**Rejected.** Bounding only the survey: the order can also wait for a log set, or behind the host's own look at the loss. Ending the takeover
+at the lapse: the host would stop looking for the logs' return.

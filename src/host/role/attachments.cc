@@ -98,11 +98,12 @@ std::optional<Seq> Attachments::last_record(const pb::Disk& disk) const {
 }
 
 Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wish wish) {
+  const Time ordered = context_.env.now();
   for (Backoff backoff(5ms, 200ms);;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<Attachment>();
-      tasks_.spawn(keep(entry->second, order, wish));
+      tasks_.spawn(keep(entry->second, order, wish, ordered));
     }
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
@@ -349,11 +350,13 @@ Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> c
 }
 
 // The whole life of an attachment.
-Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish) {
+Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish,
+                         Time ordered) {
   std::optional<Error> why;
   try {
     attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
-    co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
+    const bool is_recent = context_.env.now() < ordered + disk::kAcceptanceLasts;
+    co_await attachment->disk->open(order.accept_loss() && is_recent, meta::era_of(order));
     attachment->enter(Attachment::State::kServing);
     attachment->opened.set();
     why = co_await attachment->disk->ended();

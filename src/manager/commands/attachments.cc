@@ -220,6 +220,27 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
                                 });
 }
 
+// A takeover would wait for it, perhaps for longer than the operator does.
+Task<> require_logs_up(Context& context, const pb::Disk& disk) {
+  const auto is_awaited = [&](const pb::Node& node) {
+    const auto has_it = [&](const pb::Epoch& epoch) {
+      return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) > 0;
+    };
+    return !context.liveness.node_up(node.boot()) && std::ranges::any_of(disk.epochs(), has_it);
+  };
+  const Time deadline = context.env().now() + kOperatorPatience;
+  for (;; co_await context.env().sleep(100ms)) {
+    const std::vector<pb::Node>& nodes = context.roster.records().nodes;
+    const auto down = std::ranges::find_if(nodes, is_awaited);
+    if (down == nodes.end()) co_return;
+    if (context.env().now() < deadline) continue;
+    throw Error(Code::kBusy,
+                "node {} is down, and its log may hold writes of disk {}: start it, or remove it "
+                "if it is gone for good",
+                down->name(), disk.name());
+  }
+}
+
 Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   meta::Reader reader(context.meta);
   // One that has been removed may still hold a part of its clones.
@@ -227,6 +248,7 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   if (!present) throw meta::no_such_disk(seen.name());
   const pb::Disk& disk = present->record;
   if (disk.loss().empty()) co_return true;
+  co_await require_logs_up(context, disk);
   pb::AttachOrder order;
   order.set_disk(disk.id());
   order.set_accept_loss(true);

@@ -275,6 +275,52 @@ TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
 }
 
+TEST_P(Checking, AcceptingALossNamesANodeThatIsDown) {
+  log_noise();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  spare->process.kill();
+  world.run_for(5s);
+  pb::AcceptLossRequest request;
+  request.set_name("d");
+  const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().what(), HasSubstr("node " + spare->process.name() + " is down"));
+}
+
+// The order waits for the logs itself, or behind the host's own look at the loss.
+TEST_P(Checking, AnInterruptedAcceptanceGivesNothingUpLater) {
+  log_noise();
+  const std::array logs{first->log().save(), second->log().save()};
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  for (size_t i = 0; i < 3; ++i) wires.cut(host(i), spare->process);
+  world.run_for(GetParam() == 1 ? 30s : 0s);
+
+  const auto accept = [](sim::Cluster& cluster, Env& env) -> Task<> {
+    rpc::Network network(env, cluster.handshake());
+    admin::Client link(network, cluster.manager_addresses());
+    pb::AcceptLossRequest request;
+    request.set_name("d");
+    co_await attempt(link.call(admin::kAcceptLoss, request));
+  };
+  sim::Process& terminal = world.process("terminal");
+  terminal.spawn(accept(cluster, terminal.env()));
+  world.run_for(500ms);
+  terminal.kill();
+  restart(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(1min);
+  wires.heal_all();
+  world.run_for(1min);
+
+  ASSERT_NE(record().loss(), "");
+  for (size_t i = 0; i < logs.size(); ++i) {
+    restart(*nodes()[i], [&] { nodes()[i]->log().restore(logs[i]); });
+  }
+  ASSERT_TRUE(eventually([&] { return record().loss().empty(); }, 1min));
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
 TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
   const std::array old{first->log().save(), second->log().save()};
   log_noise();
