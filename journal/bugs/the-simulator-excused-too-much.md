@@ -18,7 +18,9 @@ disk can no longer be renamed. That is as strict about the host. A second test n
 order too, because a host that knows a hold to be suspended opens nothing for it from memory.
 
 The drills `slow-pool-10`, `narrow-nodes-3` and `overload-packed` were not run by `make test`, because each misses one target. They now
-run, and every other target of theirs counts. The last gives 94.9% to 97.1% by the seed, against 95%, so it may miss by 2%. The other two have since been brought as near.
+run, and every other target of theirs counts. The last gives 94.9% to 97.1% by the seed, against 95%, so it may miss by 2%.
+The first two were required to miss, but each meets its target on some seeds, so they too may do either, within a bound. In one run of
+`slow-pool-10` that missed, reads took 2 ms for 14 s: too little to be hedged. Jain's index in `narrow-nodes-3` has been as low as 0.95.
 
 **What it found.** Promise 3a's bar on a machine was not kept where either client has a token. It now is, unless the old one is remote or behind a proxy: see `BarringTokens` in
 `tests/unit/host/fencing_test.cc`. Of 6,000 seeds, one left a hold to a tunnelled guest that had hung up during its opening, and in

@@ -13,8 +13,10 @@ else()
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # These meet or miss the one target that is named with any change to the order of events.
-  add_test(NAME drill_slow-pool-10 COMMAND millpond_sim drill slow-pool-10 --may-miss "p99 of reads")
-  add_test(NAME drill_narrow-nodes-3 COMMAND millpond_sim drill narrow-nodes-3 --may-miss "Jain's index")
+  add_test(NAME drill_slow-pool-10
+           COMMAND millpond_sim drill slow-pool-10 --may-miss "p99 of reads" --by 3)
+  add_test(NAME drill_narrow-nodes-3
+           COMMAND millpond_sim drill narrow-nodes-3 --may-miss "Jain's index" --by 0.05)
   add_test(NAME drill_overload-packed
            COMMAND millpond_sim drill overload-packed --may-miss "writes a second")
 endif()

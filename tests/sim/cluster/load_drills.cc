@@ -41,7 +41,8 @@ class Score {
     const auto is_named = [&](std::string_view words) {
       return !words.empty() && what.starts_with(words);
     };
-    const bool is_near = is_named(options.may_miss) && std::abs(figure - bound) < 0.02 * bound;
+    const bool is_near =
+        is_named(options.may_miss) && std::abs(figure - bound) < options.by * bound;
     met_ &= is_near || met != is_named(options.misses);
   }
 

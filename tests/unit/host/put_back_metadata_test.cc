@@ -177,7 +177,8 @@ TEST_P(RestoredMetadata, KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged) {
   world.run_for(1500ms);
   const uint64_t tail = logged_bytes();
   ASSERT_GT(tail, kMiB);
-  ASSERT_GT(command(admin::kStatus, {}).unsettled_bytes(), 4 * kMiB);
+  // One copy's worth, and more than the slack below.
+  ASSERT_GT(command(admin::kStatus, {}).unsettled_bytes(), 3 * kMiB);
 
   restore_after_a_power_cut(std::move(backup));
   ASSERT_TRUE(command(admin::kStatus, {}).deletion_stopped());

@@ -106,7 +106,7 @@ TEST_P(TrueRoom, SpaceIsFreedAfterAnotherFileHasFilledTheFileSystems) {
   fill(48 * kMiB / kBlockBytes);
   snapshot("big@s");
   // Every segment of the snapshot stays half alive.
-  for (uint64_t block = 0; block < filled; block += 2 * kStep)
+  for (uint64_t block = 0; block < filled; block += uint64_t{2} * kStep)
     ASSERT_TRUE(big->succeeds(big->send_write(block, 2, kStep)));
   world.run_for(3min);
   for (const sim::Member* node : nodes()) node->pool().full = true;
