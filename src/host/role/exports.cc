@@ -60,7 +60,7 @@ Task<nbd::ExportInfo> Exports::describe(std::string name) {
     const pb::Disk disk = (co_await find_disk(parsed.path.disk)).record;
     co_return {.size = disk.size(), .id = disk.id()};
   }
-  co_return {.size = (co_await find_snapshot(parsed)).size(), .read_only = true};
+  co_return {.size = (co_await find_snapshot_though_renamed(parsed)).size(), .read_only = true};
 }
 
 Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
@@ -78,7 +78,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
         code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
     if (!lost_meanwhile) co_return unwrap(std::move(opened));
   }
-  pb::Snapshot found = co_await find_snapshot(parsed);
+  pb::Snapshot found = co_await find_snapshot_though_renamed(parsed);
   if (parsed.token == 0 && is_qemu(arrival.who)) {
     check_same_snapshot(
         parsed.path, found,
@@ -140,6 +140,21 @@ Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
                                       meta::find_snapshot(reader, disk.record, path.snapshot));
   if (layer != 0) check_same_snapshot(path, found.record, layer);
   co_return std::move(found.record);
+}
+
+// A name that says which snapshot it means outlasts its disk's name.
+Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) {
+  Result<pb::Snapshot> found = co_await attempt(find_snapshot(name));
+  const Code code = found ? Code{} : found.error().code();
+  if (name.token != 0 && (code == Code::kNotFound || code == Code::kDenied)) {
+    meta::Reader reader(context_.meta);
+    const auto keep = [&](const pb::Snapshot& snapshot) {
+      if (snapshot.layer() == name.token && snapshot.name() == name.path.snapshot) found = snapshot;
+    };
+    co_await from_metadata(context_.env, kLongPatience,
+                           reader.scan<pb::Snapshot>(meta::all_snapshots(), keep));
+  }
+  co_return unwrap(std::move(found));
 }
 
 // Throws kStale if it is to be tried again.

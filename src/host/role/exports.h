@@ -37,6 +37,7 @@ class Exports : public nbd::Exports {
 
   Task<Found> find_disk(std::string name, bool or_from_memory = true);
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
+  Task<pb::Snapshot> find_snapshot_though_renamed(meta::ExportName name);
   bool opens_from_memory(const pb::Disk& disk, Arrival arrival) const;
   Task<std::unique_ptr<nbd::Export>> open_disk(std::string name, Arrival arrival);
   Task<std::shared_ptr<Holds::Use>> begin_use(pb::Disk disk, Arrival arrival);

@@ -380,7 +380,17 @@ TEST_P(Holding, ASnapshotsReaderGetsNoOtherByItsName) {
   EXPECT_EQ(open(0, name_with_token(0, "d@s"))->read(0), 2);
 }
 
-TEST_P(Holding, NorDoesAQemuByItsPlainName) {
+TEST_P(Holding, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
+  stop_vm();
+  const std::string name = name_with_token(0, "d@s");
+  ASSERT_EQ(rename("d", "old"), "");
+  EXPECT_EQ(open(0, name)->read(0), 1);
+  create("d");
+  snapshot("d@s");
+  EXPECT_EQ(open(0, name)->read(0), 1);
+}
+
+TEST_P(Holding, AQemuGetsNoOtherSnapshotByAPlainName) {
   Process reader = start({.program = "qemu-system-x86"});
   EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
   restart_host(0);
