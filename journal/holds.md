@@ -39,7 +39,7 @@ commit now makes 29 of them where it made 39.
 The storm is one process with thousands of desktops, and scripts use libnbd. Both must get back to a host that lost
 their disk, while an old QEMU must not, and on the socket they look alike. So `disk attach` sends its own process and
 its ancestors, and lets exactly those back in. Going by the program's name was rejected: it errs on the unsafe side for
-every hypervisor that we do not know. Names are used only the other way round. A known proxy is treated as having no
+every hypervisor that we do not know. Names are used only the other way round, and since 0.5.0 a client with a token is taken for a proxy [unless its name is known](bugs/an-unseen-proxys-old-write-lands.md). A known proxy is treated as having no
 identity, since `socat` forks for each connection and its exit would pass for the VM's.
 
 ### Opening in an outage

@@ -18,3 +18,8 @@ delay is expected to fail.
 either, and it wants its disk. libvirt does know, so the service that resumes VMs could release the hold at
 `device-removed`. That would give a service that runs as root, and has no network today, the power to end holds, and
 would miss events while it is down. It was not built, and is the fix that is left to try.
+
+**Tried, for 0.5.0.** A hold now [lists QEMU's sockets](closing-a-second-drive-ends-a-hold.md), so I looked whether their end could release it. With
+QEMU 7.2 and no delay, an idle drive kept its socket. An unplugged one had none, and neither had one whose requests had failed while the host
+was down. That one came back by itself, but only once its process ran: stopped, it looked unplugged for as long as I left it, and then read its data. So no time
+limit is safe.

@@ -10,7 +10,14 @@ VM, and its goodbye was the token's last word.
 that has ousted another, or that follows a writer's broken one, lets go only after a write or a flush. The first try
 ignored every such goodbye behind a proxy, which left read-only drives held for good.
 
-**Cost.** A token that was shared loses its witness. A VM behind a proxy that has never written still loses its hold to
-a second tool: that has a test which is expected to fail.
+**Cost.** A token that was shared loses its witness.
 
 **Test.** Tokens.AToolThatIsGivenOneLeavesItsQemuTheHold and AToolBehindItsProxyLeavesAVmTheHold, in tests/unit/host.
+
+## A VM that has never written
+
+It still lost its hold to a second tool, whose goodbye looks just like that of a read-only drive that has come back. So 0.5.0 returns
+to the first try: after a break, a token's goodbye counts only after a write or a flush, unless it is from the QEMU that the hold names.
+A read-only drive of a disk behind a proxy then needs `--force` if its connection ever broke. A tool that opens the disk
+for writing flushes as it closes, and passes for the VM still. The test is Tokens.AVmThatHasNotWrittenKeepsItsHoldThroughAnyTools; it replaces
+AReaderThatCameBackBehindAProxyLetsGo, which asked for the opposite answer to the same requests.

@@ -11,8 +11,8 @@ many, and a new connection waited only for those that the host had seen end.
 **Fix.** A connection from a known proxy ousts its client's others. An ousted one may begin no write, and the new one is
 served once the old has closed and its numbered records are acknowledged. Proxies are not offered multi-conn.
 
-**Cost.** One connection for each token behind a proxy, and one test of a flag in each write. A proxy that is not in the
-list, which vms.md now gives, keeps the bug.
+**Cost.** One connection for each token behind a proxy, and one test of a flag in each write. A proxy that was not in the
+list [kept the bug](an-unseen-proxys-old-write-lands.md) until 0.5.0.
 
 **Test.** `tests/unit/host/tokens_test.cc`: `AnOldTunnelDeliversNothingOnceThereIsANewOne`,
 `ANewTunnelWaitsOutTheOldOnesWrites`.

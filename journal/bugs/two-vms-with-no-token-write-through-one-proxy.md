@@ -11,13 +11,29 @@ all whose processes the host could not see.
 has a hold from 0.3.0 keeps it, so that an upgrade strands no VM.
 
 **Cost.** A break: these clients need a token from their next start. One that still runs from 0.2.0 has no hold, and is
-refused when its host is upgraded. Still open: remote clients of one machine with no token are one client. They connect
-one at a time, but after a restart of the host the second can write before the first is back. Refusing them too would
-refuse every remote URI that 0.3.0 documents.
+refused when its host is upgraded.
 
 **Test.** `tests/unit/host/tokens_test.cc`: `AClientBehindAProxyNeedsOne`, `OneThatAnOlderReleaseLetInWithNoneGoesOn`.
-What is open: `tests/cluster/test_remote_clients.py`, `test_remote_vms_of_one_machine_are_told_apart_with_no_token`,
-expected to fail.
 
 **Rejected.** EPERM at the first write, which would let tools read: QEMU shows the reason for a refused opening, and
 drops that for a refused write, so the guest would boot and fail with no word of why.
+
+## The other ways, in 0.5.0
+
+| Two VMs were one client because | Now |
+|---|---|
+| They were remote, on one machine | A remote client needs a token. `remote_needs_token = false` brings the old rule back, for a site that cannot change its clients at once |
+| `hidepid` left their proxy a pid and no name | A process with no name needs a token |
+| They shared `qemu-storage-daemon` | It needs a token, as a proxy does |
+| They were local QEMUs with one token, as when a VM is started twice | The second is a client by its process, and its hold notes the token, so that it stays one after the first has exited. The commit looks again, since both may open at once |
+
+The first three are breaks. A client that has a hold goes on until it lets go.
+
+**Test.** Tokens.ARemoteClientNeedsOne, AProcessThatIsHiddenOrMadeToBeSharedNeedsOne, ASecondQemuThatIsGivenOneNeverWrites and
+OfTwoQemusThatStartAtOnceWithOneOnlyOneWrites; `tests/cluster/test_proxies.py` and `test_remote_clients.py`.
+
+**Rejected.** Refusing a remote client only when there is doubt, after a break: the rightful VM would lose its disk at its host's first restart, and not be
+told at its start. Serving it read-only: QEMU would fail with no word of a token.
+
+**What is left.** Two remote or proxied VMs that are given one token: the second looks like the first, reconnecting
+(Tokens.OfTwoVmsThatShareOneBehindAProxyOnlyOneShouldWrite, expected to fail). And an unlisted program that serves several VMs with no tokens.

@@ -129,6 +129,19 @@ def test_a_vm_that_is_started_twice_with_one_token_writes_once(
         second.kill()
 
 
+def test_a_process_that_hidepid_hides_needs_a_token(cluster: Cluster, export: str) -> None:
+    if run("unshare", "--mount", "true", status=None).returncode != 0:
+        pytest.skip("only root may give the host a /proc of its own")
+    hide = ('mount -t proc -o hidepid=2 proc /proc && '
+            'exec setpriv --regid=65534 --clear-groups --bounding-set=-sys_ptrace "$@"')
+    cluster.kill("host0")
+    run("unshare", "--mount", "sh", "-c", hide, "sh", cluster.program, "dev", "start", cluster.dir,
+        "host0", env=cluster.env)
+    write = ["qemu-io", "-f", "raw", "-c", "write 0 512"]
+    assert "--token" in run(*write, cluster.uri("d"), status=1).stderr
+    run(*write, cluster.uri(export))
+
+
 def test_a_process_that_vms_share_needs_tokens(cluster: Cluster, export: str) -> None:
     drive = f"driver=nbd,node-name=d,server.type=unix,server.path={cluster.socket()},export=d"
     assert "--token" in run("qemu-storage-daemon", "--blockdev", drive, status=1).stderr

@@ -1,5 +1,6 @@
 // Clients that a host cannot know by their processes: behind proxies, or remote.
 #include "unit/host/holding.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -232,6 +233,22 @@ TEST_P(Tokens, AKnownToolsProcessesShareOne) {
   const auto other = open(0, name, newcomer({.program = "fio"}));
   other->write(0, 3);
   one->write(0, 4);
+}
+
+// Its requests are those of a program with two connections, which must both write.
+TEST_P(Tokens, AProxyThatIsNotKnownShouldBeSafeWithNone) {
+  const ProcessName& tunnel = newcomer({.program = "tunnel"});
+  const auto old = open(0, "d", tunnel);
+  open(0, "d", tunnel)->write(0, 4);
+  expect_to_fail("the older connection is refused", !old->succeeds(old->send_write(0, 3)));
+}
+
+// The second looks like the first, reconnecting.
+TEST_P(Tokens, OfTwoVmsThatShareOneBehindAProxyOnlyOneShouldWrite) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  const auto twin = open(0, name, proxy());
+  expect_to_fail("the second is refused", !twin->succeeds(twin->send_write(0, 4)));
 }
 
 TEST_P(Tokens, AProcessThatIsHiddenOrMadeToBeSharedNeedsOne) {
