@@ -10,9 +10,13 @@ The manager's round waited for it too, and so deleted and cleaned nothing else.
 pass over that group's segments and say so, so the rest of the disk is still cleaned. An order can wait for other things, such as a stuck destage, so
 the manager also leaves one running once it is 2 s late (plus four times what orders have taken of late), and gives that host no more until it ends.
 
+A host that reached no pool at all still filled the logs, and slowed the others from 512 to 90 KiB/s within a minute. Logs gave no share to a host
+that hears no manager; a host now says the same of itself once all its writes to the pool have failed for 5 s.
+
 **Dropped.** A plain limit of 5 s on an order or a read: a busy pool gives upkeep a tenth of its time, and the cleaner would never finish one there.
 
 **Cost.** The first order after a cut still holds destage for 3 s. The survivors of an order that ends late are not kept apart as cold. The answer to an order has
 a new field; an older manager spares those segments for ten minutes, and logs that they have no good copy.
 
-**Test.** `CleaningRoom.AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk`.
+**Tests.** `CleaningRoom.AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk` and `ADiskDestagesThoughItsHostCannotReadSomeVictims`, and
+`HostWithoutManager.LeavesThemLikewiseIfItIsThePoolsThatItCannotReach`, for which the simulator learnt to close one port.

@@ -28,6 +28,8 @@ class Links {
   Appetites& appetites() { return appetites_; }
   Tenants& tenants() { return shared_.tenants; }
   admission::Credits& credits() { return shared_.credits; }
+  // Logs are told if the host cannot destage, and keep their room for those that can.
+  void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
   int copies() const { return static_cast<int>(directory().view().copies()); }
 
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of

@@ -5,6 +5,7 @@
 // of their own too, and so pass that queue.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -33,6 +34,7 @@ class NodeLink {
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     Condition news;           // a node has been heard from after a silence, or under a new boot id
+    std::function<bool()> reaches_pool = [] { return true; };
   };
 
   NodeLink(Shared& shared, NodeId node);

@@ -9,6 +9,7 @@
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/control/slow.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::host {
 namespace {
@@ -30,6 +31,7 @@ class Host {
         exports_(network, uplink_, context_, attachments_, holds_, options_.trusts_addresses),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
+    context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));
     orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kBetweenLooks = 1s;
 constexpr Duration kSilentAfter = 1900ms;
 constexpr Duration kLeastWatch = 3s;
+constexpr Duration kLastingFailure = 5s;
 
 }  // namespace
 
@@ -35,6 +36,19 @@ bool Reach::is_silent(GroupId group) {
   if (members.empty() || std::ranges::any_of(members, answered)) return false;
   ask(group);
   return true;
+}
+
+void Reach::note_write(bool stored) {
+  const Time now = peers_.env().now();
+  if (stored || last_failure_ < now - kLastingFailure) failing_since_ = kNever;
+  if (stored) return;
+  failing_since_ = std::min(failing_since_, now);
+  last_failure_ = now;
+}
+
+bool Reach::can_write() const {
+  const Time lately = peers_.env().now() - kLastingFailure;
+  return failing_since_ > lately || last_failure_ < lately;
 }
 
 // No read waits for one that has been wiped or removed.

@@ -1,4 +1,4 @@
-// Which groups a thread cannot read, for work that should rather be put off than wait for them.
+// What of the pool a thread cannot reach, for work that should rather be put off than wait for it.
 // Views do not tell: a cut may part one host from nodes that all the others reach.
 #pragma once
 
@@ -31,6 +31,10 @@ class Reach {
   // Whether none of its nodes answered its last ping. If so, they are tried again.
   bool is_silent(GroupId group);
 
+  void note_write(bool stored);
+  // False while every write has failed for seconds, and more are being tried.
+  bool can_write() const;
+
  private:
   Task<> watch(Condition& done, std::function<bool()> is_done);
   Nodes members_of(GroupId group) const;
@@ -42,6 +46,8 @@ class Reach {
   std::multiset<GroupId> reading_;
   std::set<NodeId> asked_;
   std::set<NodeId> silent_;
+  Time failing_since_ = kNever;
+  Time last_failure_ = Time::min();
   TaskGroup pings_;
 };
 

@@ -81,7 +81,10 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
                             .count = count,
                             .group_version = placement.version,
                             .purpose = purpose_};
-    if (co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin)) {
+    const bool stored =
+        co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin);
+    state.reach.note_write(stored);
+    if (stored) {
       Revision& oldest = groups_.try_emplace(placement.group, placement.revision).first->second;
       oldest = std::min(oldest, placement.revision);
       co_return address;

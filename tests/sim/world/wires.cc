@@ -62,7 +62,7 @@ Task<std::unique_ptr<Stream>> Wires::connect(Process& from, std::string address,
     const bool local = address.starts_with('/') || port.process == &from;
     if (port.process != nullptr && !local &&
         (!reaches(from, *port.process) || !reaches(*port.process, from) ||
-         blocked_.contains({&from, port.process}))) {
+         blocked_.contains({&from, port.process}) || blocked_ports_.contains({&from, address}))) {
       co_await world_.sleep(kConnectRetry);
       continue;
     }
@@ -123,6 +123,7 @@ void Wires::rejoin(const Process& process) { erase_one(isolated_, &process); }
 void Wires::heal_all() {
   cuts_.clear();
   blocked_.clear();
+  blocked_ports_.clear();
   isolated_.clear();
 }
 

@@ -40,6 +40,10 @@ class Wires {
   void heal(const Process& a, const Process& b);
   // Connections that are open go on, as behind a firewall whose rules have changed.
   void block_new(const Process& from, const Process& to) { blocked_.emplace(&from, &to); }
+  // Likewise, to one port only.
+  void block_new(const Process& from, const std::string& address) {
+    blocked_ports_.emplace(&from, address);
+  }
   // From every other process, in both directions.
   void isolate(const Process& process) { isolated_.insert(&process); }
   void rejoin(const Process& process);
@@ -80,6 +84,7 @@ class Wires {
   World& world_;
   std::multiset<std::pair<const Process*, const Process*>> cuts_;
   std::multiset<std::pair<const Process*, const Process*>> blocked_;
+  std::set<std::pair<const Process*, std::string>> blocked_ports_;
   std::multiset<const Process*> isolated_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::vector<std::weak_ptr<Socket>> callers_;  // of unix sockets, by Peer::socket less one

@@ -122,14 +122,12 @@ TEST_P(CleaningRoom, WhatWasAcknowledgedIsDestagedAboveTheGuestsLimit) {
   world.run_for(2min);
   fill(121 * kMiB);
   trim(3 * kMiB / 2);
-  for (sim::Member* node : nodes()) {
-    node->pool().most_bytes = node->pool().allocated_bytes() + 13 * kMiB;
-  }
+  // A pool leaves its file system 4 MiB, and an eighth of it is the reserve.
+  for (sim::Member* node : nodes()) node->pool().most_bytes = used_on(*node) / 8 * 9 + 4 * kMiB;
   world.run_for(1min);
   EXPECT_LT(status().pool().used_bytes(), 100 * kMiB);
 }
 
-// The host reaches one node's pool, and every log.
 TEST_P(CleaningRoom, AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk) {
   fill(32 * kMiB);
   world.run_for(10s);
@@ -148,6 +146,22 @@ TEST_P(CleaningRoom, AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk) {
   ASSERT_TRUE(other->succeeds(other->send_trim(0, 16 * kMiB)));
   world.run_for(25s);
   EXPECT_LT(status().pool().used_bytes(), before - 24 * kMiB);
+}
+
+TEST_P(CleaningRoom, ADiskDestagesThoughItsHostCannotReadSomeVictims) {
+  cluster.add(sim::Role::kNode);
+  world.run_for(10s);
+  fill(64 * kMiB);
+  world.run_for(10s);
+  wires.cut(host(0), first->process);
+  wires.cut(host(0), second->process);
+  trim(kMiB);
+  const ProbeCount passed_over("cleaner.victim_out_of_reach");
+  world.run_for(20s);
+  const Duration began = world.now();
+  overwrite(48 * kMiB);
+  EXPECT_LT(world.now() - began, 40s);
+  EXPECT_GT(passed_over(), 0);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
-// A host that reaches no manager cannot destage, and shares its logs with hosts that can.
+// A host that reaches no manager, or no pool, cannot destage, and shares its logs with hosts that
+// can.
+#include "protocol/meta/catalog.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -20,6 +22,19 @@ class HostWithoutManager : public Site {
     return (writes - 1) * 16 * kBlockBytes;
   }
 
+  void expect_others_go_on() {
+    Duration longest{};
+    for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) {
+      keep_busy();
+      const Duration sent = world.now();
+      ASSERT_TRUE(client->succeeds(client->send_write(0, 1)));
+      longest = std::max(longest, world.now() - sent);
+    }
+    EXPECT_LT(longest, 1s);
+    wires.heal_all();
+    EXPECT_TRUE(busy->succeeds(pending));
+  }
+
   std::unique_ptr<Client> busy;
   Client::Ticket pending = 0;
   uint64_t writes = 0;
@@ -28,16 +43,16 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HostWithoutManager, kSeeds);
 
 TEST_P(HostWithoutManager, LeavesTheOthersTheirPartOfTheLogs) {
   wires.cut(host(1), manager());
-  Duration longest{};
-  for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) {
-    keep_busy();
-    const Duration sent = world.now();
-    ASSERT_TRUE(client->succeeds(client->send_write(0, 1)));
-    longest = std::max(longest, world.now() - sent);
+  expect_others_go_on();
+}
+
+TEST_P(HostWithoutManager, LeavesThemLikewiseIfItIsThePoolsThatItCannotReach) {
+  for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+    wires.block_new(host(1), node.pool_address());
   }
-  EXPECT_LT(longest, 1s);
-  wires.heal_all();
-  EXPECT_TRUE(busy->succeeds(pending));
+  wires.reset_connections(host(1));
+  busy = open(1, "busy");
+  expect_others_go_on();
 }
 
 TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
