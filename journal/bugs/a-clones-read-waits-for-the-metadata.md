@@ -1,6 +1,6 @@
 # A clone's read waits for the metadata if its host has missed a move
 
-**Found by.** A model's reading of the project's own notes, then shown on real processes. It is open, and no fix was built.
+**Found by.** A model's reading of the project's own notes, then shown on real processes.
 
 **How it shows.** A host cannot be reached by the managers while the cleaner moves an image's blocks. Then etcd or every manager
 goes down. Reads of the moved blocks wait until they are back, though attached disks should go on. No wrong bytes are given.
@@ -8,7 +8,13 @@ goes down. Reads of the moved blocks wait until they are back, though attached d
 **Cause.** The host learns the new places from a notice, or else from the metadata. The old segments are deleted whether or not it
 has heard.
 
-**What a fix needs.** Deletion would have to wait for every host that may read the image. One that is cut off would then stop
-reclaiming for as long as that lasts.
+**Fix.** While a host has not confirmed a frozen layer's change, nothing of that layer is moved or deleted. Other layers are cleaned as usual. Once the cleaner
+is behind it goes on regardless, since a full pool would stop every guest, and this stops only some reads in a second fault.
 
-**Test.** `MovedBlocks.AreReadWithoutAManagerByAHostThatMissedTheMove`, expected to fail.
+**Cost.** An image's garbage stays while a host that has one of its clones is out of the managers' reach, or is down with no other to take over.
+
+**Still so.** The read can wait if the pool was short of room, or if the clone was opened within the round that moved its blocks and the metadata went away before the next.
+
+**Test.** `MovedBlocks.AreReadWithoutAManagerByAHostThatMissedTheMove` and `MovedBlocksInASmallPool.GiveUpTheirRoomThoughAHostHasMissedTheMove`.
+
+**Tried.** On paper: keeping a list of withheld segments, which would be wrong after the metadata had gone back; and pausing all cleaning, which lets one closed port fill the pool.

@@ -21,3 +21,11 @@ A host that has never heard of any placement group never reaches its commit, and
 **Still open.** `KnownFaultsOfLargeLogs.SmallWritesGoOnWithoutTheMetadataUntilALogFills` is expected to fail. Its host has 64 MiB,
 and stops after about 24,000 writes for want of memory for entries. To pass it must take 600,000, which is past the tail's bound
 too.
+
+**Why it stays.** Looked at again for 0.5.0, on paper only. A read must find the newest logged write of each sector, and only the host indexes those by place. Random
+small writes shadow none of each other, so that index grows with the log: at a bare 16 bytes a write, a log of 64 GiB of 4 KiB writes needs 256 MiB, where a host may have 64. Going on would break the
+promise about memory, or give a stale read. Dropping overwritten entries would pass this test, which rewrites 64 sectors, and help no random writer. A real fix has the logs
+answer reads by place, or the host page its index from them.
+
+A host also stops once it has used its even share of the pool's room. Without a manager it cannot learn what other hosts have taken, and past its share they could together
+acknowledge more than the pool can ever hold. The logs know their debt, and could tell it in renewals; that was not built.

@@ -119,6 +119,7 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   round.space.room = room.value_or(0);
   round.space.overdrawn =
       room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
+  executor_.herald().set_room_needed(is_behind() || round.space.overdrawn);
   std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
   if (!dead.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(dead));
@@ -259,6 +260,10 @@ Task<> Collector::scan_layers(Round& round) {
 
   std::vector<pool::StoredSegment> dead;
   for (const LayerId id : std::exchange(reviewed_, {})) {
+    if (executor_.herald().spares(id)) {
+      reviewed_.insert(id);
+      continue;
+    }
     Account& account = accounts_.at(id);
     std::ranges::copy(account.take_dead(), back_inserter(dead));
     if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
@@ -337,6 +342,7 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
     const Census::Layer& layer = *census.find(id);
     if (!layer.can_clean || !executor_.takes_orders(layer) || env.now() < account.rest_until)
       continue;
+    if (executor_.herald().spares(id)) continue;
     if (goal.idle) untidy_.erase(id);
     if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
     Holding holding = account.holding(layer, env.now());

@@ -28,6 +28,7 @@ std::vector<const Census::Layer*> attached_above(const Census& census, const Lay
 Task<> Herald::begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine) {
   census_ = &census;
   silent_.clear();
+  unheard_.clear();
   std::erase_if(untold_, [&](LayerId id) {
     const Census::Layer* layer = census.find(id);
     return layer == nullptr || layer->revision <= announced_ || layer->record.disk() != 0 ||
@@ -51,14 +52,19 @@ Task<> Herald::announce(LayerId layer, Revision revision) {
     (*news[top->owner].mutable_revisions())[layer] = revision;
   }
   co_await tell_all(std::move(news));
+  if (spares(layer)) throw Error(Code::kUnavailable, "a host has not heard of the change");
 }
 
 Task<> Herald::tell_all(ByHost news) {
   std::vector<Task<>> calls;
   for (auto& [host, its_news] : news) {
-    if (!silent_.contains(host)) calls.push_back(tell(host, std::move(its_news)));
+    if (!silent_.contains(host)) calls.push_back(tell(host, its_news));
   }
   co_await run_all(network_.env(), std::move(calls), kHostsAtOnce);
+  for (const auto& [host, its_news] : news) {
+    if (!silent_.contains(host)) continue;
+    for (const auto& [layer, revision] : its_news.revisions()) unheard_.insert(layer);
+  }
 }
 
 Task<> Herald::tell(std::string host, pb::LayersChanged news) {

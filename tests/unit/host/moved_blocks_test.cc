@@ -1,6 +1,6 @@
 // Disks whose snapshots and images are cleaned under them.
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -35,7 +35,6 @@ TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
   EXPECT_EQ(client->read(201), 1);
 }
 
-// An open bug.
 TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
   clone_the_second_snapshot();
   const std::unique_ptr<Client> guest = open(1, "clone");
@@ -52,12 +51,11 @@ TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
   wires.heal_all();
   ASSERT_EQ(guest->read(100), 2) << "what has not moved is read";
 
-  const Client::Ticket read = guest->send_read(200);
-  const bool is_answered = guest->succeeds(read);
+  EXPECT_EQ(guest->read(200), 1);
+
+  const ProbeCount later_orders("cleaner.by_manager");
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
-  ASSERT_TRUE(guest->succeeds(read));
-  ASSERT_EQ(guest->read(200), 1);
-  expect_to_fail("the read needs no manager", is_answered);
+  EXPECT_TRUE(eventually([&] { return later_orders() > 0; }, 2min)) << "cleaning goes on";
 }
 
 // Each removal has the cleaner move block 200, while a destage that needs it is held up.
@@ -80,6 +78,10 @@ TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   const ProbeCount moved_again("disk.base_moved_again");
 
   wires.cut(host(0), manager());
+  // The cleaner would wait for a host that it knew of, unless the pool needed the room.
+  pb::CommitRequest unlisting;
+  unlisting.add_erases((meta::hosts() / host(0).name()).text);
+  cluster.store().commit_now(unlisting);
   remove("d@a");
   ASSERT_TRUE(client->succeeds(client->send_trim(200 * kBlockBytes + 512, 512)));
   ASSERT_TRUE(eventually([&] { return missed() > 0; }, 3min));
@@ -95,6 +97,41 @@ TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   client.reset();
   detach();
   EXPECT_EQ(*open(0)->read_bytes(200).data(), 1);
+}
+
+class MovedBlocksInASmallPool : public Site {
+ protected:
+  MovedBlocksInASmallPool() : Site(64 * kMiB) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MovedBlocksInASmallPool, kSeeds);
+
+TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
+  constexpr uint64_t kMiBs = 24;
+  create("gold", kMiBs * 256);
+  client = open(0, "gold");
+  for (uint64_t i = 0; i < kMiBs; ++i)
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
+  snapshot("gold@old");
+  for (uint64_t i = 0; i < kMiBs; ++i)
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 2, 192)));
+  snapshot("gold@image");
+  make_clone("gold@image", "clone");
+  const std::unique_ptr<Client> guest = open(1, "clone");
+  wires.cut(host(1), manager());
+  pb::RemoveRequest removal;
+  removal.add_names("gold@old");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  world.run_for(2min);
+
+  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
+  create("more", 256 * 256);
+  client = open(0, "more");
+  for (uint64_t i = 0; i < room + 8; ++i) {
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
+    world.run_for(200ms);
+  }
+  wires.heal_all();
+  EXPECT_EQ(guest->read(200), 1);
 }
 
 }  // namespace
