@@ -200,12 +200,14 @@ Task<> WatchedStore::plan_leap(Found found) {
   pb::Lineage lineage;
   lineage.set_leaping(true);
   // A store that is put back to before `resume-deletion` looks like one that has just been
-  // restored.
-  const bool was_resumed =
-      !cluster.deletion_stopped() || (cluster_.id() != 0 && !cluster_.deletion_stopped() &&
-                                      seen_.origin() == found.lineage.record.origin());
+  // restored, and leapt too short. But that one is refuted by a node, or by word of a later leap.
+  const pb::Lineage& old = found.lineage.record;
+  const bool is_known = cluster_.id() != 0 && seen_.origin() == old.origin();
+  const bool has_fallen = to_pass_ == old.leap() && !old.has_refuted();
+  const bool is_no_restore =
+      !cluster.deletion_stopped() || (is_known && (has_fallen || !cluster_.deletion_stopped()));
   lineage.set_unasked(found.cluster.revision != 0 && cluster.store_id() == found.store_id &&
-                      (found.lineage.record.unasked() || was_resumed));
+                      (old.unasked() || is_no_restore));
   lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
   meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), found.lineage.revision);

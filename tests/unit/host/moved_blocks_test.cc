@@ -1,6 +1,6 @@
 // Disks whose snapshots and images are cleaned under them.
-#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/host/unlisting.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -78,10 +78,7 @@ TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   const ProbeCount moved_again("disk.base_moved_again");
 
   wires.cut(host(0), manager());
-  // The cleaner would wait for a host that it knew of, unless the pool needed the room.
-  pb::CommitRequest unlisting;
-  unlisting.add_erases((meta::hosts() / host(0).name()).text);
-  cluster.store().commit_now(unlisting);
+  hide_from_cleaner(cluster, host(0));
   remove("d@a");
   ASSERT_TRUE(client->succeeds(client->send_trim(200 * kBlockBytes + 512, 512)));
   ASSERT_TRUE(eventually([&] { return missed() > 0; }, 3min));

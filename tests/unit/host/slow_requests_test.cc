@@ -3,6 +3,7 @@
 
 #include "protocol/control/slow.h"
 #include "unit/host/site.h"
+#include "unit/host/unlisting.h"
 
 namespace millpond::host {
 namespace {
@@ -69,6 +70,7 @@ TEST_P(SlowRequests, AWaitForMetadataIsBlamedOnNoNode) {
   make_clone("d@image", "clone");
   const std::unique_ptr<Client> guest = open(1, "clone");
   wires.cut(host(1), manager());
+  hide_from_cleaner(cluster, host(1));
   pb::RemoveRequest removal;
   removal.add_names("d@old");
   admin::require_success(command(admin::kRemoveSnapshots, removal));

@@ -387,6 +387,19 @@ TEST_F(Restore, IsAcceptedThoughGroupsAreMadeDuringTheCommand) {
   EXPECT_FALSE(deletion_stopped());
 }
 
+TEST_F(Restore, IsNoticedToGoBackTheMomentAfterItWasAccepted) {
+  start(1, 3, 0);
+  ++store_id;
+  world.run_for(3s);
+  ASSERT_TRUE(deletion_stopped());
+  sim::MemoryStore::Copy old = store.save();
+  ask(admin::kResumeDeletion);
+  create("last");
+  store.put_back(std::move(old));
+  world.run_for(5s);
+  EXPECT_TRUE(records(meta::Prefix<pb::Lineage>{"lineage"}).at(0).unasked());
+}
+
 TEST_F(Restore, LeapsEachCounterOnceHoweverManyManagersSeeIt) {
   start(3, 3, 0);
   desktops(500);
