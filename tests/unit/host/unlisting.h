@@ -1,3 +1,4 @@
+// Staging a host that misses what the cleaner does.
 #pragma once
 
 #include "protocol/meta/keys.h"
