@@ -22,7 +22,7 @@ drops that for a refused write, so the guest would boot and fail with no word of
 
 | Two VMs were one client because | Now |
 |---|---|
-| They were remote, on one machine | A remote client needs a token. `remote_needs_token = false` brings the old rule back, for a site that cannot change its clients at once |
+| They were remote, on one machine | A remote client needs a token. A setting that brought the old rule back was built and removed: a token serves every use |
 | `hidepid` left their proxy a pid and no name | A process with no name needs a token |
 | They shared `qemu-storage-daemon` | It needs a token, as a proxy does |
 | They were local QEMUs with one token, as when a VM is started twice | The second is a client by its process, and its hold notes the token, so that it stays one after the first has exited. The commit looks again, since both may open at once |

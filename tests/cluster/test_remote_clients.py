@@ -22,18 +22,26 @@ from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 class Port:
     """Has host0 serve remote clients, with a key that is in a folder as QEMU wants it."""
 
-    def __init__(self, cluster: Cluster, needs_token: bool = True) -> None:
+    def __init__(self, cluster: Cluster) -> None:
         with socket.create_server(("127.0.0.1", 0)) as probe:
             self.number = probe.getsockname()[1]
         self.key = cluster.dir / "keys.psk"
         self.key.touch(0o600)
         self.key.write_text(f"desks:{os.urandom(32).hex()}\n")
         settings = f'remote_address = "127.0.0.1:{self.number}"\nremote_key_file = "keys.psk"\n'
-        settings += "" if needs_token else "remote_needs_token = false\n"
         title = "[host.host0]\n"
         cluster.config.write_text(cluster.config.read_text().replace(title, title + settings))
         cluster.kill("host0", number=SIGTERM)
         cluster.start("host0")
+        self.cluster = cluster
+        self.tokens = dict[str, str]()
+
+    def named(self, disk: str) -> str:
+        """With a token, which stays the same."""
+        if disk not in self.tokens:
+            [attached] = self.cluster.json("disk", "attach", disk, "--host", "host0", "--token")
+            self.tokens[disk] = attached["export"]
+        return self.tokens[disk]
 
     def uri(self, export: str, key: Path | None = None, user: str = "desks") -> str:
         return f"nbds://{user}@127.0.0.1:{self.number}/{export}?tls-psk-file={key or self.key}"
@@ -80,17 +88,17 @@ def vanish_before_a_reply(client: nbd.NBD) -> None:
 @pytest.fixture
 def port(cluster: Cluster) -> Port:
     cluster.create("d", "40M")
-    return Port(cluster, needs_token=False)
+    return Port(cluster)
 
 
 def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_path: Path) -> None:
-    client = port.open(port.uri("d"))
+    client = port.open(port.uri(port.named("d")))
     assert client.get_tls_negotiated()
     client.pwrite(data := os.urandom(32 * MIB), MIB)
     assert_same(client.pread(32 * MIB, MIB), data)
     client.shutdown()
 
-    run(*port.qemu_io("d"), "-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M")
+    run(*port.qemu_io(port.named("d")), "-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M")
 
     cluster.cli("snapshot", "create", "d@s")
     run("nbdcopy", port.uri("d@s"), tmp_path / "copy")
@@ -98,7 +106,7 @@ def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_p
 
 
 def test_tls_is_shut_down_after_a_goodbye(port: Port) -> None:
-    client, said = port.open(port.uri("d")), list[str]()
+    client, said = port.open(port.uri(port.named("d"))), list[str]()
     client.set_debug_callback(lambda _context, message: said.append(message))
     client.set_debug(True)
     client.shutdown()
@@ -106,22 +114,22 @@ def test_tls_is_shut_down_after_a_goodbye(port: Port) -> None:
 
 
 def test_a_disk_takes_one_remote_connection_at_a_time(port: Port) -> None:
-    first = port.open(port.uri("d"))
+    first = port.open(port.uri(port.named("d")))
     assert not first.can_multi_conn()
     with pytest.raises(nbd.Error):
-        port.open(port.uri("d"))
+        port.open(port.uri(port.named("d")))
     first.pwrite(b"a" * 512, 0)
     del first
-    assert port.open(port.uri("d")).pread(512, 0) == b"a" * 512
+    assert port.open(port.uri(port.named("d"))).pread(512, 0) == b"a" * 512
 
 
 def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> None:
-    first = port.open(port.uri("d"))
+    first = port.open(port.uri(port.named("d")))
     assert "in use on host0" in cluster.refused("disk", "rename", "d", "e")
     first.pwrite(b"a" * 512, 0)
     first.shutdown()
     cluster.cli("disk", "rename", "d", "e")
-    assert port.open(port.uri("e")).pread(512, 0) == b"a" * 512
+    assert port.open(port.uri(port.named("e"))).pread(512, 0) == b"a" * 512
 
 
 def test_remote_vms_of_one_machine_are_told_apart_by_the_tokens_that_they_need(
@@ -148,12 +156,12 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
 ) -> None:
     # Enough that neither large read waits for the other's memory, which is the next test.
     cluster = make_cluster(host_memory="2G")
-    port = Port(cluster, needs_token=False)
+    port = Port(cluster)
     names = ["idle", "awaiting", "full"]
     for name in [*names, "taken", "d"]:
         cluster.create(name, "40M")
-    gone = {name: port.open(port.uri(name)) for name in [*names, "taken"]}
-    stopped = port.open(port.uri("d"))
+    gone = {name: port.open(port.uri(port.named(name))) for name in [*names, "taken"]}
+    stopped = port.open(port.uri(port.named("d")))
     stopped.pwrite(data := os.urandom(32 * MIB), 0)
     cookie = stopped.aio_pread(buffer := nbd.Buffer(len(data)), 0)
     for client in gone.values():
@@ -167,15 +175,16 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
 
     time.sleep(60)
     with pytest.raises(nbd.Error):
-        port.open(port.uri("awaiting"))
+        port.open(port.uri(port.named("awaiting")))
     time.sleep(20)
     for name in names:
-        assert port.open(port.uri(name)).pread(512, 0) == b"a" * 512
+        assert port.open(port.uri(port.named(name))).pread(512, 0) == b"a" * 512
     # It may only have been out of reach, so it must not come back once another has had its disk.
     assert cluster.read("taken", 0, 512, host="host1") == b"a" * 512
-    assert cluster.json("disk", "info", "taken")["barred"] == ["host0"]
     with pytest.raises(nbd.Error, match="policy"):
-        port.open(port.uri("taken"))
+        cluster.open(port.named("taken"), host="host1")
+    with pytest.raises(nbd.Error, match="policy"):
+        port.open(port.uri(port.named("taken")))
     while not stopped.aio_command_completed(cookie):
         stopped.poll(-1)
     assert_same(buffer.to_bytearray(), data)
@@ -186,7 +195,7 @@ def test_a_paused_qemu_keeps_its_connection_and_holds_nobody_up(
 ) -> None:
     cluster.create("other", "40M")
     cluster.write("d", 0, b"a" * (32 * MIB))
-    command = port.qemu_io("d", "reconnect-delay=0")
+    command = port.qemu_io(port.named("d"), "reconnect-delay=0")
     with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as qemu:
         try:
             assert qemu.stdin and qemu.stdout
@@ -219,7 +228,7 @@ def test_nothing_is_served_without_the_key(cluster: Cluster, port: Port, tmp_pat
         with pytest.raises(nbd.Error):
             port.open(port.uri("d", tmp_path / "wrong", user))
     assert cluster.owner("d") is None
-    assert port.open(port.uri("d")).pread(512, 0) == bytes(512)
+    assert port.open(port.uri(port.named("d"))).pread(512, 0) == bytes(512)
 
 
 def test_a_host_refuses_an_unfit_key(cluster: Cluster, port: Port) -> None:

@@ -46,8 +46,7 @@ bool is_direct(const pb::Hold& who) {
 }
 
 // A process with no name is hidden from this one, and may be a proxy.
-bool needs_token(const pb::Hold& who, bool trusts_addresses) {
-  if (!who.client().address().empty()) return !trusts_addresses;
+bool needs_token(const pb::Hold& who) {
   return !who.client().has_process() || who.program().empty() || who.program() == "qemu-storage-da";
 }
 

@@ -15,7 +15,7 @@ bool is_known_proxy(const pb::Hold& who);
 // deliver old requests, whatever a VM behind it does.
 bool is_direct(const pb::Hold& who);
 // Its address or its process may be that of several VMs, or of one connection of a VM.
-bool needs_token(const pb::Hold& who, bool trusts_addresses);
+bool needs_token(const pb::Hold& who);
 // It reconnects by itself, and flushes as it closes a drive that it may write.
 bool is_qemu(const pb::Hold& who);
 

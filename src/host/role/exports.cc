@@ -68,7 +68,6 @@ Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
   const Arrival arrival{.who = identify(context_.host, peer, parsed.token),
                         .as_process = identify(context_.host, peer, 0),
                         .is_remote = !peer.address.empty(),
-                        .trusts_addresses = trusts_addresses_,
                         .starts_afresh = peer.starts_afresh};
   while (parsed.path.snapshot.empty()) {
     Result<std::unique_ptr<nbd::Export>> opened =

@@ -10,13 +10,12 @@ namespace millpond::host {
 class Exports : public nbd::Exports {
  public:
   Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context,
-          Attachments& attachments, Holds& holds, bool trusts_addresses)
+          Attachments& attachments, Holds& holds)
       : network_(network),
         uplink_(uplink),
         context_(context),
         attachments_(attachments),
-        holds_(holds),
-        trusts_addresses_(trusts_addresses) {}
+        holds_(holds) {}
 
   Task<std::vector<std::string>> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
@@ -53,7 +52,6 @@ class Exports : public nbd::Exports {
   disk::Context& context_;
   Attachments& attachments_;
   Holds& holds_;
-  const bool trusts_addresses_;
   Condition snapshots_changed_;
 };
 

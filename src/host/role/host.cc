@@ -28,7 +28,7 @@ class Host {
         lookout_(network, uplink_.directory(), options_.name),
         attachments_(network, uplink_, context_),
         holds_(context_, attachments_),
-        exports_(network, uplink_, context_, attachments_, holds_, options_.trusts_addresses),
+        exports_(network, uplink_, context_, attachments_, holds_),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
     context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });

@@ -20,8 +20,7 @@ struct Options {
   std::string socket_group;
   std::string remote_address;  // for NBD clients on other machines, or empty
   std::string remote_key_file;
-  nbd::StartTls start_tls;        // with that key
-  bool trusts_addresses = false;  // all remote clients of one address with no token count as one
+  nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
   bool commit_memory = false;  // at the start, and not as the cache fills
   std::string cache_path;      // of a file or a device for images' blocks; empty for none

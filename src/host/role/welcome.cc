@@ -30,7 +30,7 @@ bool borrows_token(const pb::Disk& disk, const Arrival& arrival) {
 void check_identifiable(const pb::Disk& disk, const Arrival& arrival) {
   const pb::Hold& who = arrival.who;
   const pb::Client& client = who.client();
-  if (client.token() != 0 || !needs_token(who, arrival.trusts_addresses)) return;
+  if (client.token() != 0 || !needs_token(who)) return;
   if (live_hold(disk, client) != nullptr) return;
   // Only its import knows that name, and a token's hold would outlive an import that is killed.
   if (disk.made_temporary() && disk.name().starts_with("importing-")) return;

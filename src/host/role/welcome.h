@@ -15,8 +15,7 @@ struct Arrival {
   pb::Hold who;
   pb::Hold as_process;  // who it is apart from its token
   bool is_remote = false;
-  bool trusts_addresses = false;  // see Options
-  bool starts_afresh = false;     // see Peer
+  bool starts_afresh = false;  // see Peer
   // It began after this host did. A bar on the host is against those that an older release may have
   // served with no hold, and so not against it.
   bool is_young = false;

@@ -188,8 +188,7 @@ class Loader {
   void add_host(const Section& section, uint64_t usual_memory) {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "destage_pace", "remote_address", "remote_key_file", "remote_needs_token",
-                   "metrics_address"});
+                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -204,7 +203,6 @@ class Loader {
     if (section.has("remote_address")) {
       host.remote_address = own_address(section, "remote_address");
       host.remote_key_file = section.path("remote_key_file");
-      host.trusts_addresses = !section.flag("remote_needs_token", true);
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
