@@ -31,3 +31,6 @@ them, and does not start while one is missing (`config::require_mounted`). It co
 
 Also rejected: reading /etc/fstab, which misses ZFS and mount units; a marker beside the log, which a new file system lacks too; and
 refusing appends while the pool lacks its pins, which would stop all writes once two logs are truly lost.
+
+Without systemd the note first lay beside the pool. An independent test of that fix, by a model, put log and pool on one late file system, and the
+note was hidden with them. It now lies beside the configuration file.

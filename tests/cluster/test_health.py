@@ -128,8 +128,9 @@ def test_a_planned_stop_is_shown_until_the_node_is_back(cluster: Cluster) -> Non
     assert node(cluster.status(), "node0")["away_until"] is None
 
 
+@pytest.mark.parametrize("mounted", [["log"], ["log", "pool"]], ids="-".join)
 def test_a_node_makes_no_log_where_a_mount_would_hide_it(
-    volume: Path, make_cluster: Callable[..., Cluster]
+    volume: Path, make_cluster: Callable[..., Cluster], mounted: list[str]
 ) -> None:
     cluster = make_cluster(nodes=3, hosts=1, log_size="16M")
 
@@ -144,7 +145,10 @@ def test_a_node_makes_no_log_where_a_mount_would_hide_it(
         return not (volume / "log").exists()
 
     cluster.kill("node0")
-    cluster.config.write_text(cluster.config.read_text().replace('"node0/log"', f'"{volume}/log"'))
+    for part in mounted:
+        run("cp", "--sparse=always", cluster.dir / "node0" / part, volume)
+        settings = cluster.config.read_text()
+        cluster.config.write_text(settings.replace(f'"node0/{part}"', f'"{volume / part}"'))
     cluster.start("node0")
     cluster.wait_for_health("ok")
     cluster.create("a")

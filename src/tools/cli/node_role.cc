@@ -1,6 +1,7 @@
 #include "tools/cli/node_role.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "runtime/os/os.h"
 #include "tools/cli/role_startup.h"
@@ -37,15 +38,22 @@ void prepare(std::vector<node::DriveOptions>& drives) {
   }
 }
 
-// They are noted in the service's own folder, or else beside the pool's file.
-void check_mounts(const node::DriveOptions& drive) {
-  const char* folder = config::service_folder();
+// The pool's folder comes last, since it may be on the very file system that is missing.
+std::string note_of_mounts(const std::filesystem::path& config_file,
+                           const node::DriveOptions& drive) {
+  const char* service = config::service_folder();
+  const std::filesystem::path folder =
+      service != nullptr ? service : absolute(config_file).parent_path();
+  const std::filesystem::path note = folder / (drive.name + ".mounts");
+  if (access(folder.c_str(), W_OK) == 0) return note;
   std::error_code ignored;
-  if (folder == nullptr && std::filesystem::is_block_file(drive.pool_path, ignored)) return;
-  const std::string note = folder != nullptr ? fmt::format("{}/{}.mounts", folder, drive.name)
-                                             : drive.pool_path + ".mounts";
+  return std::filesystem::is_block_file(drive.pool_path, ignored) ? note.string()
+                                                                  : drive.pool_path + ".mounts";
+}
+
+void check_mounts(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
   try {
-    config::require_mounted({drive.log_path, drive.pool_path}, note);
+    config::require_mounted({drive.log_path, drive.pool_path}, note_of_mounts(config_file, drive));
   } catch (const Error& error) {
     if (error.code() == Code::kUnavailable) throw;
     spdlog::warn("drive {} cannot note its mounts: {}", drive.name, error.what());
@@ -78,7 +86,7 @@ Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
 Task<> serve_node(rpc::Network& network, std::filesystem::path config_file, node::Options options,
                   Remote<node::Controls> controls) {
   prepare(options.drives);
-  options.before_opening = check_mounts;
+  options.before_opening = std::bind_front(check_mounts, config_file);
   TaskGroup reloads(network.env());
   reloads.spawn(reload_when_told(network.env(), std::move(config_file), options.name, controls));
   co_await node::serve(network, std::move(options), controls);
