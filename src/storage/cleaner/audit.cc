@@ -11,6 +11,7 @@ namespace millpond::cleaner {
 namespace {
 
 constexpr size_t kLayersInFlight = 8;
+constexpr Duration kPatienceIfUnlisted = 2s;
 
 // Something wrong, in words that are the same each time that it is seen, and the layers whose own
 // disks and snapshots suffer from it.
@@ -34,6 +35,35 @@ map::Extents within(const map::Extents& extents, const std::set<uint32_t>& slots
   }
   return hit;
 }
+
+bool is_in_inventory(const Inventory& inventory, pool::StoredSegment segment) {
+  const auto stored = std::ranges::lower_bound(inventory.segments, segment);
+  return stored != inventory.segments.end() && stored->id == segment.id &&
+         stored->group == segment.group;
+}
+
+// A read waits for nodes that are down. These do not, if no node within reach has the page.
+class PagesWithinReach final : public pool::BlockSource {
+ public:
+  PagesWithinReach(Tools tools, const std::optional<Inventory>& inventory)
+      : tools_(tools), inventory_(inventory) {}
+
+  Task<Rope> read(pool::Address address, uint32_t count, uint64_t tag,
+                  pool::Purpose purpose) override {
+    Task<Rope> read = tools_.pool.read(address, count, tag, purpose);
+    if (!inventory_ || is_in_inventory(*inventory_, {address.segment, address.group, 1})) {
+      co_return co_await std::move(read);
+    }
+    if (!inventory_->answered.contains(address.group)) {
+      throw Error(Code::kUnavailable, "no node of group {} answers", address.group);
+    }
+    co_return co_await with_timeout(tools_.meta.env, kPatienceIfUnlisted, std::move(read));
+  }
+
+ private:
+  Tools tools_;
+  const std::optional<Inventory>& inventory_;
+};
 
 // One look at the maps of one census.
 class Examination {
@@ -81,11 +111,7 @@ std::optional<Fault> Examination::absence_of(const pb::Layer& layer,
   if (!inventory_->answered.contains(segment.group)) {
     return Fault{"is out of reach", Harm::kOutOfReach};
   }
-  const auto stored = std::ranges::lower_bound(inventory_->segments, segment);
-  if (stored == inventory_->segments.end() || stored->id != segment.id ||
-      stored->group != segment.group) {
-    return Fault{"is missing", Harm::kLost};
-  }
+  if (!is_in_inventory(*inventory_, segment)) return Fault{"is missing", Harm::kLost};
   return std::nullopt;
 }
 
@@ -212,7 +238,11 @@ Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const S
   std::set<const Census::Layer*> heirs;
   for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
 
-  Examination examination(tools, census, inventory ? &*inventory : nullptr, suspects);
+  // With a cache of its own, every page comes from the pool.
+  PagesWithinReach source(tools, inventory);
+  map::PageCache pages(tools.meta.env, source, 16 * kMiB, pool::Purpose::kUpkeep);
+  Examination examination({tools.pool, pages, tools.meta}, census,
+                          inventory ? &*inventory : nullptr, suspects);
   std::vector<Task<>> tasks;
   for (const auto& [id, layer] : census.layers) {
     if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;

@@ -146,10 +146,7 @@ Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers
 }
 
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
-  // With a cache of its own, every page comes from the pool.
-  map::PageCache pages(state_->env, state_->pool, 16 * kMiB, pool::Purpose::kUpkeep);
-  co_return co_await audit_maps({state_->pool, pages, state_->tools.meta}, state_->directory,
-                                suspects, scope);
+  co_return co_await audit_maps(state_->tools, state_->directory, suspects, scope);
 }
 
 }  // namespace millpond::cleaner

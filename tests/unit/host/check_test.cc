@@ -275,6 +275,22 @@ TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
 }
 
+TEST_P(Checking, AMapThatIsOutOfReachIsNamedWithoutAWait) {
+  create("wide", 4000);
+  {
+    const std::unique_ptr<Client> writer = open(0, "wide");
+    for (uint64_t block = 0; block < 4000; block += 2) writer->write(block, 1);
+  }
+  pb::DetachRequest request;
+  request.add_names("wide");
+  admin::require_success(command(admin::kDetach, request));
+  for (sim::Member* node : nodes()) node->process.kill();
+  world.run_for(5s);
+  const std::vector<std::string> found = faults();
+  EXPECT_THAT(found, Contains(HasSubstr("its map")));
+  EXPECT_THAT(found, Contains("disk wide needs data that is out of reach"));
+}
+
 TEST_P(Checking, AcceptingALossNamesANodeThatIsDown) {
   log_noise();
   lose_host_and_logs();
