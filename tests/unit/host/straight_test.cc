@@ -89,7 +89,7 @@ TEST_P(StraightWrites, OneOutlastsDrivesThatAreMountedLate) {
   }
   for (sim::Member* node : nodes()) wipe(*node);
   world.run_for(1min);
-  (void)try_command(admin::kCheck, {});
+  ASSERT_TRUE(try_command(admin::kCheck, {}));
   for (size_t i = 0; i < hidden.size(); ++i) {
     restart(*nodes()[i], [&] {
       nodes()[i]->log().restore(hidden[i][0]);
