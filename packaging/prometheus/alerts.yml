@@ -42,7 +42,9 @@ groups:
         annotations:
           summary: Writes are refused. Remove disks or snapshots, or add a node.
       - alert: MillpondDeviceFailed
-        expr: millpond_log_failure == 1 or millpond_pool_failure == 1 or millpond_log_damaged == 1
+        expr: >
+          max by (job, node) (millpond_log_failure == 1 or millpond_pool_failure == 1
+          or millpond_log_damaged == 1 or millpond_cluster_node_failed == 1)
         labels: {severity: critical}
         annotations:
           summary: A device of {{ $labels.node }} has failed or lost data. Read the node's log.

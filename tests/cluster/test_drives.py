@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import urllib.request
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 
 from cluster import MIB, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests
+from watching import fetch, setting
 
 
 def name_drive(cluster: Cluster, node: str, drive: str, path: object) -> None:
@@ -99,6 +101,24 @@ def test_a_device_that_has_lost_only_its_end_is_named(cluster: Cluster, tmp_path
         advance(guests)
         finish(guests)
         cluster.down()
+
+
+def test_a_drive_that_cannot_start_again_is_failed_in_the_metrics(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    file = tmp_path / "file"
+    run("truncate", "--size=256M", file)
+    name_drive(cluster, "node0", "1", file)
+    cluster.wait_for_member("node0.1", up=True)
+    cluster.kill("node0")
+    file.write_bytes(b"theirs" * 4 * MIB)
+    cluster.start("node0")
+
+    def failed() -> list[str]:
+        text = fetch(setting(cluster, "manager", "metrics_address"), "/metrics")[1]
+        return re.findall(r'millpond_cluster_node_failed{node="(.*)"} 1', text)
+
+    wait_until(lambda: failed() == ["node0.1"], "the metric")
 
 
 def test_a_raw_device_holds_a_log_and_a_pool(

@@ -98,8 +98,9 @@ void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
           name));
 }
 
-void judge_stopped(pb::ClusterStatus& status, const pb::NodeStatus& node,
-                   const std::string& failure, int64_t now) {
+void judge_stopped(pb::ClusterStatus& status, pb::NodeStatus& node, const std::string& failure,
+                   int64_t now) {
+  node.set_failed(!failure.empty());
   if (!failure.empty()) return add_failed_drive(status, node.name(), failure);
   const int64_t minutes = (node.away_until() - now + 59) / 60;
   add(status, pb::Problem::WARNING, fmt::format("node {} is down", node.name()),
