@@ -166,7 +166,10 @@ hold every committed segment), and any move under way.
    since that member may have the good block. Otherwise what is left of it is copied.
 5. One compare-and-swap then records the new members and reopens the group.
 6. A node deletes a group only after reading for itself that it is not in it, at a version no older
-   than any under which it was asked to hold it. It deletes nothing while deletion is stopped.
+   than any under which it was asked to hold it. It deletes nothing while deletion is stopped, or before
+   the members that are up have mended their bad segments from it, one of them a verified one.
+7. A copy that counts as whole though no source was verified may lack what the absent had. So the
+   record names those as *unheard*, and they keep the group until every member has been compared with them.
 
 Segments never change and names are never reused, so copying one twice, or late, makes garbage at
 worst, which the cleaner's sweep removes. A manager keeps nothing but a position in a list. Another

@@ -107,6 +107,11 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
           group.bytes * members.size();
       continue;
     }
+    for (const NodeId id : picture.returned(group)) {
+      bytes_by_trouble[fmt::format(
+          "may lack data that {} has brought back, and are being compared with it",
+          picture.node(id).name)] += group.bytes;
+    }
     for (const NodeId id : members) {
       const std::string trouble = trouble_with(picture, group, id);
       if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
@@ -137,7 +142,8 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
   Holdings holdings;
   for (const GroupState& group : picture.groups) {
     const auto& members = group.record.nodes();
-    if (std::ranges::count(members, node) + std::ranges::count(group.record.joining(), node) == 0) {
+    if (std::ranges::count(members, node) + std::ranges::count(group.record.joining(), node) == 0 &&
+        std::ranges::count(picture.returned(group), node) == 0) {
       continue;
     }
     ++holdings.groups;

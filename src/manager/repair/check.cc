@@ -161,6 +161,10 @@ Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckR
   co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), false, findings);
   const Picture picture(directory.view(), {});
   for (const GroupState& group : picture.groups) {
+    if (!picture.returned(group).empty()) {
+      findings.problems.insert(
+          "what a node has brought back is not copied from it yet: see `millpond status`");
+    }
     // Whether a group with no copy left held anything is for the maps to say.
     const int left = picture.registered_members(group);
     if (left == 0 || left == group.record.nodes_size()) continue;
@@ -198,6 +202,9 @@ Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {
     pb::Group record;
     record.set_id(group.record.id());
     record.set_version(group.record.version());
+    // One of them may have come back during the walk, and be the reason that nothing was missing.
+    *record.mutable_unheard() = group.record.unheard();
+    for (const NodeId id : group.record.nodes()) note_unheard(record, id);
     for (std::vector<NodeId> members; members.size() < picture.copies;) {
       const NodeState* home = picture.find_home(members, 0);
       if (home == nullptr) co_return;

@@ -137,6 +137,12 @@ bool Picture::has_source(const GroupState& group) const {
   return some && all;
 }
 
+std::vector<NodeId> Picture::returned(const GroupState& group) const {
+  std::vector<NodeId> ids(group.record.unheard().begin(), group.record.unheard().end());
+  std::erase_if(ids, [this](NodeId id) { return node(id).presence != Presence::kServing; });
+  return ids;
+}
+
 bool Picture::shares_domain(NodeId id, const std::vector<NodeId>& partners) const {
   return std::ranges::any_of(partners, [&](NodeId partner) {
     return nodes.contains(partner) && node(partner).domain == node(id).domain;

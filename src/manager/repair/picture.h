@@ -71,6 +71,8 @@ class Picture {
   bool is_verified(const GroupState& group, NodeId member) const;
   // Whether the members that can be read are sure to have all that is left of the group.
   bool has_source(const GroupState& group) const;
+  // The unheard nodes that serve again, with which the members are yet to be compared.
+  std::vector<NodeId> returned(const GroupState& group) const;
 
   // The emptiest node that could join `partners` with `bytes`, in a failure domain of its own.
   // Those that have failed to reach one of them come last, the longest ago first.

@@ -111,7 +111,8 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
 }
 
 bool has_node_to_catch_up(const Picture& picture, const GroupState& group) {
-  return group.is_moving() || std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
+  return group.is_moving() || !picture.returned(group).empty() ||
+         std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
            return picture.node(id).presence == Presence::kServing &&
                   !picture.is_verified(group, id);
          });

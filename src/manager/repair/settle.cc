@@ -25,6 +25,9 @@ Task<Registered> read_nodes(meta::Reader& reader, const cluster::Directory& dire
                             const pb::Group& group) {
   std::vector<NodeId> ids(group.nodes().begin(), group.nodes().end());
   ids.insert(ids.end(), group.joining().begin(), group.joining().end());
+  for (const NodeId id : group.unheard()) {
+    if (directory.node(id) != nullptr && std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
   std::vector<meta::Key<pb::Node>> keys;
   for (const NodeId id : ids) {
     if (const pb::NodeView* known = directory.node(id)) {
@@ -42,11 +45,17 @@ Task<Registered> read_nodes(meta::Reader& reader, const cluster::Directory& dire
   co_return registered;
 }
 
+bool is_any_verified(const pb::Group& group, const std::vector<NodeId>& nodes,
+                     const Registered& registered) {
+  return std::ranges::any_of(nodes, [&](NodeId id) {
+    return pool::is_verified(group, id, registered.at(id).record.boot());
+  });
+}
+
 // A whole copy can be made from one verified member, or else from all that may have a part.
 std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
                                    const Registered& registered, bool& someone_is_away) {
   std::vector<NodeId> sources;
-  bool verified = false;
   for (const NodeId id : group.nodes()) {
     if (!registered.contains(id)) continue;
     const pb::NodeView* node = peers.directory().node(id);
@@ -55,8 +64,8 @@ std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
       continue;
     }
     sources.push_back(id);
-    verified |= pool::is_verified(group, id, registered.at(id).record.boot());
   }
+  const bool verified = is_any_verified(group, sources, registered);
   const auto is_blank = [&](NodeId id) { return pool::is_blank_member(group, id); };
   if (std::ranges::all_of(sources, is_blank) || (someone_is_away && !verified)) {
     throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
@@ -69,6 +78,18 @@ void check_boot(const Registered& registered, NodeId node, const BootId& boot) {
     probe("repair.node_restarted_meanwhile");
     throw Error(Code::kStale, "{} has restarted", registered.at(node).record.name());
   }
+}
+
+pb::CatchUpRequest request_to(NodeId node, const pb::Group& group,
+                              const std::vector<NodeId>& sources) {
+  pb::CatchUpRequest request;
+  request.set_node(node);
+  request.set_group(group.id());
+  request.set_version(group.version());
+  for (const NodeId source : sources) {
+    if (source != node) request.add_sources(source);
+  }
+  return request;
 }
 
 // What a node could not be given.
@@ -157,7 +178,36 @@ pb::Group settled(const pb::Group& group, const std::vector<NodeId>& caught_up,
   return next;
 }
 
+// Has every member copy what it lacks from the unheard nodes that are back, which may then drop it.
+Task<> hear(pool::Peers& peers, meta::Client meta, meta::Versioned<pb::Group> found,
+            const std::vector<NodeId>& members, const Registered& registered) {
+  auto& [group, revision] = found;
+  std::vector<NodeId> back;
+  for (const NodeId node : group.unheard()) {
+    if (!registered.contains(node) || !peers.is_up(node)) continue;
+    // A pool that cannot list all that it has refuses this.
+    if (co_await attempt(catch_up_once(peers, request_to(node, group, {}), registered))) {
+      back.push_back(node);
+    }
+  }
+  if (back.empty()) co_return;
+  std::vector<Task<>> copies;
+  copies.reserve(members.size());
+  for (const NodeId member : members) {
+    copies.push_back(
+        catch_up(peers, request_to(member, group, back), registered, /*a_source_leaves=*/true));
+  }
+  co_await run_all(meta.env, std::move(copies));
+  auto& unheard = *group.mutable_unheard();
+  for (const NodeId node : back) unheard.erase(std::ranges::find(unheard, node));
+  if (co_await change_group(meta, group, revision)) probe("repair.node_heard");
+}
+
 }  // namespace
+
+void note_unheard(pb::Group& group, NodeId node) {
+  if (std::ranges::count(group.unheard(), node) == 0) group.add_unheard(node);
+}
 
 Task<std::optional<Revision>> change_group(meta::Client meta, pb::Group& record,
                                            Revision revision) {
@@ -191,6 +241,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
       behind.push_back(node);
     }
   }
+  if (behind.empty() && !someone_is_away) co_await hear(peers, meta, *found, sources, registered);
   if (behind.empty() ||
       !std::ranges::all_of(behind, [&](NodeId node) { return registered.contains(node); })) {
     co_return;
@@ -210,13 +261,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
       std::ranges::find_first_of(sources, group.leaving()) != sources.end();
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
-    pb::CatchUpRequest request;
-    request.set_node(node);
-    request.set_group(id);
-    request.set_version(group.version());
-    for (const NodeId source : sources) {
-      if (source != node) request.add_sources(source);
-    }
+    pb::CatchUpRequest request = request_to(node, group, sources);
     copies.push_back(
         someone_is_away
             ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed())
@@ -225,6 +270,14 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   co_await run_all(meta.env, std::move(copies));
 
   pb::Group next = settled(group, behind, registered);
+  // The sources may all be old. One that leaves may have failed, and listed only a part.
+  if (!is_any_verified(group, sources, registered)) {
+    for (const NodeId node : group.nodes()) {
+      if (!registered.contains(node) || std::ranges::count(group.leaving(), node) > 0) {
+        note_unheard(next, node);
+      }
+    }
+  }
   if (co_await change_group(meta, next, revision)) {
     probe(group.closed() ? "repair.move_finished" : "repair.node_verified");
     if (group.closed()) spdlog::info("group {} has moved", id);

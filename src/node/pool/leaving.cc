@@ -12,11 +12,12 @@ namespace {
 constexpr Duration kHandOverTimeout = 30s;
 
 bool includes(const pb::Group& group, NodeId node) {
-  return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
+  const auto is_in = [node](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
+  return is_in(group.nodes()) || is_in(group.joining()) || is_in(group.unheard());
 }
 
 // The group may have been rebuilt with holes while this node counted as gone. Throws unless every
-// member that is up, and one at least, has taken the blocks that it lacked.
+// member that is up has taken the blocks that it lacked, and one of them has every segment.
 Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
   bool is_taken = false;
   for (const NodeId member : group.nodes()) {
@@ -31,11 +32,11 @@ Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
                                          .call(pool::kCatchUp, request, kHandOverTimeout);
       if (reply.unreadable()) throw Error(Code::kIo, "a block may yet be read");
       more = reply.has_next();
+      is_taken |= !more && pool::is_verified(group, member, reply.boot());
       *request.mutable_from() = reply.next();
     }
-    is_taken = true;
   }
-  if (!is_taken) throw Error(Code::kUnavailable, "no member of the group is up");
+  if (!is_taken) throw Error(Code::kUnavailable, "no member that is up is known to be whole");
 }
 
 // The node reads the record itself, so no order that was delayed can make it drop a group.

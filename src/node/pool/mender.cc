@@ -223,6 +223,10 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
 
 Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
   Env& env = peers_.env();
+  // It would count as whole afterwards, and vouch for its partners.
+  if (!request.scrub() && !store_.knows_all_segments()) {
+    throw Error(Code::kIo, "{}", store_.failure());
+  }
   store_.note_version(request.group(), static_cast<uint32_t>(request.version()));
   const auto is_missing = [this](const pool::StoredSegment& segment) {
     return store_.blocks_in({segment.group, segment.id}) == 0;

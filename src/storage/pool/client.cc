@@ -55,6 +55,13 @@ void append_data(Rope& data, SealedRuns& runs) {
   for (SealedRun& run : runs) data.push_back(std::move(run.data));
 }
 
+// What is garbage on an unheard node need not be copied from it.
+std::set<NodeId> keepers_of(const pb::Group& group) {
+  std::set<NodeId> nodes(group.nodes().begin(), group.nodes().end());
+  nodes.insert(group.unheard().begin(), group.unheard().end());
+  return nodes;
+}
+
 }  // namespace
 
 void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
@@ -178,7 +185,7 @@ Task<std::vector<StoredSegment>> Client::inventory(GroupId group) {
   std::set<StoredSegment> all;
   std::vector<Task<Result<>>> lists;
   if (const pb::GroupView* view = state_->groups.find(group)) {
-    for (const NodeId node : view->group().nodes()) {
+    for (const NodeId node : keepers_of(view->group())) {
       if (!state_->peers.is_up(node)) continue;
       lists.push_back(attempt(list_copies(state_->peers, node, group, all)));
     }
@@ -195,7 +202,7 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
   for (const StoredSegment& segment : segments) {
     const pb::GroupView* view = state_->groups.find(segment.group);
     if (view == nullptr) continue;
-    for (const NodeId node : view->group().nodes()) by_node[node].push_back(segment);
+    for (const NodeId node : keepers_of(view->group())) by_node[node].push_back(segment);
     for (const NodeId node : view->group().joining()) by_node[node].push_back(segment);
   }
   std::vector<Task<>> calls;

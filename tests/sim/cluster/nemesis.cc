@@ -38,6 +38,7 @@ Task<> Nemesis::run() {
                               &Nemesis::io_errors,
                               &Nemesis::read_errors_in_rebuild,
                               &Nemesis::mount_late,
+                              &Nemesis::give_up_too_soon,
                               &Nemesis::fill_file_system,
                               &Nemesis::replace_node,
                               &Nemesis::add_node,

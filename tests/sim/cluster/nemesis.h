@@ -50,6 +50,7 @@ class Nemesis {
   Task<> io_errors();
   Task<> read_errors_in_rebuild();
   Task<> mount_late();
+  Task<> give_up_too_soon();
   Task<> fill_file_system();
   Task<> replace_node();
   Task<> add_node();

@@ -197,6 +197,44 @@ Task<> Nemesis::mount_late() {
   victims_ -= stage_.plan.copies - 2;
 }
 
+// After a power cut one node starts on an old copy, and its partners are removed by force. They
+// come back whole, so only one node's storage was lost. The hosts stay off meanwhile.
+Task<> Nemesis::give_up_too_soon() {
+  Member* old = victims_ == 0 ? victim() : nullptr;
+  if (old == nullptr) co_return;
+  victims_ += stage_.plan.copies - 2;
+  spdlog::warn("fault: a copy is taken, to be restored later ...");
+  std::vector<std::pair<Drive*, Drive::Image>> copies;
+  for (Drive* drive : some_drives(*old)) copies.emplace_back(drive, drive->save());
+  co_await hold();
+  while (std::ranges::any_of(cluster_.members(), &Member::struck)) {
+    co_await stage_.env.sleep(kPollInterval);
+  }
+  spdlog::warn("fault: the power fails, and {} has its old copy", old->name());
+  const std::vector<Member*> nodes = cluster_.members(Role::kNode);
+  std::vector<Member*> struck = cluster_.members(Role::kHost);
+  struck.insert(struck.end(), nodes.begin(), nodes.end());
+  for (Member* member : struck) {
+    member->struck = true;
+    member->process.cut_power();
+  }
+  for (auto& [drive, image] : copies) drive->restore(std::move(image));
+  std::set<Member*> given_up;
+  for (int i = 1; i < stage_.plan.copies; ++i) given_up.insert(random_.pick(nodes));
+  for (Member* node : nodes) {
+    if (node == old || !given_up.contains(node)) cluster_.start(*node);
+  }
+  co_await stage_.env.sleep(kNoticeTime);
+  for (Member* node : nodes) {
+    if (!node->process.powered()) co_await remove_node(*node);
+  }
+  co_await hold();
+  probe("sim.given_up_too_soon");
+  co_await outage(struck, true);
+  co_await await_recovery(*old);
+  victims_ -= stage_.plan.copies - 2;
+}
+
 Task<> Nemesis::fill_file_system() {
   Member* node = victim();
   if (node == nullptr) co_return;

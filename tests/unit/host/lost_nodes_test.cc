@@ -171,6 +171,55 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BlankInTurn, kSeeds);
 TEST_P(BlankInTurn, APoolThatIsStillBeingFilledIsNoSource) { lose_both_pools(false); }
 TEST_P(BlankInTurn, NorIsItIfItsPartnerLosesItsLogToo) { lose_both_pools(true); }
 
+class GivenUp : public LostNodes {
+ protected:
+  static constexpr uint8_t kRounds = 20;
+
+  // The pool is made whole from an old copy of `second`, and without `first`.
+  void write_and_give_up_first() {
+    const sim::Drive::Image old = second->pool().save();
+    for (uint8_t round = 1; round <= kRounds; ++round) {
+      client = open(0);
+      client->write(round, round);
+      write_and_detach();
+    }
+    first->process.kill();
+    restart(*second, [&] { second->pool().restore(old); });
+    world.run_for(3s);
+    pb::MemberRequest request;
+    request.set_name(first->name());
+    request.set_force(true);
+    command(admin::kRemoveNode, request);
+    world.run_for(2min);
+    ASSERT_THAT(command(admin::kCheck, {}).faults(),
+                testing::Contains(testing::HasSubstr("is missing")));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, GivenUp, kSeeds);
+
+TEST_P(GivenUp, ANodeBringsBackWhatItsOldPartnerLacked) {
+  write_and_give_up_first();
+  cluster.start(*first);
+  world.run_for(5s);
+  await_health();
+  first->process.kill();
+  client = open(1);
+  for (uint8_t round = 1; round <= kRounds; ++round) EXPECT_EQ(client->read(round), round);
+}
+
+TEST_P(GivenUp, ANodeKeepsNothingThatWasDeletedMeanwhileEvenIfItCannotReadThat) {
+  write_and_give_up_first();
+  pb::RemoveRequest disks;
+  disks.add_names("d");
+  admin::require_success(command(admin::kRemoveDisks, disks));
+  world.run_for(1min);
+  first->log().wipe();
+  cluster.start(*first);
+  world.run_for(5s);
+  await_health();
+  EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).pool().used_bytes() == 0; }));
+}
+
 TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 7, 64)));
   // Block 1 is written over below, and block 2 is not.
