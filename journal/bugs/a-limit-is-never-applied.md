@@ -30,4 +30,5 @@ the record of a disk whose entry is newer than its own copy. That adds no load. 
 but limits were only applied after a destage or an order. Now they are applied wherever the record is read. An order to read it also
 answered "done" when the reading had failed; it now fails, and the command tries again.
 
-**Test.** `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit`. As an expected failure it waited 10 s after the host's return; it now waits 31 s.
+**Test.** `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit`. It waits 10 s after the host's return. For a while it waited 31 s, for the list, which
+the second fix made needless: in 24 staged returns from a pause or a cut, the limit held within 3 s.

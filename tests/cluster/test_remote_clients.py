@@ -219,16 +219,18 @@ def test_a_paused_qemu_keeps_its_connection_and_holds_nobody_up(
 
 
 def test_nothing_is_served_without_the_key(cluster: Cluster, port: Port, tmp_path: Path) -> None:
+    name = port.named("d")  # Or it would be refused with any key.
+    cluster.cli("disk", "detach", "d")
     clear = f"nbd://127.0.0.1:{port.number}"
-    assert "TLS" in run("qemu-io", "-f", "raw", f"{clear}/d", "-c", "quit", status=1).stderr
+    assert "TLS" in run("qemu-io", "-f", "raw", f"{clear}/{name}", "-c", "quit", status=1).stderr
     run("nbdinfo", "--list", clear, status=1)
     clusters_key = (cluster.dir / "cluster.key").read_text().strip()
     for user, key in (("desks", os.urandom(32).hex()), ("millpond-cluster", clusters_key)):
         (tmp_path / "wrong").write_text(f"{user}:{key}\n")
         with pytest.raises(nbd.Error):
-            port.open(port.uri("d", tmp_path / "wrong", user))
+            port.open(port.uri(name, tmp_path / "wrong", user))
     assert cluster.owner("d") is None
-    assert port.open(port.uri(port.named("d"))).pread(512, 0) == bytes(512)
+    assert port.open(port.uri(name)).pread(512, 0) == bytes(512)
 
 
 def test_a_host_refuses_an_unfit_key(cluster: Cluster, port: Port) -> None:

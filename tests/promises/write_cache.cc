@@ -9,8 +9,8 @@
 //   cut           no write or sync returns after the answer
 //   restore       those fail, as do all files that are open; answers how many sectors were harmed
 //   fail /PATH    the same harm to a file, or those in a folder, and then I/O errors; `fail` mends
-//   unreadable NAME   reads of the files of that name fail, and nothing is harmed; `unreadable`
-//   mends slow MS       each read, write and sync takes that much longer, until `slow 0`
+//   unreadable F  reads of the files named F fail, and nothing is harmed; `unreadable` mends
+//   slow MS       each read, write and sync takes that much longer, until `slow 0`
 #define FUSE_USE_VERSION 312
 #include <fcntl.h>
 #include <fuse.h>

@@ -448,6 +448,18 @@ TEST_P(Holding, OutlastsTheClosingOfAWritableSecondDrive) {
   EXPECT_EQ(reset(), "");
 }
 
+TEST_P(Holding, OutlastsThatTooIfTheFirstDriveHasWritten) {
+  stop_vm();
+  const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
+  client = open(0, "d", qemu);
+  client->write(0, 3);
+  restart_host(0);
+  const auto second = open(0, "d", qemu);
+  second->flush();
+  second->say_goodbye();
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+}
+
 TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});

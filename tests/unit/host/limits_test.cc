@@ -33,7 +33,7 @@ TEST_P(Limiting, ASilentHostThatKeepsItsDiskLearnsOfALimit) {
   request.set_name("d");
   command(admin::kSetLimits, request);
   host(0).resume();
-  world.run_for(31s);
+  world.run_for(10s);
   const Duration start = world.now();
   for (int read = 0; read < 50; ++read) client->read(0);
   EXPECT_GT(world.now() - start, 5s);

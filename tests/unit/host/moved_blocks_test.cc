@@ -1,6 +1,7 @@
 // Disks whose snapshots and images are cleaned under them.
 #include "unit/host/site.h"
 #include "unit/host/unlisting.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -121,13 +122,19 @@ TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
   world.run_for(2min);
 
   const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
-  create("more", 256 * 256);
+  create("more", 256 * kMiB / kBlockBytes);
   client = open(0, "more");
   for (uint64_t i = 0; i < room + 8; ++i) {
     ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
     world.run_for(200ms);
   }
+  manager().kill();
   wires.heal_all();
+  bool is_answered = true;
+  for (uint64_t i = 0; i < kMiBs && is_answered; ++i)
+    is_answered = guest->succeeds(guest->send_read(i * 256 + 200));
+  expect_to_fail("the host's reads need no manager", is_answered);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
   EXPECT_EQ(guest->read(200), 1);
 }
 

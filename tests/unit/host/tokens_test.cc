@@ -193,6 +193,24 @@ TEST_P(Tokens, AReaderBehindAProxyLetsGoIfItsConnectionNeverBroke) {
   EXPECT_EQ(reset(), "");
 }
 
+// It looks like a tool that has borrowed the token of a VM that is away.
+TEST_P(Tokens, AReaderThatCameBackBehindAProxyShouldLetGo) {
+  client = open(0, name, proxy());
+  restart_host(0);
+  open(0, name, proxy())->say_goodbye();
+  expect_to_fail("the disk is free", reset().empty());
+}
+
+TEST_P(Tokens, ARemoteVmThatLostItsDiskShouldBarItsMachine) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  const std::string next = name_with_token(0);
+  attach(1, /*force=*/true);
+  open(1, "d", newcomer())->say_goodbye();
+  ASSERT_FALSE(try_open(0, name, remote()));
+  expect_to_fail("a new client there is refused", !try_open(0, next, remote()));
+}
+
 TEST_P(Tokens, AnyProcessThatIsNotKnownMayBeATunnel) {
   for (const char* program : {"", "tunnel"}) {
     const ProcessName& tunnel = newcomer({.program = program});

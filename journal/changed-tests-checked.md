@@ -1,0 +1,70 @@
+# The tests that changed for 0.5.0, checked
+
+A reviewer, a model that wrote none of the changes, read every change since 0.4.0 to a test, a judge or a drill that already existed.
+"Run" marks what was run as well.
+
+## Loosened
+
+| Test | Change | What was done |
+|---|---|---|
+| `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit` | It waited 31 s for 10, and the manual allowed 30 s | No cause. Both are put back. Run: it passes at 10 s, and in 24 staged returns the limit held within 3 s |
+| `test_nothing_is_served_without_the_key` | Its wrong keys asked for a plain name, which is now refused with any key | It could not fail there. They now come with a good token |
+| `Tokens.AReaderThatCameBackBehindAProxyLetsGo` | Removed, since a tool with a VM's token sends the same requests | The trade is sound, but 0.4.0 kept promise 3b here. It is back as an expected failure |
+| `test_a_vanished_client_loses_its_disk...`, and the bar in `tests/promises/ownership.py` | A remote client that lost its disk no longer bars its machine | The old client is still judged to stay out. The rest of 3a is an open bug that had no test: `Tokens.ARemoteVmThatLostItsDiskShouldBarItsMachine` |
+| `tests/promises/holds.py` | A token that hangs up with no goodbye may hold until force | It excuses an open bug against 3b, which is new for remote clients. `test_a_client_that_is_killed_out_of_sight_lets_go` shows it |
+| `Holding.OutlastsTheClosingOfAWritableSecondDrive` | Its first drive no longer writes | The old case is added again. Run: it passes |
+| `MovedBlocks.AreReadWithoutAManagerByAHostThatMissedTheMove` | Rightly made plain, but nothing showed that the bug remains in a pool that is short of room | `MovedBlocksInASmallPool` now ends in that expected failure |
+| The drills' `--may-miss` and `--by` | Two strict marks became optional, and their 2% then grew to 300% and 5% after they failed | Kept, as expected failures that go by the draw: 0.4.0 ran none of the three, no target moved, and a bare `drill` still exits 1. They are open bugs. Run: see below |
+| `tests/promises/dev.py` | An upgrade from 0.2.0 has no remote guest | Less is covered, with cause: that release gives no tokens |
+
+| Drill | Seed 1 | Seed 2 | Target | `make test` allows |
+|---|---|---|---|---|
+| `slow-pool-10`: p99 of reads, ms | **1.39** | 0.44 | 0.48 | 1.92 |
+| `narrow-nodes-3`: Jain's index | 0.984 | **0.975** | 0.98 | 0.931 |
+| `overload-packed`: writes | **94.3%** | 95.6% | 95% | 93.1% |
+
+## Rightly changed
+
+| Test | Why |
+|---|---|
+| `RestoredMetadata.KeepsOfALaterDisk...`, 4 MiB to 3 | It checks the staging only. Run without the fix: all three seeds fail, with 4.0 to 5.3 MiB against a bound of 3.25 |
+| `test_the_logs_are_empty_after_a_restore` | Its power cut raced and could not fail. The test above replaces it, though not on real processes |
+| `test_guests_carry_on_while_etcd_has_no_quorum` | It could demand writes beyond a full log, which nothing promises. As many must succeed, and the logs are as small |
+| `Nemesis::mount_late` | It spares only the pool of a drive that has never registered, and so holds nothing. Its refusal to start is safe |
+| `audit.cc`: health | The new excuse needs both a lack of room for a stop and one for a rebuild, which is promise 8's own condition. Only `degraded` is excused now |
+| `Http.DoesNotWaitForALookUp...` | The product now looks names up itself, with a port, and first tries a name as a number, which asks no server. Same assertions |
+| `tests/promises`: EPERM beside a rival that wrote | Promise 6 allows it. Before tokens, all guests of a host were one client |
+| `tests/promises`: a proxy's old connection is fenced only by its own token | Until then the host sees no broken connection. Direct ones are judged as before |
+| `tests/promises`: a forced attach spares the process that runs it | Promise 3a says so |
+| `tests/promises`: a node may be left out of a listing | Only that node, from the start of its removal to 3 s after |
+| `test_chaos` and the simulator play other faults on their seeds | Kinds were added, and none removed. Upgrades meet those only once complete |
+| `tests/sim`: a goodbye is lost with a host that stops, as with one that dies | It does not read it. A goodbye now also has a deadline |
+| `Health.IsNotOkOnceAPoolsDataWritesFail`, `HostBuffers.ABitThatFlipsBeforeTheSecondCopy...`, `Restore.StopsDeletionAndLeaps...` | New staging reaches the same state. Same assertions |
+| `MovedBlocks.AreNotTakenForLost...`, `SlowRequests.AWaitForMetadata...` | Likewise |
+| `Holding.EndsWhenAQemuThatOnlyRead...`, `AWriterIsKnownThough...` | Likewise. QEMU closes a dead socket as it reconnects |
+| `Wedged.ARollbackPastSuchASnapshotKeepsIt`, and the rule `discard-detour` | The disk now opens. Its bytes, and the refusal of a write, are checked |
+| `test_hosts_warm_together...` | Metrics may name no disks |
+
+## As strict, or stricter
+
+| Test | Note |
+|---|---|
+| `tests/sim/checker`, and force in the last audit | Every excuse is narrower: a barred host, a killed tunnel, a refused write or zeroing |
+| `tests/promises`: naps, refused zeroings, hosts that died, a migration's remote source | Every excuse is narrower |
+| `test_a_log_that_was_put_back...`, `test_a_folder_that_lacks_only_the_last_moment...` | The old cases stay as expected failures, the first as a race. Each has a new plain case |
+| `test_a_folder_that_was_put_back_serves_no_disk_unasked` | It needs one command fewer |
+| `ADriveStartsWithABadSectorInItsLog` | Moved, with a smaller log and a longer wait. Run: the old text passes too |
+| The flips in a host's memory, hedges on a full link, tiny logs | Moved and made plain, with the same bounds or tighter |
+| `test_hold_limits.py`, `KnownNameFaults`, and the expected failures of `Tokens`, `Checking`, `Migrating`, `Members`, archives and `node drain` | Each is plain now, or still expected to fail |
+| The rest of `test_remote_clients.py` | Tokens where there were plain names |
+| `tests/rules/breaks` | The texts follow the code. No rule is gone |
+| `FullPool.ALargeZeroingIsDoneWholeOrChangesNothing`, `AZeroingThatFreesBlocksGoesOnWhenNoRoomComes` | Run without the fix: both fail, the first on zeros in the middle of a refused request |
+
+## The promises
+
+`docs/guarantees.md` promises no less than 0.3.0's manual did. Two rows are narrower in their words, which its other pages already had: a returning node hands out the segments that it
+has, and a snapshot gives EPERM too. Elsewhere the manual now gives less in these places:
+
+- A remote client that is killed keeps its hold, and so does a proxied reader that had to reconnect. Promise 3b stands, so these are bugs.
+- A remote client needs a token, as do `qemu-storage-daemon` and a hidden process. With a token, an unknown program has one connection.
+- A large trim that covers parts of blocks, and frees fewer blocks than it has such ends, is refused whole in a full pool. Its whole blocks used to be zeroed.
