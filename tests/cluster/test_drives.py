@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import subprocess
 import urllib.request
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -119,6 +120,42 @@ def test_a_drive_that_cannot_start_again_is_failed_in_the_metrics(
         return re.findall(r'millpond_cluster_node_failed{node="(.*)"} 1', text)
 
     wait_until(lambda: failed() == ["node0.1"], "the metric")
+
+
+@contextlib.contextmanager
+def file_on_fuse(path: Path) -> Iterator["subprocess.Popen[bytes]"]:
+    backing = path.with_suffix(".backing")
+    run("truncate", "--size=256M", backing)
+    path.touch()
+    server = subprocess.Popen([
+        "qemu-storage-daemon", "--blockdev", f"file,node-name=n,filename={backing}",
+        "--export", f"fuse,id=e,node-name=n,mountpoint={path},writable=on",
+    ])
+    try:
+        wait_until(lambda: server.poll() is not None or path.stat().st_size > 0, "the mount")
+        if server.poll() is not None:
+            pytest.skip("this user cannot mount with FUSE")
+        yield server
+    finally:
+        server.kill()
+        server.wait()
+        run("fusermount3", "-uz", path, status=None)
+
+
+def test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    without = cluster.config.read_text()
+    pid = cluster.processes()["node0"]["pid"]
+    with file_on_fuse(tmp_path / "drive") as server:
+        name_drive(cluster, "node0", "1", tmp_path / "drive")
+        cluster.wait_for_member("node0.1", up=True)
+        server.send_signal(signal.SIGSTOP)
+        wait_until(lambda: "node node0.1 is stalled" in problems(cluster), "status naming it")
+        cluster.config.write_text(without)
+        os.kill(pid, signal.SIGHUP)
+        cluster.wait_for_member("node0.1", up=False)
+        cluster.wait_for_member("node0", up=True)
 
 
 def test_a_raw_device_holds_a_log_and_a_pool(

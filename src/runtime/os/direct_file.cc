@@ -7,6 +7,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <system_error>
+#include <thread>
 #include <utility>
 
 #include "runtime/io/part.h"
@@ -119,12 +121,25 @@ std::optional<File::Footprint> footprint_of(const Descriptor& fd) {
                          .spare_bytes = system.f_bavail * system.f_frsize};
 }
 
+// Closing waits for such a file system too, and the loop has other drives to serve.
+std::shared_ptr<const Descriptor> share(Descriptor fd, bool may_block) {
+  if (!may_block) return std::make_shared<Descriptor>(std::move(fd));
+  const auto close_aside = [](const Descriptor* last) {
+    try {
+      std::thread([owned = std::unique_ptr<const Descriptor>(last)] {}).detach();
+    } catch (const std::system_error&) {
+      spdlog::debug("there was no thread to close a file on");
+    }
+  };
+  return {new Descriptor(std::move(fd)), close_aside};
+}
+
 class DirectFile final : public File {
  public:
   DirectFile(Loop& loop, std::string path, Opened opened)
       : loop_(loop),
         path_(std::move(path)),
-        fd_(std::make_shared<Descriptor>(std::move(opened.fd))),
+        fd_(share(std::move(opened.fd), opened.may_block)),
         size_(opened.size),
         start_(opened.start),
         may_block_(opened.may_block) {}

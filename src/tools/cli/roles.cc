@@ -87,6 +87,7 @@ void run_monitored(Context& context, monitor::Options options,
 }  // namespace
 
 void run_node(Context& context, const std::string& name) {
+  context.load_config({.caches = false});
   const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
   const Remote<node::Controls> controls;
   const monitor::Options monitored{
@@ -98,6 +99,7 @@ void run_node(Context& context, const std::string& name) {
 }
 
 void run_host(Context& context, const std::string& name) {
+  context.load_config({.drives = false});
   host::Options options = assume(context.config(), context.config().hosts, "host", name);
   if (!options.remote_address.empty()) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);

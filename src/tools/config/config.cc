@@ -39,6 +39,8 @@ constexpr int kHostMetricsPort = 7413;
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
  public:
+  explicit Loader(Examined examined) : examined_(examined) {}
+
   Config load(const Section& root, const fs::path& file) {
     root.allow({"cluster", "etcd", "manager", "node", "host"});
     if (root.empty())
@@ -155,7 +157,7 @@ class Loader {
     const bool has_first_drive = !section.has("drive") || section.has("log") || section.has("pool");
     const std::string log_address = has_first_drive ? own_address(section, "log_address") : "";
     read_drives(section, node, log_address,
-                has_first_drive ? own_address(section, "pool_address") : "");
+                has_first_drive ? own_address(section, "pool_address") : "", examined_.drives);
     node.shards = section.integer("shards", 0, 1, node::kMaxShards);
     node.cache_bytes = section.size("cache", node.cache_bytes);
     node.commit_memory = config_.commit_memory;
@@ -172,13 +174,14 @@ class Loader {
       return;
     }
     if (section.text("cache") == "off") return;
-    fs::path path = section.path("cache");
-    std::error_code unreadable;
-    if (!path.has_filename() || fs::is_directory(path, unreadable)) path /= "cache-" + host.name;
-    host.cache_path = path;
+    host.cache_path = store_path(section, "cache", "cache-" + host.name, examined_.caches);
+    // A drive that was not examined may be that very file.
+    const auto is_cache = [&](const fs::path& path) {
+      return path == host.cache_path || path.parent_path() == host.cache_path;
+    };
     for (const node::Options& node : config_.nodes) {
       for (const node::DriveOptions& drive : node.drives) {
-        if (drive.log_path == host.cache_path || drive.pool_path == host.cache_path) {
+        if (is_cache(drive.log_path) || is_cache(drive.pool_path)) {
           section.refuse("cache", fmt::format("node {} stores data there", node.name));
         }
       }
@@ -210,6 +213,7 @@ class Loader {
     config_.hosts.push_back(std::move(host));
   }
 
+  Examined examined_;
   Config config_;
   std::map<std::string, std::string> users_;  // by address
 };
@@ -231,7 +235,7 @@ fs::path locate(const std::string& flag) {
   return variable != nullptr && *variable != '\0' ? variable : "/etc/millpond/millpond.toml";
 }
 
-Config load(const fs::path& file) {
+Config load(const fs::path& file, Examined examined) {
   std::string text;
   try {
     text = os::read_file(file);
@@ -241,15 +245,15 @@ Config load(const fs::path& file) {
                 "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
                 error.what());
   }
-  return parse(text, file);
+  return parse(text, file, examined);
 }
 
-Config parse(std::string_view text, const fs::path& file) {
+Config parse(std::string_view text, const fs::path& file, Examined examined) {
   const fs::path absolute = fs::weakly_canonical(fs::absolute(file));
   require_shallow(text, absolute);
   try {
     const toml::table table = toml::parse(text);
-    return Loader().load(Section(table, absolute), absolute);
+    return Loader(examined).load(Section(table, absolute), absolute);
   } catch (const toml::parse_error& error) {
     throw Error(Code::kInvalid, "{}, line {}: {}", absolute.string(), error.source().begin.line,
                 error.description());

@@ -46,10 +46,17 @@ struct Config {
 // `flag` if it is not empty, else $MILLPOND_CONFIG, else /etc/millpond/millpond.toml.
 std::filesystem::path locate(const std::string& flag);
 
+// Which of the paths in the file are looked at, to see what they are. The others are taken for
+// directories. A file system that hangs should hold up only those who use it.
+struct Examined {
+  bool drives = true;
+  bool caches = true;
+};
+
 // Throws kNotFound, kDenied, or kInvalid with the line of the mistake.
-Config load(const std::filesystem::path& file);
+Config load(const std::filesystem::path& file, Examined examined = {});
 // As if `file` held `text`.
-Config parse(std::string_view text, const std::filesystem::path& file);
+Config parse(std::string_view text, const std::filesystem::path& file, Examined examined = {});
 
 // The one of `listed` that has `name`. An empty name stands for the only one, or else the one that
 // is named as the machine is. Throws kNotFound.

@@ -14,13 +14,6 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kMostUsualShards = 16;
 
-// A directory stands for a file in it.
-std::string store_path(const Section& section, std::string_view key, std::string_view file) {
-  const fs::path path = section.path(key);
-  std::error_code unreadable;
-  return !path.has_filename() || fs::is_directory(path, unreadable) ? path / file : path;
-}
-
 // What `section` leaves out comes from the node's table.
 void read_sizes(const Section& node, const Section& section, node::DriveOptions& drive) {
   const auto size = [&](std::string_view key, uint64_t fallback) {
@@ -32,10 +25,10 @@ void read_sizes(const Section& node, const Section& section, node::DriveOptions&
       size("log_size", is_divided ? 0 : std::max(kGiB, node::usual_log_bytes(drive.pool_bytes)));
 }
 
-node::DriveOptions first_drive(const Section& section) {
+node::DriveOptions first_drive(const Section& section, bool examine) {
   node::DriveOptions drive{.name = section.name(),
-                           .log_path = store_path(section, "log", "log"),
-                           .pool_path = store_path(section, "pool", "pool")};
+                           .log_path = store_path(section, "log", "log", examine),
+                           .pool_path = store_path(section, "pool", "pool", examine)};
   if (drive.log_path == drive.pool_path) {
     section.refuse("pool",
                    "the log is there too. They can share a directory (end it with '/' if it does "
@@ -45,12 +38,12 @@ node::DriveOptions first_drive(const Section& section) {
   return drive;
 }
 
-node::DriveOptions named_drive(const Section& node, const Section& section) {
+node::DriveOptions named_drive(const Section& node, const Section& section, bool examine) {
   section.allow({"path", "log", "log_size", "pool_size"});
   node::DriveOptions drive{
       .name = fmt::format("{}.{}", node.name(), section.name()),
-      .log_path = store_path(section, section.has("log") ? "log" : "path", "log"),
-      .pool_path = store_path(section, "path", "pool")};
+      .log_path = store_path(section, section.has("log") ? "log" : "path", "log", examine),
+      .pool_path = store_path(section, "path", "pool", examine)};
   try {
     meta::check_name(drive.name);
   } catch (const Error& error) {
@@ -69,13 +62,21 @@ std::string usual_address(const std::string& pool_address) {
 
 }  // namespace
 
+std::string store_path(const Section& section, std::string_view key, std::string_view file,
+                       bool examine) {
+  const fs::path path = section.path(key);
+  std::error_code unreadable;
+  return !examine || !path.has_filename() || fs::is_directory(path, unreadable) ? path / file
+                                                                                : path;
+}
+
 void read_drives(const Section& section, node::Options& node, const std::string& log_address,
-                 const std::string& pool_address) {
+                 const std::string& pool_address, bool examine) {
   std::map<fs::path, std::string> users;
   const auto add = [&](const Section& from, node::DriveOptions drive) {
     for (const std::string& path : {drive.log_path, drive.pool_path}) {
       std::error_code unreadable;
-      const fs::path real = fs::weakly_canonical(path, unreadable);
+      const fs::path real = examine ? fs::weakly_canonical(path, unreadable) : fs::path(path);
       const auto user = users.emplace(unreadable ? fs::path(path) : real, drive.name).first;
       if (user->second != drive.name) {
         from.refuse("", fmt::format("{} is also a part of drive {}", path, user->second));
@@ -84,12 +85,12 @@ void read_drives(const Section& section, node::Options& node, const std::string&
     node.drives.push_back(std::move(drive));
   };
   if (!pool_address.empty()) {
-    add(section, first_drive(section));
+    add(section, first_drive(section, examine));
     node.drives.back().log_address = log_address;
     node.drives.back().pool_address = pool_address;
   }
   for (const Section& drive : section.named_tables("drive"))
-    add(drive, named_drive(section, drive));
+    add(drive, named_drive(section, drive, examine));
   const bool has_default = !pool_address.empty() && !section.has("address");
   node.address = has_default ? usual_address(pool_address) : section.address("address");
 }

@@ -1,0 +1,18 @@
+# A drive on a file system that hung stopped commands, and the node's other drives
+
+**Found by.** An independent test of the operator's tools, by a model, as a lead. Shown with a FUSE server that was stopped.
+
+**How it showed.** `status` hung on that machine. A reload that took the drive out of the configuration stopped all of the node's heartbeats.
+
+**Cause.** Every command looked at each drive's path as it read the configuration, to tell a directory from a file. And `close` waits for FUSE
+too: the node's main thread and both shards were in it.
+
+**Fix.** Only a node looks at drives, and only a host at its cache. A file on a file system that always waits is closed on a thread of its own.
+
+**Cost.** Other commands no longer report two paths that lead to one drive; the node still does. Such a file's lock goes a moment later, which an open waits for anyway.
+
+**Test.** `test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else`.
+
+**Not done.** A reload or a start of the node while the hung drive is still in the configuration waits for it, and later reloads wait behind that one. Take the drive out first.
+
+**Rejected.** A time limit on the look: a node would start a drive that is merely slow under a wrong path.
