@@ -13,6 +13,10 @@ the manager also leaves one running once it is 2 s late (plus four times what or
 A host that reached no pool at all still filled the logs, and slowed the others from 512 to 90 KiB/s within a minute. Logs gave no share to a host
 that hears no manager; a host now says the same of itself once all its writes to the pool have failed for 5 s.
 
+That was not enough: the sound guest still waited 18 to 46 s in three runs of three, with logs that looked a quarter full. The rest was lent to the pools, and
+settling, which gives it back, was put off for as long as any disk waited for credits. It now goes ahead once the log has taken nothing for 2 s
+(`HostWithoutManager.LeavesThemLikewiseAfterMuchWasDestaged`). The longest wait was then 0.1 s, in three of three.
+
 **Dropped.** A plain limit of 5 s on an order or a read: a busy pool gives upkeep a tenth of its time, and the cleaner would never finish one there.
 
 **Cost.** The first order after a cut still holds destage for 3 s. The survivors of an order that ends late are not kept apart as cold. The answer to an order has

@@ -42,8 +42,11 @@ Task<bool> Settler::log_is_quiet() {
   if (!seen) co_return false;
   const auto [stored, waited_at] = *seen;
   const bool takes_little = intake_.sample(env_.now(), stored) < kMostQuietIntake;
-  // A log may take little only because its guests are held back.
-  co_return takes_little&& waited_at + kWaitingRemembered < env_.now();
+  if (std::exchange(last_stored_, stored) != stored) last_stored_at_ = env_.now();
+  // A log may take little only because its guests are held back. If it takes nothing at all, what
+  // is pinned may be the only room that they can get.
+  const Time busy_at = std::min(waited_at, last_stored_at_);
+  co_return takes_little && (busy_at + kWaitingRemembered < env_.now());
 }
 
 std::vector<Name> Settler::due(bool quiet) {

@@ -25,6 +25,8 @@ class Settler {
         lender_(std::move(lender)),
         suspect_(std::move(suspect)),
         intake_(env.now()) {}
+  uint64_t last_stored_ = 0;  // by the log
+  Time last_stored_at_{};
 
   // Until cancelled.
   Task<> run();

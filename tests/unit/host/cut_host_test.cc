@@ -55,6 +55,19 @@ TEST_P(HostWithoutManager, LeavesThemLikewiseIfItIsThePoolsThatItCannotReach) {
   expect_others_go_on();
 }
 
+// What the pools have borrowed from the logs is the only room left, and is settled for the others.
+TEST_P(HostWithoutManager, LeavesThemLikewiseAfterMuchWasDestaged) {
+  for (int i = 0; i < 10; ++i) {
+    while (keep_busy() < (i + 1) * (4 * kMiB)) world.run_for(10ms);
+    snapshot(fmt::format("busy@s{}", i));
+  }
+  wires.cut(host(1), manager());
+  for (const Duration end = world.now() + 1min; world.now() < end; world.run_for(10ms)) {
+    keep_busy();
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1), 10s));
+  }
+}
+
 TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
   manager().kill();
   for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) keep_busy();
