@@ -4,8 +4,8 @@ Found by an independent test of the core on real processes, by a model. No fault
 Trimming three quarters of all data then freed nothing, every write was refused, and no disk could be detached.
 
 **Causes.** The cleaner [spent its reserve on live data](the-cleaner-empties-an-absent-node-into-the-others.md). And a destage was held to the
-guests' limit, even one that only writes a page of the map. The cleaner sees garbage only after that destage, so neither could move. A lost node or a
-shrinking file system can put the pools over that limit without the cleaner's help, so both needed mending.
+guests' limit, even one that only writes a page of the map. The cleaner sees garbage only after that destage, so neither could move. A lost node
+can put the pools over that limit without the cleaner's help, so both needed mending.
 
 **Fix.** When no group has room, a destage borrows from the reserve (`overfill_limit`): data up to three eighths of it, and a batch of pages alone up to
 half, so that acknowledged data cannot lock trims out. The cleaner keeps the other half, and in a tiny pool as near to one whole segment as there is. Admission
@@ -19,5 +19,6 @@ system with nothing left at all has no reserve to lend. A pool that 0.4.0 has fi
 
 **Cost.** A host with a late view can take one node a little into its reserve, where it used to be refused and go elsewhere.
 
-**Tests.** `CleaningRoom.TrimsFreeAPoolAfterADrainThatDoesNotFit`, `...AfterALossThatDoesNotFit` and `WhatWasAcknowledgedIsDestagedAboveTheGuestsLimit`.
-The first two pass with the cleaner's fix alone.
+**Tests.** `CleaningRoom.TrimsFreeAPoolAfterADrainThatDoesNotFit` and `...AfterALossThatDoesNotFit`, which pass with the cleaner's fix alone, and
+`ClientTest.PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot`. No test of a whole cluster makes data borrow. One that shrank the file systems under a log passed
+without the fix, since those pools never fell below five fourths of their use, and was dropped.

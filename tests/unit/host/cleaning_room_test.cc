@@ -116,18 +116,6 @@ TEST_P(CleaningRoom, ADrainEndsIfTheLiveDataFits) {
   EXPECT_EQ(used_on(*first), 0);
 }
 
-// The pools' room shrinks under records that were admitted while there was some.
-TEST_P(CleaningRoom, WhatWasAcknowledgedIsDestagedAboveTheGuestsLimit) {
-  fill(120 * kMiB);
-  world.run_for(2min);
-  fill(121 * kMiB);
-  trim(3 * kMiB / 2);
-  // A pool leaves its file system 4 MiB, and an eighth of it is the reserve.
-  for (sim::Member* node : nodes()) node->pool().most_bytes = used_on(*node) / 8 * 9 + 4 * kMiB;
-  world.run_for(1min);
-  EXPECT_LT(status().pool().used_bytes(), 100 * kMiB);
-}
-
 TEST_P(CleaningRoom, AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk) {
   fill(32 * kMiB);
   world.run_for(10s);

@@ -261,6 +261,21 @@ TEST_F(ClientTest, DestageStopsShortOfTheCleanersReserve) {
   write(kMaxSegmentBlocks, Purpose::kUpkeep);
 }
 
+TEST_F(ClientTest, PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot) {
+  SegmentId next{.layer = 2, .term = 1};
+  const auto fill = [&](uint32_t blocks, Purpose purpose) {
+    for (int count = 0;; ++count) {
+      Writer writer(client, next, purpose);
+      if (!world.run(host, attempt(writer.write(blocks_of(count, blocks))))) return count;
+      world.run_for(300ms);
+    }
+  };
+  fill(256, Purpose::kDestage);
+  fill(8, Purpose::kDestage);
+  EXPECT_GT(fill(8, Purpose::kPage), 4);
+  EXPECT_GT(fill(256, Purpose::kUpkeep), 2);
+}
+
 TEST_F(ClientTest, ABatchThatDoesNotFitLeavesNothingBehind) {
   SegmentId next{.layer = 2, .term = 1};
   {
