@@ -48,7 +48,6 @@ Loop::Loop(Backend backend)
       mailbox_(std::make_shared<Mailbox>([this] { mail_has_come_.ring(); })),
       background_("background", background_threads(), Workers::Priority::kBackground),
       blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal),
-      resolvers_("resolver", kMaxBlockingThreads, Workers::Priority::kNormal),
       helpers_("helper", background_threads(), Workers::Priority::kNormal) {
   try {
     if (backend != Backend::kEpoll) driver_ = make_uring_driver(*this, strain_);
@@ -68,7 +67,7 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     std::optional<Heap> heap;
     TaskGroup tasks(*this);
     if (gettid() == getpid()) tasks.spawn(collect_from(heap.emplace(*this).workers()));
-    for (Workers* workers : {&background_, &blocking_, &resolvers_, &helpers_}) {
+    for (Workers* workers : {&background_, &blocking_, &helpers_}) {
       tasks.spawn(collect_from(*workers));
     }
     tasks.spawn(open_mail());

@@ -26,8 +26,6 @@ class Loop final : public Env {
   Driver& driver() { return *driver_; }
   // For system calls that wait. Unlike offloaded work, they do not queue behind computation.
   Workers& blocking() { return blocking_; }
-  // For looking up names, so that a name server that is down holds up no file.
-  Workers& resolvers() { return resolvers_; }
   // For parts of requests that the loop has no time for.
   Workers& helpers() { return helpers_; }
   Strain& strain() { return strain_; }
@@ -58,7 +56,6 @@ class Loop final : public Env {
   std::shared_ptr<Mailbox> mailbox_;
   Workers background_;
   Workers blocking_;
-  Workers resolvers_;
   Workers helpers_;
   Strain strain_;
   std::unique_ptr<Driver> driver_;

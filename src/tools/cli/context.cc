@@ -1,6 +1,7 @@
 #include "tools/cli/context.h"
 
 #include "runtime/base/outcome.h"
+#include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
 #include "tools/cli/output.h"
@@ -23,21 +24,26 @@ Task<> show_activity(Env& env, std::string activity) {
   }
 }
 
-Task<> learn_name(Env& env, std::string address) {
-  co_await attempt(os::hosts_of(env, std::move(address)));
+Task<> learn_name(Env& env, std::string address, Promise<> first, size_t& unanswered) {
+  const bool found = (co_await attempt(os::hosts_of(env, std::move(address)))).has_value();
+  if (found || --unanswered == 0) first.set();
+}
+
+// A slow name server must not use up the patience that is meant for the cluster.
+Task<> until_one_is_found(Env& env, const std::vector<std::string>& addresses) {
+  const Promise<> first;
+  size_t unanswered = addresses.size();
+  TaskGroup look_ups(env);
+  for (const std::string& each : addresses)
+    look_ups.spawn(learn_name(env, each, first, unanswered));
+  co_await first.get();
 }
 
 Task<> with_client(rpc::Network& network, Context& context, std::string activity,
                    const std::function<Task<>(admin::Client&)>& question) {
   TaskGroup display(network.env());
   display.spawn(show_activity(network.env(), std::move(activity)));
-  // A slow name server must not use up the patience that is meant for the cluster.
-  std::vector<Task<>> look_ups;
-  look_ups.reserve(context.config().manager_addresses.size());
-  for (const std::string& manager : context.config().manager_addresses) {
-    look_ups.push_back(learn_name(network.env(), manager));
-  }
-  co_await run_all(network.env(), std::move(look_ups));
+  co_await until_one_is_found(network.env(), context.config().manager_addresses);
   admin::Client client(network, context.config().manager_addresses, context.patience);
   co_await question(client);
 }

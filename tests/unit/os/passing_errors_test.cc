@@ -11,6 +11,7 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <future>
 #include <semaphore>
 
 #include "unit/os/fixture.h"
@@ -172,6 +173,17 @@ LOOP_TEST(LookUps, AnAnswerThatCameTooLateServesTheNextConnection) {
   }
   EXPECT_TRUE(connected);
   late_answers.release(20);
+}
+
+Task<> give_up_a_look_up(Env& env) {
+  co_await attempt(with_timeout(env, 500ms, env.connect(fmt::format("{}:2", kUnanswered))));
+}
+
+TEST(LookUps, HoldUpNoExit) {
+  while (name_server_returns.try_acquire()) continue;
+  std::future<void> program = std::async(std::launch::async, [] { run(give_up_a_look_up); });
+  EXPECT_EQ(program.wait_for(60s), std::future_status::ready);
+  name_server_returns.release();
 }
 
 // No thread can have a stack of this size.
