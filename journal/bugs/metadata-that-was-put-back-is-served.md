@@ -17,7 +17,7 @@ A second gap came from reading the code: a manager that was rolled back together
 until a node next looked. A starting manager now asks the nodes what they remember before it records its start.
 
 **Cost.** A read of etcd each second for each drive, and a commit at each manager's start. Each batch of commits waits for a read of
-etcd and a 4 KiB write on two of three nodes. No guest's request waits for a commit, except behind a takeover or a group snapshot. If too few nodes answer, one batch waits
+etcd by its manager, and a 4 KiB write on two of three nodes. No guest's request waits for a commit, except behind a takeover or a group snapshot. If too few nodes answer, one batch waits
 2 s, and those nodes are then not waited for until they answer again. A manager starts up to 0.5 s later while a node is frozen.
 
 **Still open.** A command that is given while no node answers is known only to etcd. Nothing else keeps state, so the only remedy
@@ -29,5 +29,5 @@ In a large cluster only three nodes know of the last second, so the alarm waits 
 every node frozen is expected to fail.
 
 **Tried.** On paper: sending the revision with releases, renewals and deletions, and having the node wait. That is three protocols, puts a drive
-write before an epoch's first append, and misses commands. Also on paper: having the manager send the whole note, to spare the node's read. It may not yet know of
-another manager's start, and that note would later refute a sound store.
+write before an epoch's first append, and misses commands. Having each node read etcd when it is asked was built first, and
+[slowed failovers](a-frozen-member-delays-the-nodes-notes.md).

@@ -12,8 +12,10 @@ constexpr Duration kRecallTimeout = 500ms;
 
 }  // namespace
 
-Notaries::Notaries(rpc::Network& network, const Roster& roster, const Liveness& liveness)
+Notaries::Notaries(rpc::Network& network, meta::Store& store, const Roster& roster,
+                   const Liveness& liveness)
     : network_(network),
+      store_(store),
       roster_(roster),
       liveness_(liveness),
       calls_(network.env()),
@@ -44,7 +46,19 @@ std::vector<pb::Node> Notaries::choose() const {
   return chosen;
 }
 
+// A node's own read may be stuck at a member of etcd that this manager has just passed over. The
+// record is read afresh, since another manager may have started before the commit.
+Task<pb::Sight> Notaries::look() {
+  const pb::Sight wanted = wanted_;
+  meta::Reader reader({network_.env(), store_, 0s}, meta::Urgency::kUrgent);
+  const auto lineage = co_await attempt(reader.get(meta::lineage_key()));
+  if (!lineage || !*lineage || (*lineage)->record.has_refuted()) co_return wanted;
+  const pb::Sight whole = meta::sight_of((*lineage)->record, reader.revision());
+  co_return meta::is_as_late(whole, wanted) ? whole : wanted;
+}
+
 Task<> Notaries::run_round() {
+  const pb::Sight sight = co_await look();
   const Roster::Records& records = roster_.records();
   std::erase_if(late_, [&](const BootId& boot) {
     return std::ranges::count(records.nodes, boot, &pb::Node::boot) == 0;
@@ -54,16 +68,17 @@ Task<> Notaries::run_round() {
   for (pb::Node& node : choose()) {
     const bool is_awaited = !late_.contains(node.boot());
     round->awaited += is_awaited;
-    calls_.spawn(ask(std::move(node), is_awaited, round));
+    calls_.spawn(ask(std::move(node), sight, is_awaited, round));
   }
   while (round->remembered < needed && round->awaited > 0) co_await round->changed.wait();
   if (round->remembered == 0) probe("manager.commit_not_remembered");
 }
 
-Task<> Notaries::ask(pb::Node node, bool is_awaited, std::shared_ptr<Round> round) {
+Task<> Notaries::ask(pb::Node node, pb::Sight sight, bool is_awaited,
+                     std::shared_ptr<Round> round) {
   const Result<pb::Sight> kept =
       co_await attempt(network_.peer(node.pool_address(), cluster::kQuietLane)
-                           .call(cluster::kRemember, wanted_, cluster::kRememberWithin));
+                           .call(cluster::kRemember, sight, cluster::kRememberWithin));
   if (kept) {
     late_.erase(node.boot());
     ++round->remembered;

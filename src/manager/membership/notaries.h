@@ -15,7 +15,8 @@ namespace millpond::manager {
 
 class Notaries {
  public:
-  Notaries(rpc::Network& network, const Roster& roster, const Liveness& liveness);
+  Notaries(rpc::Network& network, meta::Store& store, const Roster& roster,
+           const Liveness& liveness);
 
   // Returns once nodes in `copies` failure domains have `sight` on their drives, or as many as
   // answer. The metadata does not wait for nodes that are away.
@@ -32,9 +33,11 @@ class Notaries {
 
   std::vector<pb::Node> choose() const;
   Task<> run_round();
-  Task<> ask(pb::Node node, bool is_awaited, std::shared_ptr<Round> round);
+  Task<pb::Sight> look();
+  Task<> ask(pb::Node node, pb::Sight sight, bool is_awaited, std::shared_ptr<Round> round);
 
   rpc::Network& network_;
+  meta::Store& store_;
   const Roster& roster_;
   const Liveness& liveness_;
   pb::Sight wanted_;

@@ -136,7 +136,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
-      notaries_(network, roster_, liveness_),
+      notaries_(network, store_, roster_, liveness_),
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
@@ -177,7 +177,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       network, overview_.directory(), meta_,
       {.delay = options.repair_delay,
        .reports = [this] { return liveness_.last_pool_reports(); },
-       .leads = [this] { return leads(kRepairWork); },
+       // Pools would keep its groups' versions, which the newest store does not reach.
+       .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
        .promise = std::bind_front(&Overview::promise, &overview_),
        .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));
 }

@@ -222,6 +222,20 @@ Task<> Drive::announce() {
   registered_ = true;
   spdlog::info("node {} serves its log at {} and its pool at {}", record_.name(),
                record_.log_address(), record_.pool_address());
+  co_await register_after_leaps();
+}
+
+// Metadata that has gone back may name an earlier run of this drive, or none.
+Task<> Drive::register_after_leaps() {
+  cluster::Directory& directory = surroundings_.uplink.directory();
+  for (uint32_t leap = 0;;) {
+    while (directory.view().leap() == leap) co_await directory.changed().wait();
+    leap = directory.view().leap();
+    const pb::NodeView* listed = directory.node(record_.id());
+    if (listed != nullptr && listed->node().boot() == record_.boot()) continue;
+    spdlog::warn("the metadata has gone back, so node {} registers again", record_.name());
+    co_await surroundings_.uplink.register_node(record_);
+  }
 }
 
 Task<pb::LogReport> Drive::log_report() const {

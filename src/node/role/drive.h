@@ -44,6 +44,7 @@ class Drive {
   static Task<> serve_pool(const Plan& plan, Workplace place);
   Task<> follow_pool(Plan plan, DataThread& log_thread);
   Task<> announce();
+  Task<> register_after_leaps();
 
   const Surroundings& surroundings_;
   Env& env_;

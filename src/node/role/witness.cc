@@ -66,6 +66,11 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
   const auto has_it = [&] {
     return sight_ && (wanted.revision() == 0 || (is_kept_ && meta::is_as_late(*sight_, wanted)));
   };
+  // After the same start, a later revision continues an earlier one, and needs no look.
+  if (!has_it() && sight_ && *cleared_ && !is_passing_ && wanted.start() != 0 &&
+      wanted.start() == sight_->start()) {
+    co_await keep(wanted, false);
+  }
   if (!has_it()) {
     is_wanted_ = true;
     wanted_.notify_all();
@@ -89,6 +94,7 @@ Task<> Witness::until_cleared() {
 Task<> Witness::look() {
   const Semaphore::Permit turn = co_await looking_.acquire();
   if (!sight_) co_return;
+  const pb::Sight before = *sight_;
   const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
   meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
   const auto lineage =
@@ -97,27 +103,30 @@ Task<> Witness::look() {
     throw Error(Code::kUnavailable, "the metadata has gone back in time");
   }
   // The pool refuses another cluster. A manager that keeps no lineage gives nothing to compare.
-  const bool is_ours = lineage.record.cluster() == sight_->cluster();
-  if (is_ours && meta::contradicts(lineage, reader.revision(), *sight_)) {
+  const bool is_ours = lineage.record.cluster() == before.cluster();
+  if (is_ours && meta::contradicts(lineage, reader.revision(), before)) {
     *cleared_ = false;
-    co_await meta::refute(meta_, *sight_);
+    co_await meta::refute(meta_, before);
     co_return;
   }
   clear();
-  if (lineage.revision != 0 && (is_ours || sight_->cluster() == 0)) {
-    co_await keep(reader, lineage.record);
-  }
+  if (lineage.revision == 0 || (!is_ours && before.cluster() != 0)) co_return;
+  const pb::Sight now = meta::sight_of(lineage.record, reader.revision());
+  if (is_kept_ && meta::is_as_late(before, now)) co_return;
+  const bool is_passing = lineage.record.unasked() && co_await meta::went_back_unasked(reader);
+  co_await keep(now, is_passing);
 }
 
-Task<> Witness::keep(meta::Reader& reader, pb::Lineage lineage) {
-  pb::Sight now = meta::sight_of(lineage, reader.revision());
-  if (is_kept_ && now.revision() == sight_->revision() && now.leap() == sight_->leap()) co_return;
-  // No disk changes in such a store. The drive goes on remembering the newest one, which can then
-  // be put back as if nothing had happened.
-  const bool is_passing = lineage.unasked() && co_await meta::went_back_unasked(reader);
-  is_kept_ = false;
-  sight_ = std::move(now);
-  is_kept_ = is_passing || co_await pool_.keep_note(bytes_of(encode(*sight_)));
+// No disk changes in a passing store. The drive goes on remembering the newest one, which can then
+// be put back as if nothing had happened.
+Task<> Witness::keep(pb::Sight sight, bool is_passing) {
+  const Semaphore::Permit turn = co_await keeping_.acquire();
+  if (!meta::is_as_late(*sight_, sight)) {
+    sight_ = std::move(sight);
+    is_passing_ = is_passing;
+    is_kept_ = false;
+  }
+  if (!is_kept_) is_kept_ = is_passing_ || co_await pool_.keep_note(bytes_of(encode(*sight_)));
   changed_.notify_all();
 }
 

@@ -30,7 +30,7 @@ class Witness {
 
  private:
   Task<pb::Sight> remember(pb::Sight wanted);
-  Task<> keep(meta::Reader& reader, pb::Lineage lineage);
+  Task<> keep(pb::Sight sight, bool is_passing);
   void clear();
 
   drive::WatchedFile& pool_;
@@ -39,8 +39,10 @@ class Witness {
   Condition changed_;
   Semaphore looking_{1};
   std::optional<pb::Sight> sight_;  // once it has been read
+  Semaphore keeping_{1};
   bool is_kept_ = true;
-  bool is_wanted_ = false;  // a manager waits for the next look
+  bool is_passing_ = false;  // sight_ is of a store that has gone back unasked
+  bool is_wanted_ = false;   // a manager waits for the next look
   Condition wanted_;
 };
 

@@ -120,6 +120,60 @@ TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
   EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
 }
 
+TEST_P(PutBackMetadata, IsNotedByNodesWhoseOwnLooksAreStuck) {
+  Copy old = copy_when_detached();
+  // Each node's next look waits for its timeout.
+  cluster.store().timeout = 5s;
+  cluster.store().available = false;
+  world.run_for(1100ms);
+  cluster.store().available = true;
+  const Duration began = world.now();
+  create("last");
+  EXPECT_LT(world.now() - began, 500ms);
+  restart_all_with(std::move(old));
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, ListsNodesThatHaveRestartedSinceAndRunOn) {
+  Copy old = copy_when_detached();
+  for (sim::Member* node : nodes()) restart(*node);
+  world.run_for(5s);
+  cluster.store().put_back(std::move(old));
+  expect_alarm();
+  command(admin::kResumeDeletion, {});
+  EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).health() == "ok"; }));
+}
+
+TEST_P(PutBackMetadata, LeavesNoCopyBehindOnceTheNewestIsBack) {
+  sim::Member& fourth = cluster.add(sim::Role::kNode);
+  world.run_for(10s);
+  Copy old = cluster.store().save();
+  create("data", 8192);
+  client = open(0, "data");
+  for (int i = 0; i < 16; ++i) ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
+  snapshot("data@s");
+  world.run_for(1s);
+  Copy newest = cluster.store().save();
+  restart_all_with(std::move(old));
+  expect_alarm();
+  try_command(admin::kCheck, {});
+  world.run_for(20s);
+  restart_all_with(std::move(newest));
+  world.run_for(10s);
+
+  for (const sim::Member* node : {first, &fourth}) {
+    pb::MemberRequest drain;
+    drain.set_name(node->name());
+    command(admin::kDrainNode, drain);
+  }
+  world.run_for(2min);
+  const pb::ClusterStatus status = command(admin::kStatus, {});
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.name() == first->name() || node.name() == fourth.name())
+      EXPECT_EQ(node.pool().used_bytes(), 0);
+  }
+}
+
 TEST_P(PutBackMetadata, LeavesNoTraceOnceTheNewestIsBack) {
   create("busy");
   Copy old = cluster.store().save();
