@@ -9,7 +9,9 @@ constexpr Duration kSessionMemory = 10min;
 
 void Sessions::note_renewal(const pb::RenewRequest& request, Time now) {
   if (request.hears_manager() && !request.disks().empty()) manager_heard_ = now;
-  if (!renewals_.insert_or_assign(request.session(), Renewal{now, request.weight()}).second) return;
+  // The disks of a host that yields take no part of the intake.
+  const uint64_t weight = must_yield(request, now) ? 0 : request.weight();
+  if (!renewals_.insert_or_assign(request.session(), Renewal{now, weight}).second) return;
   absl::erase_if(renewals_,
                  [now](const auto& renewal) { return renewal.second.time + kSessionMemory < now; });
 }

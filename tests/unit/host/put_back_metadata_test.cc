@@ -150,13 +150,14 @@ TEST_P(PutBackMetadata, LeavesNoCopyBehindOnceTheNewestIsBack) {
   Copy old = cluster.store().save();
   create("data", 8192);
   client = open(0, "data");
-  for (int i = 0; i < 16; ++i) ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
+  for (uint64_t i = 0; i < 16; ++i)
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
   snapshot("data@s");
   world.run_for(1s);
   Copy newest = cluster.store().save();
   restart_all_with(std::move(old));
   expect_alarm();
-  try_command(admin::kCheck, {});
+  std::ignore = try_command(admin::kCheck, {});
   world.run_for(20s);
   restart_all_with(std::move(newest));
   world.run_for(10s);
