@@ -32,3 +32,4 @@ answered "done" when the reading had failed; it now fails, and the command tries
 
 **Test.** `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit`. It waits 10 s after the host's return. For a while it waited 31 s, for the list, which
 the second fix made needless: in 24 staged returns from a pause or a cut, the limit held within 3 s.
+That was luck: it rested on a new epoch at the return, and a change of timing gave a seed with none. So a host that has not heard a manager for 5 s now reads its list as soon as it does.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kReclaimsAtOnce = 64;
 constexpr Duration kReclaimEvery = 30s;
+constexpr Duration kOutOfTouch = 5s;
 constexpr Duration kTimeLeavesEvery = 400ms;
 constexpr Duration kCutPatience = 500ms;
 constexpr Duration kAbandonedFor = 5s;
@@ -289,7 +290,11 @@ Task<> Attachments::keep_reclaiming() {
 // From when this host first sees each, since clocks need not agree.
 Task<> Attachments::keep_timing_leaves() {
   std::map<std::pair<DiskId, uint64_t>, Time> lapses;
-  for (;; co_await context_.env.sleep(kTimeLeavesEvery)) {
+  for (Time heard = kNever;; co_await context_.env.sleep(kTimeLeavesEvery)) {
+    // Commands do not wait for a silent host, so one that is back in touch reads its list at once.
+    const Time before = std::exchange(heard, context_.links.directory().confirmed_at());
+    if (before != Time::min() && before < heard && before + kOutOfTouch < heard)
+      tasks_.spawn(reclaim());
     const Time now = context_.env.now();
     const auto known = std::exchange(lapses, {});
     std::vector<Task<>> endings;

@@ -192,7 +192,7 @@ class GivenUp : public LostNodes {
     command(admin::kRemoveNode, request);
     world.run_for(2min);
     ASSERT_THAT(command(admin::kCheck, {}).faults(),
-                testing::Contains(testing::HasSubstr("is missing")));
+                testing::Contains(testing::HasSubstr("disk d has lost data")));
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, GivenUp, kSeeds);
