@@ -6,6 +6,9 @@
 
 **Cause.** libarchive takes the end of the file at a header for the end of the archive.
 
-**Fix.** A tar needs its end mark. So as not to refuse an OVA that was written without one, an archive also passes if it has an `.ovf` file and every file that this lists.
+**Fix.** A tar needs its end mark. So as not to refuse an OVA that was written without one, an archive also passes if it has an `.ovf` file and as many files as that lists. A second archive after the end mark is refused.
 
-**Test.** `test_a_tar_that_is_cut_between_its_members`.
+**My first fix** looked for each `href` by name. An independent test of it, by a model, showed that it refused whole OVAs whose names were escaped, and missed a description in UTF-16.
+The same test found that two tars in a row imported the first alone. A cut archive that is then padded with zeros has an end mark, and still passes.
+
+**Test.** `test_a_tar_that_is_cut_between_its_members` and `test_two_tars_in_a_row`.

@@ -285,12 +285,18 @@ def test_a_tar_that_is_cut_between_its_members(bench: Bench) -> None:
 
     bench.refuses(bench.file("vm.tar", up_to_the_end_of({"base.img": DISK})), "cut short")
     # Some programs write an OVA with no end mark. Its description lists its files.
-    one = b'<?xml version="1.0"?><File ovf:href="disk 1.img"/>'
+    one = b'<?xml version="1.0"?><File ovf:href="disk%201.img"/><a href="notes.html"/>'
     whole = up_to_the_end_of({"vm.ovf": one.ljust(512), "disk 1.img": DISK})
     bench.gives(bench.file("vm.ova", whole))
     two = one + b"<File ovf:href='disk2.img'/>"
-    cut = up_to_the_end_of({"vm.ovf": two.ljust(512), "disk 1.img": DISK})
-    bench.refuses(bench.file("vm.ova", cut), "cut short")
+    for listing in (two, two.decode().encode("utf-16")):
+        cut = up_to_the_end_of({"vm.ovf": listing.ljust(512), "disk 1.img": DISK})
+        bench.refuses(bench.file("vm.ova", cut), "cut short")
+
+
+def test_two_tars_in_a_row(bench: Bench) -> None:
+    both = tar_of({"a.img": DISK}) + tar_of({"b.img": NOISE})
+    bench.refuses(bench.file("vm.tar", both), "several archives")
 
 
 def test_what_boots_or_describes_a_disk_is_no_second_disk(bench: Bench) -> None:

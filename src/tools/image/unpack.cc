@@ -173,17 +173,33 @@ std::filesystem::path unpacked_path(std::filesystem::path path) {
   return path.replace_extension(ending_of(path).starts_with('t') ? "tar" : "");
 }
 
-// Whether they have the description of a VM, and all the files that it lists.
+// Whether they have the description of a VM, and as many files as it lists.
 bool are_a_whole_ova(const std::vector<FilePtr>& members) {
-  const auto description = std::ranges::find(
-      members, "ovf", [](const FilePtr& member) { return ending_of(member->path()); });
+  const auto ending = [](const FilePtr& member) { return ending_of(member->path()); };
+  const auto description = std::ranges::find(members, "ovf", ending);
   if (description == members.end()) return false;
-  const std::string text = (*description)->peek(0, kMiB);
-  const std::regex reference(R"(\bhref\s*=\s*(["'])(.{1,255}?)\1)");
-  return std::all_of(
-      std::sregex_iterator(text.begin(), text.end(), reference), {}, [&](const std::smatch& match) {
-        return std::ranges::count(members, std::filesystem::path(match.str(2)), &File::path) != 0;
-      });
+  std::string text = (*description)->peek(0, kMiB);
+  std::erase(text, '\0');  // It may be in UTF-16.
+  const std::regex file(R"(<(\w{1,16}:)?File\s)");
+  const auto listed = std::distance(std::sregex_iterator(text.begin(), text.end(), file), {});
+  return listed <= std::ranges::count_if(members, [&](const FilePtr& member) {
+           return ending(member) != "ovf" && ending(member) != "mf" && ending(member) != "cert";
+         });
+}
+
+// libarchive stops at an end mark whatever follows, and takes the end of the file for one. Some
+// OVAs are written without.
+void require_one_whole_tar(const File& file, const Kind& kind, uint64_t end,
+                           const std::vector<FilePtr>& members) {
+  if (end >= file.size() && !are_a_whole_ova(members)) {
+    throw unreadable(file, kind, "it has no end mark");
+  }
+  const std::string rest = file.peek(end, kMiB);
+  const size_t next = round_down(std::min(rest.find_first_not_of('\0'), rest.size()), kSectorBytes);
+  if (file.peek(end + next + 257, 5) == "ustar") {
+    throw Error(Code::kInvalid, "{} is several archives in a row: unpack it with `tar -i`",
+                file.name());
+  }
 }
 
 }  // namespace
@@ -233,11 +249,7 @@ std::vector<FilePtr> extract(const File& file, const Kind& kind, const OnProgres
     members.back()->extend_to(archive_entry_size(entry));
     members.back()->sync();
   }
-  // libarchive takes the end of the file for a tar's end mark. Some OVAs are written without one.
-  if (kind.name == "tar" && unpacker.header_position() >= file.size() &&
-      !are_a_whole_ova(members)) {
-    throw unreadable(file, kind, "it has no end mark");
-  }
+  if (kind.name == "tar") require_one_whole_tar(file, kind, unpacker.header_position(), members);
   return members;
 }
 
