@@ -129,6 +129,18 @@ def test_a_vm_that_is_started_twice_with_one_token_writes_once(
         second.kill()
 
 
+def test_a_qemu_is_known_though_it_has_renamed_its_process(
+    cluster: Cluster, spawn: Spawn, export: str
+) -> None:
+    drive = f"driver=nbd,node-name=d,server.type=unix,server.path={cluster.socket()}"
+    first = spawn("qemu-system-x86_64", "-machine", "none", "-display", "none",
+                  "-name", "guest=desk,process=desk", "-blockdev", f"{drive},export={export}")
+    wait_until(lambda: cluster.json("disk", "info", "d")["connected"], "the VM")
+    first.kill()
+    first.wait()
+    assert is_removable(cluster)
+
+
 def test_a_process_that_hidepid_hides_needs_a_token(cluster: Cluster, export: str) -> None:
     if run("unshare", "--mount", "true", status=None).returncode != 0:
         pytest.skip("only root may give the host a /proc of its own")

@@ -41,8 +41,10 @@ bool is_known_proxy(const pb::Hold& who) {
   return std::ranges::count(kProxies, who.program()) != 0;
 }
 
-bool is_direct(const pb::Hold& who) {
-  return is_qemu(who) || std::ranges::count(kDirectTools, who.program()) != 0;
+bool is_direct(const pb::Hold& who) { return is_qemu(who) || is_direct_tool(who); }
+
+bool is_direct_tool(const pb::Hold& who) {
+  return std::ranges::count(kDirectTools, who.program()) != 0;
 }
 
 // A process with no name is hidden from this one, and may be a proxy.

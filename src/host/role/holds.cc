@@ -16,9 +16,11 @@ const std::shared_ptr<T>& made(std::shared_ptr<T>& slot) {
   return slot;
 }
 
-// Without a token, a process is taken for the client, unless an older release let a proxy in.
+// Without a token, a process is taken for the client, unless an older release let a proxy or a
+// remote client in.
 bool may_be_proxy(const pb::Hold& who) {
-  return who.client().token() != 0 ? !is_direct(who) : is_known_proxy(who);
+  if (who.client().token() != 0 || who.borrowed_token() != 0) return !is_direct(who);
+  return is_known_proxy(who) || !who.client().address().empty();
 }
 
 }  // namespace
@@ -35,7 +37,8 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
       tenants_(made(holds.disks_[disk.id()])),
       who_(arrival.who),
       may_be_proxy_(may_be_proxy(arrival.who)),
-      is_exclusive_(may_be_proxy_ && !arrival.is_remote) {
+      is_remote_(arrival.is_remote),
+      is_exclusive_(may_be_proxy_ && !is_remote_) {
   const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
@@ -53,11 +56,17 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
   presence_->is_remote = arrival.is_remote;
   ++presence_->connections;
   for (const Use* other : tenants_->uses) {
-    if (other->presence_ != presence_ || !other->is_exclusive_) continue;
+    if (other->presence_ != presence_ || !ousts(*other)) continue;
     other->ousted_.set();
     presence_->away = true;
   }
   tenants_->uses.push_back(this);
+}
+
+// Of two connections of one client. A remote one that does not oust the other waits for its seat.
+bool Holds::Use::ousts(const Use& older) const {
+  if (older.is_exclusive_) return true;
+  return is_remote_ ? !older.is_remote_ && !older.changes_ : older.is_remote_;
 }
 
 Holds::Use::~Use() {
@@ -73,14 +82,18 @@ Task<> Holds::Use::take_seat(pb::Disk disk) {
   const pb::Hold* own = meta::find_hold(disk, presence_->who.client());
   const bool writes = own != nullptr && meta::stands(disk, *own) && own->role() == pb::Hold::WRITER;
   const Time deadline = holds_.context_.env.now() + kSeatGrace;
+  const auto is_in_the_seat = [this](const Use* use) {
+    return use->seated_ || (use->presence_ == presence_ && !use->is_remote_ && !use->is_ousted());
+  };
   for (;;) {
-    const auto seated = std::ranges::find_if(tenants_->uses, &Use::seated_);
+    const auto seated = std::ranges::find_if(tenants_->uses, is_in_the_seat);
     if (seated == tenants_->uses.end()) break;
     const Use& other = **seated;
+    const bool is_remote = other.is_remote_;
     if (writes && other.presence_ != presence_ && !other.presence_->wrote) other.ousted_.set();
     if (!co_await tenants_->closed.wait_until(deadline)) {
-      throw Error(Code::kBusy, "{} has a remote client already, and takes one at a time",
-                  disk.name());
+      throw Error(Code::kBusy, "{} has a {} already, and takes one at a time", disk.name(),
+                  is_remote ? "remote client" : "local client with that token");
     }
   }
   seated_ = true;
@@ -117,8 +130,9 @@ const pb::Hold* Holds::Use::recorded() const {
 // A goodbye may be from a tool that was given a VM's token, or from a QEMU's second drive.
 bool Holds::Use::may_speak_for_another() const {
   const bool has_token = who_.client().token() != 0;
-  if (!is_qemu(who_)) return has_token || may_be_proxy_;
   const pb::Hold* own = recorded();
+  if (own != nullptr && is_direct_tool(*own) && is_direct_tool(who_)) return false;
+  if (!is_qemu(who_)) return has_token || may_be_proxy_;
   return own == nullptr || (has_token && !own->has_witness()) ||
          may_have_written(*own, holds_.attachments_.find(disk_)->disk->numbered());
 }

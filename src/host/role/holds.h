@@ -27,7 +27,8 @@ class Holds {
     ~Use();
 
     // For a remote client, which may give a connection up while it still seems alive here. Throws
-    // kBusy if the disk has another, unless that one only reads and this is the disk's writer.
+    // kBusy if the disk has another, unless that one only reads and this is the disk's writer; or
+    // if a local client is writing with the same token.
     Task<> take_seat(pb::Disk disk);
     // It may be a tunnel, which can die and never close. So its client's next connection ousts it.
     bool is_exclusive() const { return is_exclusive_; }
@@ -49,6 +50,7 @@ class Holds {
    private:
     friend class Holds;
     const pb::Hold* recorded() const;
+    bool ousts(const Use& older) const;
     bool may_speak_for_another() const;
     bool has_idle_drive() const;
 
@@ -58,6 +60,7 @@ class Holds {
     std::shared_ptr<Presence> presence_;
     const pb::Hold who_;
     const bool may_be_proxy_;
+    const bool is_remote_;
     const bool is_exclusive_;
     bool seated_ = false;
     bool changes_ = false;

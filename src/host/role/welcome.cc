@@ -15,15 +15,30 @@ const pb::Hold* live_hold(const pb::Disk& disk, const pb::Client& client) {
   return hold != nullptr && meta::is_live(disk, *hold) ? hold : nullptr;
 }
 
+// The QEMU that has the client's token on this host, if that is another process.
+const pb::Process* find_lender(const pb::Disk& disk, const Arrival& arrival) {
+  const pb::Hold* hold = live_hold(disk, arrival.who.client());
+  if (hold == nullptr || hold->witness().pid() == 0) return nullptr;
+  const pb::Process& own = arrival.as_process.client().process();
+  return meta::is_same_process(hold->witness(), own) ? nullptr : &hold->witness();
+}
+
 bool borrows_token(const pb::Disk& disk, const Arrival& arrival) {
   const uint64_t token = arrival.who.client().token();
-  const pb::Client& process = arrival.as_process.client();
-  if (token == 0 || !process.has_process() || !is_direct(arrival.who)) return false;
-  const pb::Hold* own = meta::find_hold(disk, process);
-  if (own != nullptr && own->borrowed_token() == token) return true;
-  const pb::Hold* lender = live_hold(disk, arrival.who.client());
-  return lender != nullptr && lender->witness().pid() != 0 &&
-         !meta::is_same_process(lender->witness(), process.process());
+  if (token == 0 || needs_token(arrival.as_process)) return false;
+  const pb::Hold* own = meta::find_hold(disk, arrival.as_process.client());
+  return (own != nullptr && own->borrowed_token() == token) ||
+         find_lender(disk, arrival) != nullptr;
+}
+
+// For a client that cannot borrow it, since it has no name of its own.
+void check_token_unused(const pb::Disk& disk, const Arrival& arrival) {
+  const pb::Process* lender = find_lender(disk, arrival);
+  if (lender == nullptr) return;
+  throw Error(Code::kDenied,
+              "that token of disk {} is in use by a QEMU on {} (pid {}). Stop that first, or open "
+              "a snapshot",
+              disk.name(), arrival.who.client().host(), lender->pid());
 }
 
 // One that an older release let in keeps its hold.
@@ -121,6 +136,7 @@ void tell_from_witness(const pb::Disk& disk, Arrival& arrival) {
 
 void check_welcome(const pb::Disk& disk, const Arrival& arrival) {
   if (borrows_token(disk, arrival)) throw Error(Code::kStale, "a QEMU has taken the token up");
+  check_token_unused(disk, arrival);
   check_identifiable(disk, arrival);
   check_not_lost(disk, arrival);
   check_host_not_barred(disk, arrival);
@@ -157,8 +173,9 @@ std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const pb::Client& c
 pb::Hold& add_hold(pb::Disk& disk, const pb::Hold& who, std::optional<Seq> last) {
   if (live_hold(disk, who.client()) != nullptr) {
     pb::Hold& hold = *meta::find_hold(disk, who.client());
-    // A witness's exit ends the hold, so there is none once two processes have shared the token.
-    const bool is_vacant = hold.has_witness() && hold.witness().pid() == 0;
+    // A witness's exit ends the hold, so there is none once a proxy may have had the token.
+    const bool is_vacant = hold.has_witness() ? hold.witness().pid() == 0 : is_direct_tool(hold);
+    if (is_vacant) hold.set_program(who.program());
     if (is_vacant && who.has_witness()) {
       *hold.mutable_witness() = who.witness();
     } else if (is_vacant ||

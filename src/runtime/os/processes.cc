@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -19,13 +20,26 @@
 namespace millpond::os {
 namespace {
 
-bool starts_afresh(pid_t pid) {
-  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
-  bool any = false;
-  for (std::string word; std::getline(arguments, word, '\0'); any = true) {
-    if (word == "-incoming" || word == "--incoming") return false;
-  }
-  return any;
+std::vector<std::string> arguments_of(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
+  std::vector<std::string> words;
+  for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+  return words;
+}
+
+bool starts_afresh(const std::vector<std::string>& arguments) {
+  const auto is_incoming = [](const std::string& word) {
+    return word == "-incoming" || word == "--incoming";
+  };
+  return !arguments.empty() && std::ranges::none_of(arguments, is_incoming);
+}
+
+// QEMU's `-name process=` replaces the name that the kernel took from its command.
+std::string program_of(const ProcessStat& stat, const std::vector<std::string>& arguments) {
+  constexpr size_t kKernelsLength = 15;
+  if (arguments.empty()) return stat.program;
+  const std::string command = arguments[0].substr(arguments[0].rfind('/') + 1, kKernelsLength);
+  return command.starts_with("qemu-") || command == "kvm" ? command : stat.program;
 }
 
 // The inode of the socket that the unix socket `inode` is connected to, or zero. Nothing if this
@@ -97,9 +111,10 @@ Peer peer_of(int socket) {
   getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
   if (credentials.pid <= 0) return {};
   const ProcessStat stat = stat_of(credentials.pid).value_or(ProcessStat());
+  const std::vector<std::string> arguments = arguments_of(credentials.pid);
   return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
-          .program = stat.program,
-          .starts_afresh = starts_afresh(credentials.pid),
+          .program = program_of(stat, arguments),
+          .starts_afresh = starts_afresh(arguments),
           .socket = far_end_of(socket)};
 }
 

@@ -48,6 +48,119 @@ TEST_P(Tokens, ANewTunnelWaitsOutTheOldOnesWrites) {
   EXPECT_EQ(client->read(0), first_read);
 }
 
+TEST_P(Tokens, ARemoteConnectionDeliversNothingOnceThereIsALocalOne) {
+  for (const ProcessName& local : {qemu(), proxy()}) {
+    const auto old = open(0, name, remote());
+    old->write(0, 3);
+    client = open(0, name, local);
+    client->write(0, 4);
+    EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
+    EXPECT_EQ(client->read(0), 4);
+    client->say_goodbye();
+    world.run_for(1s);
+  }
+}
+
+TEST_P(Tokens, ARemoteVmComesBackPastALocalReaderButNotPastAWriter) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  const auto reader = open(0, name, qemu());
+  client = open(0, name, remote());
+  EXPECT_FALSE(reader->succeeds(reader->send_write(0, 9)));
+  const auto writer = open(0, name, qemu());
+  writer->write(0, 4);
+  EXPECT_FALSE(try_open(0, name, remote()));
+  writer->write(0, 5);
+}
+
+TEST_P(Tokens, NoOtherClientWritesWithThatOfALocalQemu) {
+  client = open(0, name, qemu());
+  client->write(0, 3);
+  for (const ProcessName& nameless : {proxy(), remote(), ProcessName()}) {
+    EXPECT_FALSE(try_open(0, name, nameless));
+    EXPECT_THAT(refusal, HasSubstr("is in use by a QEMU"));
+  }
+  for (const ProcessName& other : {newcomer({.program = "python3"}), qemu()}) {
+    const auto borrower = open(0, name, other);
+    EXPECT_EQ(borrower->read(0), 3);
+    EXPECT_FALSE(borrower->succeeds(borrower->send_write(0, 9)));
+    borrower->say_goodbye();
+  }
+  client->write(0, 4);
+}
+
+TEST_P(Tokens, ATunnelThatHasBorrowedOneStillHasOneConnection) {
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  const ProcessName& tunnel = newcomer({.program = "tunnel"});
+  const auto old = open(0, name, tunnel);
+  stop_vm();
+  open(0, name, tunnel)->write(0, 4);
+  EXPECT_FALSE(old->succeeds(old->send_write(0, 3)));
+}
+
+TEST_P(Tokens, AnInterruptedToolLeavesTheNextQemuItsProtection) {
+  open(0, name, newcomer({.program = "nbdcopy"}))->write(0, 3);
+  world.run_for(1s);
+  client = open(0, name, qemu());
+  client->write(0, 4);
+  const auto twin = open(0, name, qemu());
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+}
+
+// The first QEMU may be a tool, whose exit must not end the hold of a VM behind the proxy.
+TEST_P(Tokens, OneThatAProxyLeftShouldProtectTheNextQemu) {
+  open(0, name, proxy())->write(0, 3);
+  client = open(0, name, qemu());
+  client->write(0, 4);
+  const auto twin = open(0, name, qemu());
+  expect_to_fail("the second is refused", !twin->succeeds(twin->send_write(0, 9)));
+}
+
+TEST_P(Tokens, AToolLetsGoThoughAnEarlierOneWasInterrupted) {
+  open(0, name, newcomer({.program = "nbdcopy"}))->read(0);
+  world.run_for(1s);
+  open(0, name, newcomer({.program = "nbdcopy"}))->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Tokens, AVmThatFollowedAnInterruptedToolKeepsItsHoldThroughOthers) {
+  open(0, name, newcomer({.program = "nbdcopy"}))->read(0);
+  world.run_for(1s);
+  client = open(0, name, proxy());
+  for (const char* tool : {"nbdcopy", "qemu-img"}) {
+    open(0, name, start({.program = tool})->name())->say_goodbye();
+    EXPECT_THAT(reset(), HasSubstr("in use on host0")) << tool;
+  }
+}
+
+TEST_P(Tokens, ARemoteVmThatAnOlderReleaseLetInWithNoneOutlastsItsConnection) {
+  detach();
+  pb::Disk disk = record();
+  pb::Hold& hold = *disk.add_holds();
+  hold.mutable_client()->set_host(host(0).name());
+  hold.mutable_client()->set_address("10.0.0.9");
+  hold.set_role(pb::Hold::WRITER);
+  hold.set_incarnation(disk.intent());
+  plant(disk);
+  open(0, "d", remote())->write(0, 3);
+  world.run_for(10s);
+  client = open(0, "d", remote());
+  client->write(0, 4);
+  client->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+// It looks like a second start of the VM after a migration that failed.
+TEST_P(Tokens, ARemoteDestinationShouldOutlastItsConnection) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, remote());
+  world.run_for(2s);
+  expect_to_fail("it is let in again", static_cast<bool>(try_open(1, name, remote())));
+}
+
 TEST_P(Tokens, AHoldOutlastsItsProxy) {
   open(0, name, proxy())->write(0, 3);
   world.run_for(10min);
