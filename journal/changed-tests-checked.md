@@ -7,7 +7,7 @@ A reviewer, a model that wrote none of the changes, read every change since 0.4.
 
 | Test | Change | What was done |
 |---|---|---|
-| `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit` | It waited 31 s for 10, and the manual allowed 30 s | No cause. Both are put back. Run: it passes at 10 s, and in 24 staged returns the limit held within 3 s |
+| `Limiting.ASilentHostThatKeepsItsDiskLearnsOfALimit` | It waited 31 s for 10, and the manual allowed 30 s | Both are put back. It passed at 10 s, but by luck, and soon failed on a seed. The host was then [fixed](bugs/a-limit-is-never-applied.md). Run: it passes |
 | `test_nothing_is_served_without_the_key` | Its wrong keys asked for a plain name, which is now refused with any key | It could not fail there. They now come with a good token |
 | `Tokens.AReaderThatCameBackBehindAProxyLetsGo` | Removed, since a tool with a VM's token sends the same requests | The trade is sound, but 0.4.0 kept promise 3b here. It is back as an expected failure |
 | `test_a_vanished_client_loses_its_disk...`, and the bar in `tests/promises/ownership.py` | A remote client that lost its disk no longer bars its machine | The old client is still judged to stay out. The rest of 3a is an open bug that had no test: `Tokens.ARemoteVmThatLostItsDiskShouldBarItsMachine` |
@@ -43,6 +43,7 @@ A reviewer, a model that wrote none of the changes, read every change since 0.4.
 | `MovedBlocks.AreNotTakenForLost...`, `SlowRequests.AWaitForMetadata...` | Likewise |
 | `Holding.EndsWhenAQemuThatOnlyRead...`, `AWriterIsKnownThough...` | Likewise. QEMU closes a dead socket as it reconnects |
 | `Wedged.ARollbackPastSuchASnapshotKeepsIt`, and the rule `discard-detour` | The disk now opens. Its bytes, and the refusal of a write, are checked |
+| `CleaningRoom.WhatWasAcknowledgedIsDestagedAboveTheGuestsLimit`, new since 0.4.0 | Removed, since it passed without its fix too. Run: it was not failing. Its replacement covers pages of the map only |
 | `test_hosts_warm_together...` | Metrics may name no disks |
 
 ## As strict, or stricter
@@ -56,6 +57,7 @@ A reviewer, a model that wrote none of the changes, read every change since 0.4.
 | `ADriveStartsWithABadSectorInItsLog` | Moved, with a smaller log and a longer wait. Run: the old text passes too |
 | The flips in a host's memory, hedges on a full link, tiny logs | Moved and made plain, with the same bounds or tighter |
 | `test_hold_limits.py`, `KnownNameFaults`, and the expected failures of `Tokens`, `Checking`, `Migrating`, `Members`, archives and `node drain` | Each is plain now, or still expected to fail |
+| The staging of `GivenUp`, and `test_a_tar_that_is_cut_between_its_members` | The first now requires a disk to be named as having lost data. The second has more cases |
 | The rest of `test_remote_clients.py` | Tokens where there were plain names |
 | `tests/rules/breaks` | The texts follow the code. No rule is gone |
 | `FullPool.ALargeZeroingIsDoneWholeOrChangesNothing`, `AZeroingThatFreesBlocksGoesOnWhenNoRoomComes` | Run without the fix: both fail, the first on zeros in the middle of a refused request |
