@@ -54,15 +54,16 @@ class Maintainer {
       const std::set<NodeId> overdue = track_absences();
       Picture picture(view(), options_.reports(), overdue);
       options_.promise(room_to_rebuild(picture));
-      bool acted = false;
+      Result<bool> acted = false;
       if (options_.leads() && view().copies() > 0) {
-        acted = (co_await attempt(act(std::move(picture)))).value_or(false);
+        acted = co_await attempt(act(std::move(picture)));
       } else {
         jobs_.clear();
       }
-      if (jobs_.empty()) options_.complain("");
-      co_await env_.sleep(
-          std::max(kMinInterval, kRestPerGroup * (acted ? 0 : view().groups_size())));
+      // A move that has been given up has no job until it has been begun again.
+      if (jobs_.empty() && acted && !*acted) options_.complain("");
+      const int rests = acted.value_or(false) ? 0 : view().groups_size();
+      co_await env_.sleep(std::max(kMinInterval, kRestPerGroup * rests));
       co_await peers_.directory().changed().wait_until(env_.now() + kMaxInterval);
     }
   }

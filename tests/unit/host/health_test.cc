@@ -187,6 +187,21 @@ TEST_P(Health, SaysWhyARebuildMakesNoProgress) {
   EXPECT_THAT(problems(), Not(HasSubstr("no progress")));
 }
 
+TEST_P(Health, KeepsSayingSoWhileAMoveIsGivenUpAndTriedAgain) {
+  for (uint8_t block = 0; block < 8; ++block) {
+    client->write(block, 1);
+    snapshot(fmt::format("d@{}", block));
+  }
+  world.run_for(5s);
+  wires.cut(second->process, spare->process);
+  first->process.kill();
+  const auto complains = [&] { return problems().contains("makes no progress"); };
+  world.run_for(plan.repair_delay + 30s);
+  const ProbeCount given_up("repair.move_given_up");
+  for (int look = 0; look < 600; ++look, world.run_for(1s)) ASSERT_TRUE(complains()) << look;
+  EXPECT_GT(given_up(), 0);
+}
+
 TEST_P(Health, IsSteadyWhenNodesHaveRestartedOnFullFileSystems) {
   for (sim::Member* node : nodes()) {
     restart(*node, [node] { node->log().full = node->pool().full = true; });
