@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/log/device.h"
+#include "protocol/meta/lineage.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
@@ -17,7 +18,14 @@ namespace {
 constexpr Duration kPingTimeout = 1s;
 constexpr Duration kRetryPause = 500ms;
 
-enum class Verdict : uint8_t { kInherits, kWaits, kAsksAgain, kIsNew };
+enum class Verdict : uint8_t {
+  kInherits,
+  kAsksAgain,
+  kWaitsForPartners,
+  kWaitsForMetadata,
+  kIsUnlisted,
+  kIsAlone
+};
 
 Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& serving) {
   pb::PoolPingRequest ping;
@@ -43,8 +51,14 @@ Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> gro
 
 Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id) {
   meta::Reader reader(meta);
+  // What is recorded in such a store is gone when the newest is put back.
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if ((lineage && (lineage->record.leaping() || lineage->record.has_refuted())) ||
+      co_await meta::went_back_unasked(reader)) {
+    co_return Verdict::kWaitsForMetadata;
+  }
   const auto self = co_await reader.get(meta::nodes() / name);
-  if (!self || self->record.id() != id) co_return Verdict::kIsNew;
+  if (!self || self->record.id() != id) co_return Verdict::kIsUnlisted;
   const auto groups = co_await reader.list(meta::groups());
   std::set<NodeId> others;
   std::set<NodeId> serving;
@@ -65,13 +79,30 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
       return serving.contains(member) && !pool::is_blank_member(record, member);
     };
     if (!has_one_of({id}) || std::ranges::any_of(group.nodes(), can_fill)) continue;
-    if (!has_one_of(others)) co_return Verdict::kIsNew;
-    verdict = Verdict::kWaits;
+    if (!has_one_of(others)) co_return Verdict::kIsAlone;
+    verdict = Verdict::kWaitsForPartners;
   }
   if (verdict == Verdict::kInherits && !co_await own_up(meta, groups, id)) {
     co_return Verdict::kAsksAgain;
   }
   co_return verdict;
+}
+
+std::string obstacle(Verdict verdict, const std::string& log) {
+  if (verdict == Verdict::kWaitsForMetadata) {
+    return "the metadata cannot be read or has gone back in time: see `millpond status`, and "
+           "keep " +
+           log;
+  }
+  const char* why = verdict == Verdict::kIsUnlisted
+                        ? "the metadata does not list its log's node: correct the paths, or put "
+                          "back the pool or the newest metadata"
+                    : verdict == Verdict::kIsAlone
+                        ? "no other node has a copy of some of its data: put the pool back"
+                        : "the nodes with its other copies do not answer or are blank too: start "
+                          "them, or put the pool back";
+  return fmt::format("{}. Only if that cannot be done, wipe {}, which gives up the writes in it",
+                     why, log);
 }
 
 }  // namespace
@@ -80,17 +111,13 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
   if (id == 0) co_return 0;
-  for (bool told = false;; co_await env.sleep(kRetryPause)) {
-    const Verdict verdict =
-        (co_await attempt(ask_partners(network, meta, options.name, id))).value_or(Verdict::kWaits);
-    if (verdict == Verdict::kIsNew) co_return 0;
+  for (Verdict told = Verdict::kInherits;; co_await env.sleep(kRetryPause)) {
+    const Verdict verdict = (co_await attempt(ask_partners(network, meta, options.name, id)))
+                                .value_or(Verdict::kWaitsForMetadata);
     if (verdict == Verdict::kInherits) break;
-    if (verdict == Verdict::kAsksAgain || std::exchange(told, true)) continue;
-    probe("node.waited_for_partners");
-    spdlog::warn(
-        "{} is blank, and the nodes with its other copies do not answer or are blank too: start "
-        "them, or put the pool back. If they are lost too, wipe {}",
-        options.pool_path, options.log_path);
+    if (verdict == Verdict::kAsksAgain || std::exchange(told, verdict) == verdict) continue;
+    if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
+    spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));
   }
   probe("node.pool_replaced");
   spdlog::warn("{} is blank: keeping the log, and filling the pool from its partners",

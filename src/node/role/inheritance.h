@@ -10,10 +10,11 @@
 
 namespace millpond::node {
 
-// The id for a blank pool, or zero if it is to be a new node's. Waits until each of the node's
+// The id for a blank pool, or zero if the log is blank too. Waits until each of the node's
 // groups has another member with a pool: two blank ones would agree that the group is empty, though
 // their devices might only have failed to mount. So it also records in each group that this one is
-// blank, which holds until it has been filled.
+// blank, which holds until it has been filled. Waits too while the metadata has gone back unasked.
+// It never gives up: a pool with another id could not be used with this log.
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options);
 
 }  // namespace millpond::node

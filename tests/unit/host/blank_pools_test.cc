@@ -1,0 +1,52 @@
+// A node that starts with a blank pool and its log, while the metadata is not the newest.
+#include "protocol/meta/keys.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class BlankPool : public Site {
+ protected:
+  void restart_all_with(sim::MemoryStore::Copy copy, const std::function<void()>& meanwhile) {
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+    cluster.store().put_back(std::move(copy));
+    meanwhile();
+    for (sim::Member* member : cluster.members()) cluster.start(*member);
+    world.run_for(10s);
+  }
+  pb::NodeStatus status_of(const sim::Member& node) {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    const auto found = std::ranges::find(status.nodes(), node.name(), &pb::NodeStatus::name);
+    return found == status.nodes().end() ? pb::NodeStatus() : *found;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BlankPool, kSeeds);
+
+TEST_P(BlankPool, ItsNodeKeepsItsLogThoughOldMetadataDoesNotListIt) {
+  sim::MemoryStore::Copy old = cluster.store().save();
+  cluster.add(sim::Role::kNode);
+  sim::Member& late = *cluster.members(sim::Role::kNode).back();
+  world.run_for(10s);
+  ASSERT_TRUE(status_of(late).up());
+  sim::MemoryStore::Copy newest = cluster.store().save();
+
+  restart_all_with(std::move(old), [&] { late.pool().wipe(); });
+  restart_all_with(std::move(newest), [] {});
+  EXPECT_TRUE(status_of(late).up());
+}
+
+// The newest metadata would not say that the pool is blank, and take it for an old copy.
+TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsSettled) {
+  sim::MemoryStore::Copy old = cluster.store().save();
+  create("later");
+  const auto front = [&] { return std::string(first->pool().peek(0, kBlockBytes).text()); };
+  restart_all_with(std::move(old), [] {});
+  restart(*first, [&] { first->pool().wipe(); });
+  world.run_for(10s);
+  EXPECT_TRUE(front() == std::string(kBlockBytes, 0));
+  command(admin::kResumeDeletion, {});
+  EXPECT_TRUE(eventually([&] { return status_of(*first).up(); }));
+}
+
+}  // namespace
+}  // namespace millpond::host
