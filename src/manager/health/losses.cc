@@ -2,6 +2,8 @@
 
 #include "manager/health/problems.h"
 #include "manager/repair/check.h"
+#include "protocol/meta/keys.h"
+#include "protocol/meta/lineage.h"
 #include "protocol/pool/protocol.h"
 
 namespace millpond::manager {
@@ -10,11 +12,13 @@ namespace {
 constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kLeastBetweenLooks = 5s;
 constexpr int kRestPerLook = 20;
+constexpr Duration kLongestRest = 10min;
 
 }  // namespace
 
 Losses::Losses(Context& context) : context_(context), tasks_(context.env()) {
   tasks_.spawn(keep_looking());
+  tasks_.spawn(keep_looking_for_missing());
 }
 
 Losses::Segments Losses::reported() const {
@@ -47,20 +51,47 @@ Task<> Losses::keep_looking() {
   }
 }
 
+// Returns whether what it found stands. Until deletion resumes, logs may still add to the maps.
+Task<bool> Losses::look_for_missing() {
+  meta::Reader reader(context_.meta);
+  if (co_await meta::went_back_unasked(reader)) co_return false;
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  co_await context_.cleaner.check_maps();
+  co_return cluster && !cluster->record.deletion_stopped();
+}
+
+Task<> Losses::keep_looking_for_missing() {
+  Env& env = context_.env();
+  for (uint32_t examined_leap = 0;; co_await env.sleep(kLeastBetweenLooks)) {
+    const uint32_t leap = context_.overview.directory().view().leap();
+    if (leap == examined_leap && context_.cleaner.last_victims().empty()) continue;
+    const Time began = env.now();
+    const Result<bool> stands = co_await attempt(look_for_missing());
+    if (stands.value_or(false)) examined_leap = leap;
+    co_await env.sleep(std::min(kRestPerLook * (env.now() - began), kLongestRest));
+  }
+}
+
 void Losses::judge(pb::ClusterStatus& status) const {
   const Segments segments = reported();
-  if (segments.empty()) return;
-  const auto is_lost = [](const auto& each) { return each.second.kind == cleaner::Harm::kLost; };
-  const auto lost = std::ranges::find_if(found_.victims, is_lost);
-  if (lost != found_.victims.end()) {
-    const auto others = std::ranges::count_if(found_.victims, is_lost) - 1;
+  std::set<std::string> lost;
+  const auto note = [&](const std::map<std::string, cleaner::Harm>& victims) {
+    for (const auto& [name, harm] : victims) {
+      if (harm.kind == cleaner::Harm::kLost) lost.insert(name);
+    }
+  };
+  note(context_.cleaner.last_victims());
+  if (!segments.empty()) note(found_.victims);
+  if (!lost.empty()) {
+    const size_t others = lost.size() - 1;
     add(status, pb::Problem::DEGRADED,
-        fmt::format("{}{} lost data", lost->first,
+        fmt::format("{}{} lost data", *lost.begin(),
                     others == 0 ? " has" : fmt::format(" and {} more have", others)),
         "no good copy is left of some blocks, so reads of them fail",
         "run `millpond check`, which names them all; write those blocks again, or restore or "
         "remove what it names");
-  } else if (!found_.problems.empty() || !std::ranges::includes(examined_, segments)) {
+  } else if (!segments.empty() &&
+             (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
     add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
         "it is not yet known whether a disk needs them", "wait, or run `millpond check`");
   }

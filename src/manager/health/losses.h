@@ -1,4 +1,4 @@
-// Which disks and snapshots need the blocks of which the nodes say that no good copy is left.
+// Which disks and snapshots need blocks of which no good copy is left.
 #pragma once
 
 #include <set>
@@ -10,6 +10,9 @@ namespace millpond::manager {
 
 // Nodes remember such segments for as long as they hold them, but only the maps say whether the
 // blocks are garbage. So while any are reported, this reads their layers' maps now and then.
+//
+// No node knows of a segment that all have deleted, as restored metadata may name. So this reads
+// all maps if the metadata has ever gone back, and again while it or `check` has found a victim.
 class Losses {
  public:
   explicit Losses(Context& context);
@@ -21,6 +24,8 @@ class Losses {
 
   Segments reported() const;
   Task<> keep_looking();
+  Task<> keep_looking_for_missing();
+  Task<bool> look_for_missing();
 
   Context& context_;
   Segments examined_;

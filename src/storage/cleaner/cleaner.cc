@@ -146,7 +146,9 @@ Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers
 }
 
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
-  co_return co_await audit_maps(state_->tools, state_->directory, suspects, scope);
+  MapReport report = co_await audit_maps(state_->tools, state_->directory, suspects, scope);
+  if (scope == Scope::kAll) last_victims_ = report.victims;
+  co_return report;
 }
 
 }  // namespace millpond::cleaner

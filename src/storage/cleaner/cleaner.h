@@ -68,10 +68,13 @@ class Cleaner {
 
   // Reads the map of every layer in use, and looks for every segment that one names.
   Task<MapReport> check_maps(Suspects suspects = {}, Scope scope = Scope::kAll);
+  // Those that the last such check of all maps named.
+  const std::map<std::string, Harm>& last_victims() const { return last_victims_; }
 
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::map<std::string, Harm> last_victims_;
 };
 
 }  // namespace millpond::cleaner

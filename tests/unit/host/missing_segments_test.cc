@@ -46,6 +46,12 @@ class MissingSegments : public Site {
     world.run_for(5s);
   }
 
+  bool status_names_the_loss() {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    return status.health() == "degraded" &&
+           std::ranges::count(status.problems(), "disk d has lost data", &pb::Problem::what) == 1;
+  }
+
   template <class Request>
   std::string run(rpc::Method<Request, pb::Outcomes> method, const std::string& name,
                   Request request = {}) {
@@ -69,6 +75,35 @@ TEST_P(MissingSegments, ThoseOfDataCostOnlyTheirBlocks) {
   client.reset();
   detach();
   EXPECT_EQ(open(2)->read(0), 0);
+}
+
+TEST_P(MissingSegments, HealthIsNotOkOnceACheckHasFoundThem) {
+  erase(/*with_map=*/false);
+  ASSERT_GT(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
+  for (int look = 0; look < 3; ++look, world.run_for(20s)) EXPECT_TRUE(status_names_the_loss());
+  EXPECT_EQ(run(admin::kRemoveDisks, "d"), "");
+  world.run_for(10s);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+}
+
+TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {
+  erase(/*with_map=*/false);
+  sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
+  restart(keeper, [&] {
+    pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
+    record.set_store_id(record.store_id() + 1);
+    pb::CommitRequest change;
+    pb::Entry& put = *change.add_puts();
+    put.set_key(meta::cluster_key().text);
+    put.set_value(meta::encode_value(1, record));
+    cluster.store().commit_now(change);
+  });
+  world.run_for(20s);
+  EXPECT_TRUE(status_names_the_loss());
+  command(admin::kResumeDeletion, {});
+  restart(keeper);
+  world.run_for(20s);
+  EXPECT_TRUE(status_names_the_loss());
 }
 
 TEST_P(MissingSegments, ThoseOfAnImageDoNotTakeAClonesPatchesWithThem) {

@@ -1,0 +1,17 @@
+# After a restore, health was `ok` while `check` said that a disk had lost data
+
+**Found by** an independent test of the operator's tools, by a model, as a lead. `accept-loss` had been run too, and is not needed to show it.
+
+**Cause.** `status` knew only of losses that nodes report. Restored maps name segments that the cleaner has deleted since, and no node knows of those. What `check` found was
+printed and forgotten.
+
+**Fix.** `status` names what the manager's last check of all maps found. The manager repeats that check until it names nobody. It also makes one unasked if the metadata has ever
+gone back: while deletion is stopped, once afterwards, and once after each start. It makes none while the newest metadata may still be put back.
+
+**Cost.** Those walks, with a rest of twenty times as long between them, up to 10 minutes.
+
+**What remains.** Health can be `ok` until a manager's first walk ends. Segments that vanish from every node with no restore are known only to the manager that ran `check`, until it restarts.
+
+**Tests.** `MissingSegments.HealthIsNotOkOnceACheckHasFoundThem`, `AfterARestoreTheyAreFoundWithNoCheckByEveryManager`.
+
+**Rejected.** A mark in the metadata: the restored one lacks it just when it is needed, and the leap already says as much.
