@@ -12,6 +12,8 @@ manager's memory [ends that](an-interrupted-command-takes-effect-long-afterwards
 records the loss again. Reading the records does not count, or a long tail could never be accepted. The manager first refuses if a node of the disk's epochs is
 down, and names it. An acceptance now also checks its era when the logs no longer show the loss, which it did not.
 
+[The manager now renews the order](accept-loss-lapses-while-its-operator-waits.md) while the operator waits.
+
 **What remains.** An interrupted command can act within those seconds, as any can. A node that the host cannot reach, and the manager can, still makes it wait.
 
 **Tests.** `Checking.AnInterruptedAcceptanceGivesNothingUpLater`, `AcceptingALossNamesANodeThatIsDown`.

@@ -3,6 +3,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -84,7 +85,8 @@ struct Context {
   pool::Client pool;
   map::PageCache pages;
   map::Chains chains;
-  std::set<LayerId> destaged;  // some layers whose whole chains are known to be in the pool
+  std::set<LayerId> destaged;          // some layers whose whole chains are known to be in the pool
+  std::map<DiskId, Time> acceptances;  // when each order to accept a loss lapses
   cache::HostCache cache;
   TailMemory tails;
   MetadataCalls metadata_calls;

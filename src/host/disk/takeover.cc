@@ -62,7 +62,7 @@ void end_at_backup(const pb::Disk& disk, Recovered& recovered) {
 struct Settled {
   Recovered recovered;
   std::string loss;
-  Duration surveying{};
+  Time surveyed;
 };
 
 // Surveys until every record that is needed has been read. A source that stops answering drops out
@@ -70,11 +70,10 @@ struct Settled {
 Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify,
                              uint64_t& bytes_read) {
   appender::Unreadable unreadable;
-  for (Duration surveying{};;) {
-    const Time began = context.env.now();
+  for (;;) {
     const appender::History history =
         co_await appender::survey(context.links, context.meta, disk, unreadable, bytes_read);
-    surveying += context.env.now() - began;
+    const Time surveyed = context.env.now();
     std::map<Seq, uint64_t> wanted;
     for (const log::RecordHeader& header : history.records) {
       const bool is_needed = header.seq > history.mark || header.kind == log::Kind::kPointer;
@@ -93,7 +92,7 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
       end_at_backup(disk, recovered);
-      co_return {std::move(recovered), history.loss, surveying};
+      co_return {std::move(recovered), history.loss, surveyed};
     }
     probe("takeover.source_lost");
     for (const NodeId node : appender::members_of(disk)) {
@@ -185,7 +184,7 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta
   uint64_t bytes_read = 0;
   Settled settled =
       co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);
-  if (accept_loss && settled.surveying > kAcceptanceLasts) {
+  if (accept_loss && settled.surveyed > context.acceptances[found.id()]) {
     probe("takeover.acceptance_lapsed");
     co_return co_await recover(context, tenure, false, era);
   }

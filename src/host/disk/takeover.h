@@ -23,8 +23,8 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
                                  meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era,
                                  const std::function<void(pb::Disk&)>& edit);
 
-// An order to accept a loss lapses if it waits this long for its claim, or for the logs. Its
-// operator may have gone, and the takeover goes on as any other.
+// An order to accept a loss lapses this long after it came or was last renewed, unless the logs
+// have answered by then. Its operator may have gone, and the takeover goes on as any other.
 inline constexpr Duration kAcceptanceLasts = 5s;
 
 // A disk's history since its last destage.
@@ -35,7 +35,7 @@ struct Recovered {
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then
 // on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`. A loss is accepted
-// only while `era` lasts, and only if the logs have answered within kAcceptanceLasts.
+// only while `era` lasts, and only if the order has not lapsed.
 Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era);
 
 // Gets the records past the mark into a new epoch, and commits that as the only open one. The logs

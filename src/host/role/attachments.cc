@@ -99,12 +99,11 @@ std::optional<Seq> Attachments::last_record(const pb::Disk& disk) const {
 }
 
 Task<std::shared_ptr<Attachment>> Attachments::attach(pb::AttachOrder order, Wish wish) {
-  const Time ordered = context_.env.now();
   for (Backoff backoff(5ms, 200ms);;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<Attachment>();
-      tasks_.spawn(keep(entry->second, order, wish, ordered));
+      tasks_.spawn(keep(entry->second, order, wish));
     }
     const std::shared_ptr<Attachment> attachment = entry->second;
     const auto opened = co_await attempt(attachment->opened.get());
@@ -355,13 +354,11 @@ Task<> Attachments::see_through(std::shared_ptr<Attachment> attachment, Task<> c
 }
 
 // The whole life of an attachment.
-Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish,
-                         Time ordered) {
+Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish) {
   std::optional<Error> why;
   try {
     attachment->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
-    const bool is_recent = context_.env.now() < ordered + disk::kAcceptanceLasts;
-    co_await attachment->disk->open(order.accept_loss() && is_recent, meta::era_of(order));
+    co_await attachment->disk->open(order.accept_loss(), meta::era_of(order));
     attachment->enter(Attachment::State::kServing);
     attachment->opened.set();
     why = co_await attachment->disk->ended();

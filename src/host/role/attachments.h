@@ -63,8 +63,7 @@ class Attachments {
   Task<> close_connections(std::shared_ptr<Attachment> attachment, const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);
-  Task<> keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish,
-              Time ordered);
+  Task<> keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish);
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,
                                                   const Edit& edit);

@@ -42,6 +42,7 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
     });
   };
   handle(control::kAttach, &Orders::attach);
+  handle(control::kRenewAcceptance, &Orders::renew_acceptance);
   handle(control::kDetach, &Orders::detach);
   handle(control::kRequireNoHolds, &Orders::require_no_holds);
   handle(control::kFindClients, &Orders::find_clients);
@@ -62,6 +63,9 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
 }
 
 Task<pb::Done> Orders::attach(pb::AttachOrder order) {
+  if (order.accept_loss()) {
+    context_.acceptances[order.disk()] = context_.env.now() + disk::kAcceptanceLasts;
+  }
   // The disk may only seem to be here, if this host has been out of touch.
   if (const std::shared_ptr<Attachment> held = attachments_.find(order.disk())) {
     co_await attempt(held->disk->refresh());
@@ -76,6 +80,15 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
     }
     co_await attachment->disk->amend(
         [this](pb::Disk& record) { meta::reinstate(record, context_.host); }, meta::era_of(order));
+  }
+  co_return {};
+}
+
+Task<pb::Done> Orders::renew_acceptance(pb::RefreshOrder order) {
+  const Time now = context_.env.now();
+  const auto found = context_.acceptances.find(order.disk());
+  if (found != context_.acceptances.end() && now < found->second) {
+    found->second = now + disk::kAcceptanceLasts;
   }
   co_return {};
 }

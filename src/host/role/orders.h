@@ -14,6 +14,7 @@ class Orders {
 
  private:
   Task<pb::Done> attach(pb::AttachOrder order);
+  Task<pb::Done> renew_acceptance(pb::RefreshOrder order);
   Task<pb::Done> detach(pb::DetachOrder order);
   Task<pb::Done> require_no_holds(pb::HoldsOrder order);
   Task<pb::Whereabouts> find_clients(pb::ClientsQuery query);

@@ -241,7 +241,18 @@ Task<> require_logs_up(Context& context, const pb::Disk& disk) {
   }
 }
 
-Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
+Task<> renew_acceptance(Context& context, std::string host, DiskId disk) {
+  pb::RefreshOrder renewal;
+  renewal.set_disk(disk);
+  for (;;) {
+    co_await context.env().sleep(1s);
+    if (!co_await attempt(context.attempt.asker->confirm())) co_return;
+    co_await attempt(context.hosts.order(host, control::kRenewAcceptance, renewal));
+  }
+}
+
+// `is_watched`: the client keeps saying that it is there, which the oldest do not.
+Task<bool> try_accept_loss(Context& context, pb::Disk seen, bool is_watched) {
   meta::Reader reader(context.meta);
   // One that has been removed may still hold a part of its clones.
   const auto present = co_await reader.get(meta::disks() / seen.id());
@@ -254,6 +265,8 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen) {
   order.set_accept_loss(true);
   const std::string host =
       is_served(context, disk) ? disk.owner() : context.hosts.place({&disk, 1}).front();
+  TaskGroup renewals(context.env());
+  if (is_watched) renewals.spawn(renew_acceptance(context, host, disk.id()));
   co_await give_order(context, host, control::kAttach, order);
   co_return true;
 }
@@ -374,7 +387,8 @@ Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request)
     throw Error(Code::kInvalid, "disk {} has lost nothing, so there is nothing to accept",
                 seen.name());
   }
-  co_await converge(context, [&] { return try_accept_loss(context, seen); });
+  const bool is_watched = context.attempt.asker != nullptr && request.intent().asker() != 0;
+  co_await converge(context, [&] { return try_accept_loss(context, seen, is_watched); });
   co_return {};
 }
 

@@ -9,6 +9,8 @@ namespace millpond::control {
 
 // Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
 inline constexpr rpc::Method<pb::AttachOrder, pb::Done> kAttach{0x0501};
+// The operator still waits for the order to accept that disk's loss. One that has lapsed stays so.
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRenewAcceptance{0x0531};
 // Returns once the disk is destaged and has no owner. Throws kNoSpace, and serves on, if destage
 // keeps failing.
 inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};

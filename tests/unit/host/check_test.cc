@@ -304,6 +304,18 @@ TEST_P(Checking, AcceptingALossNamesANodeThatIsDown) {
   EXPECT_THAT(done.error().what(), HasSubstr("node " + spare->process.name() + " is down"));
 }
 
+TEST_P(Checking, ALossIsAcceptedThoughALogIsLongOutOfTheHostsReach) {
+  log_noise();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  for (size_t i = 0; i < 3; ++i) wires.cut(host(i), spare->process);
+  world.run_for(GetParam() == 1 ? 30s : 0s);
+  TaskGroup faults(stage.env);
+  faults.spawn(after(8s, [&] { wires.heal_all(); }));
+  accept_loss();
+  EXPECT_EQ(record().loss(), "");
+}
+
 // The order waits for the logs itself, or behind the host's own look at the loss.
 TEST_P(Checking, AnInterruptedAcceptanceGivesNothingUpLater) {
   log_noise();
