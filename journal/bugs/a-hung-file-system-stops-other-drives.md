@@ -14,5 +14,6 @@ too: the node's main thread and both shards were in it.
 **Test.** `test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else`.
 
 **Not done.** A reload or a start of the node while the hung drive is still in the configuration waits for it, and later reloads wait behind that one. Take the drive out first.
+`test_a_drive_that_hangs_holds_up_no_reload_or_start` shows both, and is expected to fail.
 
 **Rejected.** A time limit on the look: a node would start a drive that is merely slow under a wrong path.

@@ -13,6 +13,6 @@ that layer, under the disk's lease. Its writes get ENOSPC while destage has no r
 pool that cannot destage refuses them anyway.
 
 **Cost.** Such an opening takes 10 s, and its trims are refused like writes. A disk that is rolled back to a snapshot which is itself stuck in the log, past a later one,
-still does not open.
+still does not open: `Wedged.ARollbackToOneSuchSnapshotPastAnotherShouldOpen` is expected to fail.
 
 **Test.** `Wedged.ARollbackPastSuchASnapshotKeepsIt`, which expected the refusal, and `Wedged.ItsClientReadsMeanwhileAndWritesOnceThereIsRoom`.

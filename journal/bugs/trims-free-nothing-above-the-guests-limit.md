@@ -16,6 +16,8 @@ names the purpose `kPage`, which older nodes hold to the old limit.
 
 **What remains.** Logs that owe more than can be borrowed still wait for room, with the trims behind them; other disks' trims and removals make it. A file
 system with nothing left at all has no reserve to lend. A pool that 0.4.0 has filled beyond half the reserve needs a removal or a new node.
+`OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit` shows the wait on a file system that another file has filled, and is expected to fail. Losing one of three
+nodes with up to 4 MiB in the logs did not show it.
 
 **Cost.** A host with a late view can take one node a little into its reserve, where it used to be refused and go elsewhere.
 

@@ -158,6 +158,42 @@ def test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else(
         cluster.wait_for_member("node0", up=True)
 
 
+class HeldUp(Exception):
+    """The one failure that the test of an open bug may have."""
+
+
+@pytest.mark.xfail(strict=True, raises=HeldUp, reason="a node looks at all its drives' paths first")
+@pytest.mark.parametrize("step", ["reload", "start"])
+def test_a_drive_that_hangs_holds_up_no_reload_or_start(
+    cluster: Cluster, tmp_path: Path, step: str
+) -> None:
+    def is_up(name: str) -> bool:
+        return any(node["name"] == name and node["up"] for node in cluster.status()["nodes"])
+
+    with contextlib.ExitStack() as stack, file_on_fuse(tmp_path / "drive") as server:
+        name_drive(cluster, "node0", "1", tmp_path / "drive")
+        cluster.wait_for_member("node0.1", up=True)
+        pid = cluster.processes()["node0"]["pid"]
+        if step == "start":
+            cluster.kill("node0")
+            cluster.wait_for_member("node0", up=False)
+        server.send_signal(signal.SIGSTOP)
+        with cluster.config.open("a") as config:
+            config.write(f'\n[node.node0.drive.2]\npath = "{tmp_path / "sound"}"\n')
+        if step == "start":
+            # `dev start` would wait for every drive.
+            words = [cluster.program, "node", "--name=node0", f"--config={cluster.config}"]
+            stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
+        else:
+            os.kill(pid, signal.SIGHUP)
+        try:
+            wait_until(lambda: is_up("node0.2"), "the sound drive", timeout=15)
+        except AssertionError as error:
+            server.send_signal(signal.SIGCONT)
+            cluster.wait_for_member("node0.2", up=True)
+            raise HeldUp from error
+
+
 def test_a_raw_device_holds_a_log_and_a_pool(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

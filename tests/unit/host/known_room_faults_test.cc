@@ -43,5 +43,32 @@ TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
   expect_to_fail("no copy is lacking", lacking == 0);
 }
 
+class OwingLogs : public KnownRoomFaults {
+ protected:
+  // Another file takes all but the pools' spare space.
+  OwingLogs() {
+    EXPECT_TRUE(fill(8 * kMiB));
+    world.run_for(10s);
+    for (sim::Member* node : nodes()) node->pool().full = true;
+  }
+  bool a_trim_frees_room() {
+    const auto used = [&] { return command(admin::kStatus, {}).pool().used_bytes(); };
+    const uint64_t before = used();
+    EXPECT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
+    world.run_for(2min);
+    return used() + 4 * kMiB < before;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OwingLogs, testing::Values(1));
+
+TEST_P(OwingLogs, ATrimFreesRoomIfNoWriteIsBeforeIt) { EXPECT_TRUE(a_trim_frees_room()); }
+
+TEST_P(OwingLogs, ATrimFreesRoomThoughTheWritesBeforeItDoNotFit) {
+  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+  world.run_for(1min);
+  ASSERT_GT(command(admin::kStatus, {}).log().used_bytes(), kMiB);
+  expect_to_fail("room is freed", a_trim_frees_room());
+}
+
 }  // namespace
 }  // namespace millpond::host

@@ -3,6 +3,7 @@
 
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -119,6 +120,20 @@ TEST_P(Wedged, ARollbackPastSuchASnapshotKeepsIt) {
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 0);
   EXPECT_EQ(open(1, "d@new")->read(0), 2);
+}
+
+TEST_P(Wedged, ARollbackToOneSuchSnapshotPastAnotherShouldOpen) {
+  take_stuck_snapshot();
+  snapshot("d@newer");
+  ASSERT_EQ(record().cuts_size(), 2);
+  roll_back("d@new");
+  client = try_open(0);
+  expect_to_fail("the disk can be read", client && client->read(0) == 2);
+  client.reset();
+  set_room(true);
+  world.run_for(10s);
+  EXPECT_EQ(open(0)->read(0), 2);
+  EXPECT_EQ(open(1, "d@newer")->read(0), 3);
 }
 
 TEST_P(Wedged, ItsClientReadsMeanwhileAndWritesOnceThereIsRoom) {
