@@ -20,7 +20,6 @@ ADiskFollowsItsVmFromAQemuThatIsKilled, in tests/unit/host.
 - **The retry.** A suspended hold may use a new leave if it came as a visitor and a source stands elsewhere. No old VM is in that state, since the
   source's opening would have taken its hold. If the source reconnects between the attempts, the entry keeps its migration, so that the next `disk migrate`
   drops it. Erasing the failed visitor's hold was rejected: it may be the VM itself, out of reach, and could return after others had written.
-  A visitor is suspended only [once its leave has gone](a-closed-connection-ends-a-remote-migration.md).
 - **The old host.** A source that hangs up may only have lost its proxy, so the visitor must not take its hold. It takes only the disk, as a
   failover would, and the source can have that back by asking. The first write still needs a manager. My first try moved the disk and went on
   asking the old host for reads, whose address it had kept.

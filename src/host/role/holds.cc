@@ -2,7 +2,6 @@
 
 #include "host/role/client.h"
 #include "protocol/meta/holds.h"
-#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -54,6 +53,7 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
                   .untouched = true};
   }
   presence_->away |= presence_->connections == 0 && presence_->stays();
+  presence_->is_remote = arrival.is_remote;
   ++presence_->connections;
   for (const Use* other : tenants_->uses) {
     if (other->presence_ != presence_ || !ousts(*other)) continue;
@@ -201,13 +201,11 @@ void Holds::tidy(pb::Disk& disk) const {
       sockets.erase(std::remove_if(sockets.begin(), sockets.end(), is_closed), sockets.end());
     }
     hold.set_hung_up(presence->connections == 0 && presence->hung_up);
-    if (!presence->stays()) meta::suspend(disk, hold);
-  }
-  for (pb::Hold& hold : *disk.mutable_holds()) {
-    // Until its leave is withdrawn or replaced, it may only have lost its connection.
-    const bool has_failed = hold.hung_up() && hold.state() == pb::Hold::VISITING &&
-                            !meta::is_pending(disk, hold.migration());
-    if (has_failed && hold.client().host() == context_.host) meta::suspend(disk, hold);
+    // Its source keeps the disk, and its leave must not wait for a second start.
+    const bool has_failed = hold.hung_up() && presence->is_remote &&
+                            hold.state() == pb::Hold::VISITING &&
+                            meta::has_attended_hold(disk, context_.host);
+    if (!presence->stays() || has_failed) meta::suspend(disk, hold);
   }
   forget_exited_witnesses(disk);
 }

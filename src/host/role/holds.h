@@ -103,7 +103,8 @@ class Holds {
     int partings = 0;  // whose commits are under way
     nbd::Parting parting = nbd::Parting::kCutOff;
     bool yielded = false;
-    bool hung_up = false;    // see pb::Hold
+    bool hung_up = false;  // see pb::Hold
+    bool is_remote = false;
     bool away = false;       // it was cut off, and has not written or flushed since
     bool untouched = false;  // its hold is new, and it has not written
     bool wrote = false;

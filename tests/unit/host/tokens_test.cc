@@ -151,6 +151,16 @@ TEST_P(Tokens, ARemoteVmThatAnOlderReleaseLetInWithNoneOutlastsItsConnection) {
   EXPECT_EQ(reset(), "");
 }
 
+// It looks like a second start of the VM after a migration that failed.
+TEST_P(Tokens, ARemoteDestinationShouldOutlastItsConnection) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, remote());
+  world.run_for(2s);
+  expect_to_fail("it is let in again", static_cast<bool>(try_open(1, name, remote())));
+}
+
 TEST_P(Tokens, AHoldOutlastsItsProxy) {
   open(0, name, proxy())->write(0, 3);
   world.run_for(10min);
@@ -456,7 +466,7 @@ TEST_P(Tokens, ARemoteVmRetriesAMigrationThatFailed) {
     ASSERT_EQ(migrate(1), "");
     open(1, name, remote());
     world.run_for(2s);
-    EXPECT_FALSE(try_open(1, name_with_token(0), remote()));
+    EXPECT_FALSE(try_open(1, name, remote()));
     if (!source_reconnects) continue;
     restart_host(0);
     client = open(0, name, remote());
@@ -464,46 +474,6 @@ TEST_P(Tokens, ARemoteVmRetriesAMigrationThatFailed) {
   }
   ASSERT_EQ(migrate(1), "");
   open(1, name, remote())->write(0, 5);
-}
-
-TEST_P(Tokens, ARemoteDestinationOutlastsItsConnection) {
-  client = open(0, name, remote());
-  client->write(0, 3);
-  ASSERT_EQ(migrate(1), "");
-  open(1, name, remote());
-  client.reset();
-  world.run_for(2s);
-  client = open(0, name, remote());
-  client->write(0, 4);
-  open(1, name, remote());
-  world.run_for(10min);
-  const auto moved = open(1, name, remote());
-  EXPECT_EQ(moved->read(0), 4);
-  moved->write(0, 5);
-  EXPECT_FALSE(client->succeeds(client->send_write(0, 9)));
-}
-
-TEST_P(Tokens, ARemoteDestinationThatHungUpIsOutOnceTheMoveIsCalledOff) {
-  client = open(0, name, remote());
-  client->write(0, 3);
-  ASSERT_EQ(migrate(1), "");
-  open(1, name, remote());
-  world.run_for(2s);
-  ASSERT_EQ(run(admin::kMigrate), "");
-  EXPECT_FALSE(try_open(1, name, remote()));
-  client->write(0, 4);
-  client->say_goodbye();
-  EXPECT_EQ(reset(), "");
-}
-
-// It looks like the first destination, reconnecting.
-TEST_P(Tokens, ASecondRemoteDestinationShouldNeedANewLeave) {
-  client = open(0, name, remote());
-  client->write(0, 3);
-  ASSERT_EQ(migrate(1), "");
-  open(1, name, remote());
-  world.run_for(2s);
-  expect_to_fail("it is refused", !try_open(1, name, remote()));
 }
 
 TEST_P(Tokens, ARemoteClientNeedsOne) {

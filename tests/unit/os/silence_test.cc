@@ -39,6 +39,15 @@ Task<> until_resent(Env& env, const Stream& stream, int times) {
   while (info_of(stream).tcpi_retransmits < times) co_await env.sleep(10ms);
 }
 
+// Once an answer has closed the window, the kernel counts no more resendings.
+Task<> until_resent_or_answered(Env& env, const Stream& stream, int resent) {
+  for (tcp_info info = info_of(stream);
+       info.tcpi_retransmits == resent && info.tcpi_last_ack_recv > info.tcpi_last_data_sent;
+       info = info_of(stream)) {
+    co_await env.sleep(10ms);
+  }
+}
+
 LOOP_TEST(Silence, IsNoticedWithDataInFlight) {
   const auto [client, server] = co_await connect_pair(env);
   if (!vanish(*client)) co_return;
@@ -71,7 +80,7 @@ LOOP_TEST(Silence, IsNotThatOfAPeerWhichWasAwayAndIsNowFull) {
   const int resent = info_of(*server).tcpi_retransmits;
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_RCVBUF, 0);
   set_option(Socket::fd_of(*client), SOL_SOCKET, SO_DETACH_FILTER, 0);
-  while (info_of(*server).tcpi_retransmits == resent) co_await env.sleep(10ms);
+  co_await with_timeout(env, 60s, until_resent_or_answered(env, *server, resent));
   const bool silent = co_await falls_silent(env, *server, 1500ms);
   // Older kernels drop such data without an answer. A busy one may take a moment to give it.
   const tcp_info info = info_of(*server);
