@@ -177,8 +177,13 @@ TEST_P(StraightWrites, AFrozenNodeCostsAStreamLittle) {
   begin_stream();
   first->process.pause();
   const ProbeCount late("straight.late");
+  // A write may be placed on the other two nodes.
+  for (int tries = 0; late() == 0; ++tries) {
+    ASSERT_LT(tries, 40);
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kLarge), 100ms));
+  }
   // Few enough for these small logs to hold.
-  for (int i = 0; i < 5; ++i) {
+  for (int i = 0; i < 4; ++i) {
     ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kLarge), 100ms));
   }
   EXPECT_EQ(late(), 1);
