@@ -180,6 +180,10 @@ Task<> Overview::keep_current() {
   }
 }
 
+bool Overview::has_been_refusing() const {
+  return full_since_ <= env_.now() - admission::kRefuseAfter;
+}
+
 void Overview::update() {
   const Roster::Records& records = roster_.records();
   const bool news = records.revision != revision_;
@@ -191,7 +195,11 @@ void Overview::update() {
     hosts_up_ = count_hosts_up();
     diagnosed_ = env_.now();
   }
-  full_since_ = admission::is_full(directory_.view()) ? std::min(full_since_, env_.now()) : kNever;
+  if (admission::is_full(directory_.view())) {
+    full_since_ = std::min(full_since_, env_.now());
+  } else if (!has_been_refusing() || !admission::is_full_but_for_margins(directory_.view())) {
+    full_since_ = kNever;
+  }
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(least_level());
@@ -282,7 +290,7 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
     }
-    if (full_since_ <= env_.now() - admission::kRefuseAfter && admission::is_awaited(node)) {
+    if (has_been_refusing() && admission::is_awaited(node)) {
       node.set_pool_used_bytes(std::max<uint64_t>(node.pool_capacity_bytes(), 1));
     }
   }

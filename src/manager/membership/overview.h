@@ -61,6 +61,7 @@ class Overview {
   bool follow_records();
   void publish(pb::ClusterView next);
   pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
+  bool has_been_refusing() const;
   uint32_t count_hosts_up() const;
   uint32_t least_level() const;
   void add_groups(pb::ClusterView& view) const;

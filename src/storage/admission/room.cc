@@ -86,6 +86,12 @@ bool is_full(const pb::ClusterView& view, Need need) {
   return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited);
 }
 
+bool is_full_but_for_margins(const pb::ClusterView& view) {
+  const std::optional<Room> room = Room::of(view);
+  return room && std::cmp_less_equal(room->slack(), room->margin + room->reserve) &&
+         !std::ranges::all_of(view.nodes(), cluster::is_readable);
+}
+
 std::string_view process_of(const pb::Node& node) {
   return node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
 }

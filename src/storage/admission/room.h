@@ -55,6 +55,8 @@ std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need = Need:
 bool is_awaited(const pb::NodeView& node);
 // Whether the room is spent, and no node is awaited.
 bool is_full(const pb::ClusterView& view, Need need = Need::kData);
+// Whether a node is absent, and the slack is no more than its margins, which have gone with it.
+bool is_full_but_for_margins(const pb::ClusterView& view);
 
 // The drives of one process stop together, and have the same shards.
 std::string_view process_of(const pb::Node& node);
