@@ -306,8 +306,8 @@ Task<> Collector::clean_layers(Round& round) {
       share * static_cast<double>(std::min(goal.blocks, 2 * round.space.garbage)));
 
   const Time began = env.now();
-  std::vector<Holding> work =
-      co_await choose_work(round.census, goal, Gaps(directory_.view(), share));
+  std::vector<Holding> work = co_await choose_work(
+      round.census, goal, Gaps(directory_.view(), leeway_.of_each_node(), share));
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
@@ -376,11 +376,16 @@ Task<> Collector::clean(Round& round, Holding victims) {
     uint64_t live = 0;
     for (const Candidate& victim : taken) live += victim.live;
     const Semaphore::Permit permit = co_await round.moving->acquire(live);
+    if (!leeway_.allows(taken)) {
+      probe("cleaner.out_of_leeway");
+      co_return;
+    }
 
     const Time began = env.now();
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
     if (!cleaned) co_return rest(victims.layer, cleaned.error(), began);
     round.more = true;
+    leeway_.note(*cleaned);
     accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();

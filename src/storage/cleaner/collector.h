@@ -4,6 +4,7 @@
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/executor.h"
 #include "storage/cleaner/gaps.h"
+#include "storage/cleaner/leeway.h"
 #include "storage/cleaner/stock.h"
 
 namespace millpond::cleaner {
@@ -54,6 +55,7 @@ class Collector {
   Executor& executor_;
   const cluster::Directory& directory_;
   std::function<bool(LayerId)> is_mine_;
+  Leeway leeway_{tools_.meta.env, directory_};
 
   std::map<LayerId, Account> accounts_;         // of this manager's layers that are in use
   absl::flat_hash_map<LayerId, Share> shares_;  // of all that are in use

@@ -6,7 +6,7 @@
 
 namespace millpond::cleaner {
 
-Gaps::Gaps(const pb::ClusterView& view, double share) {
+Gaps::Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& leeway, double share) {
   const pool::Takers takers = pool::takers_in(view);
   std::set<NodeId> taking;
   std::set<NodeId> awaited;
@@ -27,10 +27,8 @@ Gaps::Gaps(const pb::ClusterView& view, double share) {
         std::ranges::count_if(members, [&](NodeId id) { return taking.contains(id); });
     if (on_takers == members.size()) continue;
     const auto spare = [&](const pb::NodeView& node) {
-      const uint64_t capacity = node.pool_capacity_bytes();
-      if (std::ranges::count(members, node.node().id()) > 0) return capacity;
-      const uint64_t limit = pool::overfill_limit(capacity, pool::Purpose::kPage);
-      return limit - std::min(limit, node.pool_used_bytes());
+      const NodeId id = node.node().id();
+      return std::ranges::count(members, id) > 0 ? node.pool_capacity_bytes() : leeway.at(id);
     };
     gaps_[listed.group().id()] = {
         .freeing = static_cast<double>(on_takers) / members.size(),

@@ -1,4 +1,5 @@
 // Cleaning makes room and never takes it, whichever nodes take no writes or are out of reach.
+#include "protocol/pool/space.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -85,10 +86,12 @@ TEST_P(CleaningRoom, APoolThatWasFullStillRefusesWhileANodeIsAbsent) {
     refusals = big->succeeds(big->send_write(filled, 1, kRun)) ? 0 : refusals + 1;
     if (refusals > 0) world.run_for(10s);
   }
-  first->process.kill();
+  std::ranges::max(nodes(), {}, [&](sim::Member* node) { return used_on(*node); })->process.kill();
   world.run_for(5s);
   const auto before = refused();
-  EXPECT_FALSE(big->succeeds(send_overwrite(), 5s));
+  // Two nodes keep smaller margins than three, so a little room may have appeared.
+  const uint64_t most = filled + 4 * kMiB / kBlockBytes;
+  while (big->succeeds(big->send_write(filled, 1, kRun), 5s)) ASSERT_LT(filled += kRun, most);
   EXPECT_EQ(refused(), before + 1);
 }
 
@@ -106,6 +109,21 @@ TEST_P(CleaningRoom, TrimsFreeAPoolAfterALossThatDoesNotFit) {
   first->process.kill();
   world.run_for(plan.repair_delay + 1min);
   expect_trims_free_the_pool();
+}
+
+TEST_P(CleaningRoom, ALossInTheMiddleOfARoundLeavesWhatDestageMayBorrow) {
+  fill(144 * kMiB);
+  world.run_for(20s);
+  const ProbeCount cleaned("cleaner.by_owner");
+  trim(288 * kKiB);
+  ASSERT_TRUE(eventually([&] { return cleaned() > 0; }, 1min));
+  first->process.kill();
+  world.run_for(30s);
+  const pb::ClusterStatus now = status();
+  for (const pb::NodeStatus& node : now.nodes()) {
+    EXPECT_LT(node.pool().used_bytes(),
+              pool::overfill_limit(node.pool().capacity_bytes(), pool::Purpose::kDestage));
+  }
 }
 
 TEST_P(CleaningRoom, ADrainEndsIfTheLiveDataFits) {
