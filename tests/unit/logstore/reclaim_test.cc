@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "protocol/meta/lineage.h"
 #include "rig.h"
 #include "runtime/base/probe.h"
@@ -109,10 +111,14 @@ TEST_F(LargerLogTest, OwnersAreAskedEvenlyAndForLargeBatches) {
     for (const DiskId disk : std::exchange(wanted, {})) release(disk, last[disk]);
   }
   EXPECT_THAT(verdicts, testing::Each(testing::Pair(testing::_, Verdict::kDurable)));
-  // A disk destages about every 42% of the log, or 16 rounds, so 250 of them do in ten rounds.
-  EXPECT_THAT(std::span(asked).subspan(1),
-              testing::Each(testing::AllOf(testing::Ge(200), testing::Le(300))))
+  // The first to be asked all began together, and have less to give.
+  EXPECT_THAT(asked[1], testing::AllOf(testing::Ge(200), testing::Le(300)));
+  // Then a record reaches 44% of the log, or 18 rounds, and a disk's next comes a round later. So
+  // 210 disks destage in ten rounds.
+  const auto steady = std::span(asked).subspan(2);
+  EXPECT_THAT(steady, testing::Each(testing::AllOf(testing::Ge(180), testing::Le(240))))
       << testing::PrintToString(asked);
+  EXPECT_GE(std::reduce(steady.begin(), steady.end()), 200 * steady.size());
 }
 
 TEST_F(LargerLogTest, DisksThatBeginTogetherDestageNoFasterThanTheyWrite) {
