@@ -1,4 +1,6 @@
-# What the fixes of 0.4.0 cost a storm
+# What the fixes cost a storm
+
+## 0.4.0
 
 Several fixes are on a request's path: a checksum for each block that a host serves from memory, a note of each answer's time, an empty batch after a
 log's last write, and a session for each of `dev`'s processes. They were timed together, not one by one.
@@ -17,3 +19,19 @@ log's last write, and a session for each of `dev`'s processes. They were timed t
 Every byte was right in all six. No difference stands out from the noise, except perhaps the time to come to rest. This storm leaves most cores idle. The
 README's storms of 1,200 and 1,800 desktops do not, and were measured while `dev`'s processes [shared one session](bugs/a-frozen-node-was-woken-by-its-starters-exit.md).
 They have not been measured again.
+
+## 0.5.0
+
+On a request's path are now a checksum of each write as it arrives, the charge for a reply until it has left, and the hosts' marks in etcd. The method is the same.
+
+| | Before, 7743f4e | After, 45b57ae |
+|---|---|---|
+| Write p99, ms | 5.1, 3.6, 49.7 | 4.2, 3.0, 2.9 |
+| Read p99, ms | 1.9, 1.7, 3.5 | 1.8, 1.6, 1.5 |
+| Hosts' CPU for a request, µs | 74.6, 71.7, 73.6 | 73.0, 71.9, 70.0 |
+| Nodes' | 42.9, 42.1, 41.8 | 43.4, 43.0, 41.9 |
+| Cores of etcd | 0.26, 0.25, 0.26 | 0.31, 0.31, 0.29 |
+| Cores of the manager | 0.12, 0.11, 0.12 | 0.15, 0.15, 0.14 |
+| At rest after, s | 22, 26, 32 | 34, 31, 31 |
+
+Every byte was right in all six. Only etcd's and the manager's work stands out from the noise, by about a fifth.

@@ -178,6 +178,8 @@ def test_a_drive_that_hangs_holds_up_no_reload_or_start(
             cluster.kill("node0")
             cluster.wait_for_member("node0", up=False)
         server.send_signal(signal.SIGSTOP)
+        look = ["timeout", "--signal=KILL", "1", "stat", tmp_path / "drive"]
+        wait_until(lambda: run(*look, status=None).returncode, "the end of its cached attributes")
         with cluster.config.open("a") as config:
             config.write(f'\n[node.node0.drive.2]\npath = "{tmp_path / "sound"}"\n')
         if step == "start":

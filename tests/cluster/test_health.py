@@ -155,7 +155,8 @@ def test_a_node_makes_no_log_where_a_mount_would_hide_it(
     cluster.write("a", 0, b"a" * 4096)
 
     cluster.kill("node0")
-    run("umount", volume)
+    # The kernel closes a killed process's files a moment after it has gone.
+    wait_until(lambda: run("umount", volume, status=None).returncode == 0, "the unmounting")
     try:
         assert start_is_refused()
         wait_until(lambda: not cluster.processes()["node0"]["pid"], "the node's end")

@@ -210,8 +210,15 @@ def wait_for_groups(cluster: Cluster) -> None:
 def test_logs_are_quiet_while_all_is_well(cluster: Cluster) -> None:
     cluster.create("a")
     names = [name for role in ROLES for name in cluster.processes(role)]
+
+    def is_quiet_for_a_second() -> bool:
+        logs = [cluster.log(name) for name in names]
+        time.sleep(1)
+        return logs == [cluster.log(name) for name in names]
+
     with busy(cluster, "a"):
         wait_for_groups(cluster)
+        wait_until(is_quiet_for_a_second, "the hosts following the new groups")
         before = [cluster.log(name) for name in names]
         cluster.json("top")
         time.sleep(3)

@@ -108,8 +108,10 @@ def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> 
     fill(cluster, "unread", 48)
     wait_until_settled(cluster, 96 * MIB)
     with open(cluster.dir / "node0" / "pool", "r+b") as pool:
-        start = pool.seek(16 * MIB, os.SEEK_DATA)
-        for offset in range(start + 1000, pool.seek(start, os.SEEK_HOLE), MIB):
+        # Spare space lies between the data, and shows as holes.
+        for offset in range(16 * MIB + 1000, 160 * MIB, MIB):
+            if not any(os.pread(pool.fileno(), 512, offset)):
+                continue
             pool.seek(offset)
             byte = pool.read(1)[0]
             pool.seek(offset)

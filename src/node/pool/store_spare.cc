@@ -20,7 +20,8 @@ uint64_t spare_for(uint64_t used) {
 
 Task<> Store::keep_spare_space() {
   for (; failure_.empty(); co_await env_.sleep(kSpareLookEvery)) {
-    const uint64_t wanted = spare_for(used_bytes()) / kBlockBytes;
+    // Segments that are still in the log count as used, and have yet to take their space.
+    const uint64_t wanted = spare_for(used_bytes()) / kBlockBytes + reserved_blocks_;
     while (space_.held.blocks() > wanted + wanted / 2) {
       space_.warm.add(space_.held.take(space_.held.blocks() - wanted));
       space_freed_.notify_all();

@@ -120,6 +120,36 @@ TEST_P(TrueRoom, SpaceIsFreedAfterAnotherFileHasFilledTheFileSystems) {
   EXPECT_TRUE(eventually([&] { return status().pool().used_bytes() < 4 * kMiB; }, 3min));
 }
 
+class UnsettledRoom : public Site {
+ protected:
+  UnsettledRoom() : Site(kGiB, 256 * kMiB) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnsettledRoom, testing::Values(1));
+
+TEST_P(UnsettledRoom, IsFreedAfterAnotherFileHasFilledTheFileSystems) {
+  constexpr uint64_t kPieces = 4096;
+  constexpr uint32_t kPieceBlocks = 8;
+  const auto pool = [&] { return command(admin::kStatus, {}); };
+  create("big", kPieces * kPieceBlocks);
+  const auto big = open(0, "big");
+  for (uint64_t step = 0; step < kPieces; ++step) {
+    Bytes noise = Bytes::allocate(kPieceBlocks * kBlockBytes);
+    std::generate_n(noise.mutable_data(), noise.size(), [&] { return stage.env.random(); });
+    const uint64_t offset = step * 37 % kPieces * noise.size();
+    big->write_bytes(offset, std::move(noise));
+  }
+  snapshot("big@s");
+  world.run_for(1500ms);  // for the destage, and not yet for settling
+  pb::RemoveRequest removal;
+  removal.add_names("big@s");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  ASSERT_GT(pool().unsettled_bytes(), 64 * kMiB);
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  world.run_for(30s);
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, 96 * kMiB)));
+  EXPECT_TRUE(eventually([&] { return pool().pool().used_bytes() < 128 * kMiB; }, 3min));
+}
+
 TEST_P(TrueRoom, NodesOutliveAFullFileSystemThatCopiesOnWrite) {
   const ProbeCount waited("drive.waited_for_room");
   client->write(0, 1);
