@@ -12,6 +12,7 @@ one connection of each kind. Narrowing the first rule to spare a VM from tools h
 has only read, and is refused while a direct one that has written is connected.
 
 **Cost.** A local tool that is given a remote VM's token breaks the VM's connection, and loses its own when the VM comes back.
+That proved too dear: see [a-tool-cuts-off-a-remote-vm.md](a-tool-cuts-off-a-remote-vm.md).
 
 **Considered.** Refusing the remote client beside any local one would stall a VM for as long as a tool reads. Always ousting would let two VMs write in turn.
 

@@ -16,6 +16,8 @@ constexpr auto kProxies = std::to_array<std::string_view>(
      "ghostunnel", "haproxy",    "nginx",  "envoy", "websocat",     "systemd-socket-"});
 constexpr auto kDirectTools = std::to_array<std::string_view>(
     {"nbdcopy", "nbdinfo", "nbddump", "nbdfuse", "nbdublk", "fio", "millpond"});
+constexpr auto kImageTools =
+    std::to_array<std::string_view>({"qemu-img", "qemu-io", "nbdcopy", "nbdinfo", "nbddump"});
 
 }  // namespace
 
@@ -45,6 +47,10 @@ bool is_direct(const pb::Hold& who) { return is_qemu(who) || is_direct_tool(who)
 
 bool is_direct_tool(const pb::Hold& who) {
   return std::ranges::count(kDirectTools, who.program()) != 0;
+}
+
+bool serves_no_vm(const pb::Hold& who) {
+  return std::ranges::count(kImageTools, who.program()) != 0;
 }
 
 // A process with no name is hidden from this one, and may be a proxy.

@@ -82,6 +82,7 @@ class DiskExport : public nbd::Export {
     return writes_ ? std::move(change) : once_writer(std::move(change));
   }
   Task<> once_writer(Task<> change) {
+    co_await use_->outlast_ousted();
     co_await holds_.begin_writing(*use_, attachment_);
     writes_ = true;
     co_await change;

@@ -38,7 +38,8 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
       who_(arrival.who),
       may_be_proxy_(may_be_proxy(arrival.who)),
       is_remote_(arrival.is_remote),
-      is_exclusive_(may_be_proxy_ && !is_remote_) {
+      is_exclusive_(may_be_proxy_ && !is_remote_),
+      is_onlooker_(who_.client().token() != 0 && serves_no_vm(who_)) {
   const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
@@ -55,17 +56,22 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
   presence_->away |= presence_->connections == 0 && presence_->stays();
   presence_->is_remote = arrival.is_remote;
   ++presence_->connections;
+  oust_others();
+  tenants_->uses.push_back(this);
+}
+
+void Holds::Use::oust_others() {
   for (const Use* other : tenants_->uses) {
     if (other->presence_ != presence_ || !ousts(*other)) continue;
     other->ousted_.set();
     presence_->away = true;
   }
-  tenants_->uses.push_back(this);
 }
 
 // Of two connections of one client. A remote one that does not oust the other waits for its seat.
 bool Holds::Use::ousts(const Use& older) const {
   if (older.is_exclusive_) return true;
+  if (is_onlooker_ && !changes_) return false;
   return is_remote_ ? !older.is_remote_ && !older.changes_ : older.is_remote_;
 }
 
@@ -107,9 +113,13 @@ Task<> Holds::Use::until_ousted_or(Task<> event) {
   co_await over.get();
 }
 
-Task<> Holds::Use::outlast_ousted() {
+bool Holds::Use::ousted_may_write() const {
   const auto may_write = [](const Use* use) { return use->is_ousted() && use->changes_; };
-  while (!is_ousted() && std::ranges::any_of(tenants_->uses, may_write)) {
+  return std::ranges::any_of(tenants_->uses, may_write);
+}
+
+Task<> Holds::Use::outlast_ousted() {
+  while (!is_ousted() && ousted_may_write()) {
     probe("host.waited_for_old_tunnel");
     co_await tenants_->closed.wait();
   }
@@ -159,6 +169,7 @@ void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
   presence_->hung_up = hung_up && !is_ousted();
   presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
   presence_->away |= presence_->parting == nbd::Parting::kCutOff;
+  presence_->away |= is_remote_ && parting == nbd::Parting::kLost;
   presence_->yielded = yielded;
 }
 
@@ -316,6 +327,7 @@ const pb::Hold* Holds::find_rival(const pb::Disk& disk, Seq last, const Presence
 bool Holds::try_begin_writing(const Use& use, const disk::Disk& disk) {
   Presence& presence = *use.presence_;
   if (presence.refused || use.tenants_->choosing_writer.held() > 0) return false;
+  if (use.ousted_may_write()) return false;
   if (!is_writer(disk.record(), presence.who.client(), disk.numbered()) ||
       find_rival(disk.record(), disk.numbered(), presence) != nullptr) {
     return false;

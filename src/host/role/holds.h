@@ -7,6 +7,7 @@
 
 #include <list>
 #include <map>
+#include <utility>
 
 #include "host/nbd/export.h"
 #include "host/role/attachments.h"
@@ -40,10 +41,12 @@ class Holds {
     // Before its hold is granted in `disk`: one that is suspended stays so, unless it is served.
     void note_grant(const pb::Disk& disk);
     void note_change() {
-      changes_ = true;
-      note_flush();
+      if (!std::exchange(changes_, true) && is_onlooker_) oust_others();
+      presence_->away = false;
     }
-    void note_flush() { presence_->away = false; }
+    void note_flush() {
+      if (!is_onlooker_ || changes_) presence_->away = false;
+    }
     // `yielded`: the disk had migrated, and the connection had been left open.
     void note_parting(nbd::Parting parting, bool yielded);
 
@@ -51,6 +54,8 @@ class Holds {
     friend class Holds;
     const pb::Hold* recorded() const;
     bool ousts(const Use& older) const;
+    void oust_others();
+    bool ousted_may_write() const;
     bool may_speak_for_another() const;
     bool has_idle_drive() const;
 
@@ -62,6 +67,7 @@ class Holds {
     const bool may_be_proxy_;
     const bool is_remote_;
     const bool is_exclusive_;
+    const bool is_onlooker_;  // a tool with a token, which may be a running VM's
     bool seated_ = false;
     bool changes_ = false;
     Promise<> ousted_;

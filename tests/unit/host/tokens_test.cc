@@ -73,6 +73,61 @@ TEST_P(Tokens, ARemoteVmComesBackPastALocalReaderButNotPastAWriter) {
   writer->write(0, 5);
 }
 
+TEST_P(Tokens, AToolThatOnlyReadsLeavesARemoteVmItsConnection) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  for (const char* program : {"qemu-io", "qemu-img", "nbdinfo", "nbddump", "nbdcopy"}) {
+    const auto tool = open(0, name, newcomer({.program = program}));
+    EXPECT_EQ(tool->read(0), 3);
+    tool->flush();
+    tool->say_goodbye();
+    ASSERT_THAT(reset(), HasSubstr("in use on host0")) << program;
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 3))) << program;
+  }
+}
+
+TEST_P(Tokens, AToolsFlushDoesNotFreeTheDiskOfAVmThatIsAway) {
+  for (const ProcessName& away : {remote(), proxy()}) {
+    open(0, name, away)->write(0, 3);
+    world.run_for(1s);
+    const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
+    tool->flush();
+    tool->say_goodbye();
+    ASSERT_THAT(reset(), HasSubstr("in use on host0"));
+  }
+}
+
+TEST_P(Tokens, ARemoteConnectionDeliversNothingOnceAToolHasWritten) {
+  const auto old = open(0, name, remote());
+  old->write(0, 3);
+  const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  old->send_write(0, 4);
+  world.run_for(10ms);
+  tool->write(0, 5);
+  EXPECT_FALSE(old->is_open());
+  world.run_for(5s);
+  EXPECT_EQ(tool->read(0), 5);
+}
+
+TEST_P(Tokens, ARemoteConnectionEndsBeforeALocalRestartHasWritten) {
+  const auto old = open(0, name, remote());
+  old->write(0, 3);
+  client = open(0, name, qemu());
+  EXPECT_FALSE(old->succeeds(old->send_write(0, 4)));
+  EXPECT_EQ(client->read(0), 3);
+}
+
+TEST_P(Tokens, AToolThatIsWritingWithOneShouldKeepOtherWritersOut) {
+  const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
+  tool->write(0, 3);
+  for (const ProcessName& other : {newcomer({.program = "nbdcopy"}), qemu()}) {
+    const auto second = try_open(0, name, other);
+    const bool wrote = second && second->succeeds(second->send_write(0, 4));
+    expect_to_fail("only one of them writes", !wrote || !tool->succeeds(tool->send_write(0, 3)));
+  }
+}
+
 TEST_P(Tokens, NoOtherClientWritesWithThatOfALocalQemu) {
   client = open(0, name, qemu());
   client->write(0, 3);
