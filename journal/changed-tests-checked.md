@@ -70,3 +70,14 @@ has, and a snapshot gives EPERM too. Elsewhere the manual now gives less in thes
 - A remote client that is killed keeps its hold, and so does a proxied reader that had to reconnect. Promise 3b stands, so these are bugs.
 - A remote client needs a token, as do `qemu-storage-daemon` and a hidden process. With a token, an unknown program has one connection.
 - A large trim that covers parts of blocks, and frees fewer blocks than it has such ends, is refused whole in a full pool. Its whole blocks used to be zeroed.
+
+## Later changes
+
+An independent tester, a model, read these. Nobody else has read the [four changes of staging](bugs/cluster-tests-that-raced-with-their-staging.md).
+
+| Test | Verdict |
+|---|---|
+| `Silence.IsNotThatOfAPeerWhichWasAwayAndIsNowFull` | As strict. Its wait now fails where it hung |
+| `StraightWrites.AFrozenNodeCostsAStreamLittle` | As strict |
+| `LargerLogTest.OwnersAreAskedEvenly...` | About as strict: the floor of an interval fell from 200 to 180, its ceiling from 300 to 240, and the mean must be 200 |
+| `CleaningRoom.APoolThatWasFull...`, which is new in 0.5.0 | Loosened in part: up to 4 MiB may pass before the refusal, where the first write had to fail. It now kills the fullest node |
