@@ -12,3 +12,6 @@ capacity fell below what it had promised, and it refused even a map's page.
 **Cost.** A pool's file grows at the destage, and not minutes later. The storm in [cost-of-fixes.md](../cost-of-fixes.md) was timed before this change.
 
 **Test.** `UnsettledRoom.IsFreedAfterAnotherFileHasFilledTheFileSystems`. Its first form, with data that compresses and a trim of everything, passed without the fix.
+
+**Another test's staging.** `OwingLogs` filled the file systems 10 s after its writes. The pools then still had the room that they had taken ahead, so the next writes fitted, and its open bug
+did not show. It showed after two minutes and not after one, so the test now waits three. Its assertions are unchanged, and nobody else has read the change.

@@ -48,7 +48,7 @@ class OwingLogs : public KnownRoomFaults {
   // Another file takes all but the pools' spare space.
   OwingLogs() {
     EXPECT_TRUE(fill(8 * kMiB));
-    world.run_for(10s);
+    world.run_for(3min);  // until the pools have given back what they took for settling
     for (sim::Member* node : nodes()) node->pool().full = true;
   }
   bool a_trim_frees_room() {
