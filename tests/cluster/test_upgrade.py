@@ -20,7 +20,7 @@ def sizes() -> dict[str, str]:
     return {"log_size": "16M", "host_memory": "32M"}
 
 
-@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def old(request: pytest.FixtureRequest, tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
     """Machine N is etcdN, managerN, nodeN and hostN."""
     program = RELEASES / request.param / "millpond"
