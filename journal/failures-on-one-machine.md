@@ -17,4 +17,7 @@ The writes' p99 was 16 to 31 ms in 0.3.0, and 10 to 14 ms now, leaving out the l
 **What it shows.** Neither collapse appears at this size, in either version. Promise 11 held in all three runs. Promise 10 was missed twice in nine, both in one run, once by a
 read of 163 ms when the longest write took 36. The cause was not found: the run kept no record of when that read waited.
 
+**Looking for that read.** Release 0.5.0 then ran `node-killed` 16 times on a machine of the same size, and missed in none. The longest waits were 22 to 74 ms, and the
+longest read took 59. Printing `millpond slow` after each run was no help, and was taken out: the storm's read-back fills the narrow links, and its reads of 1 MiB head the list.
+
 **What it cannot show.** The site's 9,000 desktops on 32 nodes, links that are nearly full, or delay on a link, which this kernel could not add.
