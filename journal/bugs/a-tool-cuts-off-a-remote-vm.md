@@ -18,6 +18,17 @@ unlisted tools still close the VM's connection, and a flush and a goodbye from o
 **Rejected.** Ignoring only the flush of the connection that did the ousting: an idle VM does not reconnect, so a second tool would free the disk.
 Deferring for every direct client: a restarted VM could read a block, and then have its predecessor's write land on it.
 
-**Tests.** `Tokens.AToolThatOnlyReadsLeavesARemoteVmItsConnection`, `AToolsFlushDoesNotFreeTheDiskOfAVmThatIsAway`. Two more guard against the
-fix's own risks, and passed before it: `ARemoteConnectionDeliversNothingOnceAToolHasWritten`, `ARemoteConnectionEndsBeforeALocalRestartHasWritten`.
-No test covers a remote VM that vanishes while a tool is connected; it is marked as away, so that the tool's goodbye does not end its hold.
+## Tools that write, and the other tools
+
+That fix moved the cut to a tool's first write, so the tool and the VM wrote in turn. It left out `fio`, `nbdfuse`, `nbdublk` and `qemu-nbd`, and any tool still cut off a VM behind a proxy.
+
+**Fix.** The case is gone: a tool ousts nobody and is ousted by nobody, and its write is refused while any other kind of client is connected with the token.
+
+**Cost.** A VM that runs behind `nbdfuse` or `qemu-nbd` cannot take over from a dead tunnel whose connection lingers. It gets EPERM, and needs `disk detach --force`.
+
+**What is left.** A tool writes if the VM has no connection just then, since that looks like the same client started again after a kill. An unlisted tool
+looks like the VM's tunnel, request for request. Both need a token to be given to two programs.
+
+**Tests.** `Tokens.AToolLeavesAVmItsConnectionAndItsDisk`, `AVmThatReconnectsLeavesAReadingToolItsConnection`, `AToolsFlushDoesNotFreeTheDiskOfAVmThatIsAway`,
+`AToolsGoodbyeDoesNotFreeTheDiskOfAVmThatLeftMeanwhile`. The first replaces `ARemoteConnectionDeliversNothingOnceAToolHasWritten`, which needed the tool to win.
+`AToolShouldNotWriteWithThatOfARemoteVmThatIsAway` is expected to fail.

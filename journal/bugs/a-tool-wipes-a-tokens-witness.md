@@ -15,8 +15,10 @@ such a hold, and a tool's goodbye ends it.
 **Rejected.** Making a QEMU the witness of any suspended hold. That may be a remote VM's in an outage, and the QEMU a `qemu-img`, whose exit
 would erase the hold and so let the VM back in after another writer.
 
-**Still open.** For that reason a QEMU does not become the witness of a hold that a proxy, a remote client or an unlisted tool has left.
-`Tokens.OneThatAProxyLeftShouldProtectTheNextQemu` is expected to fail.
+**A hold that a proxy has left.** For that reason a QEMU at first did not become the witness of such a hold, and a second start wrote beside it. It now does at its
+first write, unless it is a tool: by then it is the token's VM. The commit is made in the background, so that no write waits for etcd, and until then
+[the host's memory](a-tool-that-came-first-writes-beside-a-qemu.md) keeps a second one out. If the host dies before that commit, the first of the two to write afterwards keeps the disk.
+The test is `Tokens.OneThatAProxyLeftProtectsTheNextQemuThatWrites`.
 
 **Tests.** `Tokens.NoOtherClientWritesWithThatOfALocalQemu`, `AnInterruptedToolLeavesTheNextQemuItsProtection`,
 `AToolLetsGoThoughAnEarlierOneWasInterrupted`. Two more guard against the fix's own risks, and passed before it:

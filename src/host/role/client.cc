@@ -16,8 +16,7 @@ constexpr auto kProxies = std::to_array<std::string_view>(
      "ghostunnel", "haproxy",    "nginx",  "envoy", "websocat",     "systemd-socket-"});
 constexpr auto kDirectTools = std::to_array<std::string_view>(
     {"nbdcopy", "nbdinfo", "nbddump", "nbdfuse", "nbdublk", "fio", "millpond"});
-constexpr auto kImageTools =
-    std::to_array<std::string_view>({"qemu-img", "qemu-io", "nbdcopy", "nbdinfo", "nbddump"});
+constexpr auto kQemuTools = std::to_array<std::string_view>({"qemu-img", "qemu-io", "qemu-nbd"});
 
 }  // namespace
 
@@ -49,8 +48,13 @@ bool is_direct_tool(const pb::Hold& who) {
   return std::ranges::count(kDirectTools, who.program()) != 0;
 }
 
-bool serves_no_vm(const pb::Hold& who) {
-  return std::ranges::count(kImageTools, who.program()) != 0;
+bool is_tool(const pb::Hold& who) {
+  return is_direct_tool(who) || std::ranges::count(kQemuTools, who.program()) != 0;
+}
+
+bool may_be_one_run(const pb::Hold& one, const pb::Hold& other) {
+  return meta::is_same(one.client(), other.client()) ||
+         (one.program() == "fio" && other.program() == "fio");
 }
 
 // A process with no name is hidden from this one, and may be a proxy.

@@ -16,8 +16,10 @@ bool is_known_proxy(const pb::Hold& who);
 bool is_direct(const pb::Hold& who);
 // It is direct, and never reconnects. True of a recorded hold while only such tools have had it.
 bool is_direct_tool(const pb::Hold& who);
-// It is a direct tool that no VM runs in or behind, so it is never a VM's restart.
-bool serves_no_vm(const pb::Hold& who);
+// It is direct, and no VM runs in it, so it is not taken for a VM's restart.
+bool is_tool(const pb::Hold& who);
+// Of two processes: they are the same, or workers of a program that starts one for each job.
+bool may_be_one_run(const pb::Hold& one, const pb::Hold& other);
 // Its address or its process may be that of several VMs, or of one connection of a VM.
 bool needs_token(const pb::Hold& who);
 // It reconnects by itself, and flushes as it closes a drive that it may write.

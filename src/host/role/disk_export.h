@@ -77,9 +77,14 @@ class DiskExport : public nbd::Export {
   Task<> as_writer(Task<> change) {
     if (attachment_->yielded()) return refuse<void>();
     if (use_->is_ousted()) return hang_up();
+    if (!use_->may_change()) return once_alone(std::move(change));
     use_->note_change();
     writes_ = writes_ || holds_.try_begin_writing(*use_, disk());
     return writes_ ? std::move(change) : once_writer(std::move(change));
+  }
+  Task<> once_alone(Task<> change) {
+    co_await use_->until_may_change(disk().record().name());
+    co_await as_writer(std::move(change));
   }
   Task<> once_writer(Task<> change) {
     co_await use_->outlast_ousted();

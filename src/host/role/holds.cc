@@ -36,10 +36,11 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
       disk_(disk.id()),
       tenants_(made(holds.disks_[disk.id()])),
       who_(arrival.who),
+      process_(arrival.as_process),
       may_be_proxy_(may_be_proxy(arrival.who)),
       is_remote_(arrival.is_remote),
       is_exclusive_(may_be_proxy_ && !is_remote_),
-      is_onlooker_(who_.client().token() != 0 && serves_no_vm(who_)) {
+      is_onlooker_(who_.client().token() != 0 && is_tool(who_)) {
   const pb::Hold& who = arrival.who;
   auto& present = tenants_->present;
   const auto known = std::ranges::find_if(
@@ -56,23 +57,50 @@ Holds::Use::Use(Holds& holds, const pb::Disk& disk, const Arrival& arrival)
   presence_->away |= presence_->connections == 0 && presence_->stays();
   presence_->is_remote = arrival.is_remote;
   ++presence_->connections;
-  oust_others();
-  tenants_->uses.push_back(this);
-}
-
-void Holds::Use::oust_others() {
   for (const Use* other : tenants_->uses) {
     if (other->presence_ != presence_ || !ousts(*other)) continue;
     other->ousted_.set();
     presence_->away = true;
   }
+  tenants_->uses.push_back(this);
 }
 
 // Of two connections of one client. A remote one that does not oust the other waits for its seat.
 bool Holds::Use::ousts(const Use& older) const {
+  if (is_onlooker_ || older.is_onlooker_) return false;
   if (older.is_exclusive_) return true;
-  if (is_onlooker_ && !changes_) return false;
   return is_remote_ ? !older.is_remote_ && !older.changes_ : older.is_remote_;
+}
+
+// A program that is seen to write with the token keeps it, and a tool gives way to any VM.
+bool Holds::Use::has_twin() const {
+  return std::ranges::any_of(tenants_->uses, [this](const Use* other) {
+    if (other->presence_ != presence_ || other->is_ousted() || other->is_outdone_) return false;
+    if (is_onlooker_ && !other->is_onlooker_) return true;
+    return other->changes_ && !other->may_be_proxy_ && !may_be_one_run(process_, other->process_);
+  });
+}
+
+Task<> Holds::Use::until_may_change(std::string disk) {
+  const Time deadline = holds_.context_.env.now() + kClientGrace;
+  while (!is_outdone_ && !may_change() && co_await tenants_->closed.wait_until(deadline)) {
+  }
+  if (may_change()) co_return;
+  probe("host.twin_refused");
+  is_outdone_ = true;
+  throw Error(Code::kDenied,
+              "another client was using that token of disk {0}. Stop it, or run `millpond disk "
+              "detach {0} --force`, and start this one afresh",
+              disk);
+}
+
+void Holds::Use::note_change() {
+  presence_->away = false;
+  if (std::exchange(changes_, true) || is_onlooker_ || !who_.has_witness()) return;
+  const pb::Hold* own = recorded();
+  if (own != nullptr && own->witness().pid() == 0) {
+    holds_.tasks_.spawn(holds_.commit_witness(disk_, who_));
+  }
 }
 
 Holds::Use::~Use() {
@@ -89,7 +117,8 @@ Task<> Holds::Use::take_seat(pb::Disk disk) {
   const bool writes = own != nullptr && meta::stands(disk, *own) && own->role() == pb::Hold::WRITER;
   const Time deadline = holds_.context_.env.now() + kSeatGrace;
   const auto is_in_the_seat = [this](const Use* use) {
-    return use->seated_ || (use->presence_ == presence_ && !use->is_remote_ && !use->is_ousted());
+    const bool looks_on = use->is_ousted() || (use->is_onlooker_ && !use->changes_);
+    return use->seated_ || (use->presence_ == presence_ && !use->is_remote_ && !looks_on);
   };
   for (;;) {
     const auto seated = std::ranges::find_if(tenants_->uses, is_in_the_seat);
@@ -163,9 +192,11 @@ void Holds::Use::note_parting(nbd::Parting parting, bool yielded) {
   // The client may still come back on the connection that we broke, or that its proxy did. A remote
   // one that vanishes lets go.
   const bool hung_up = parting == nbd::Parting::kHungUp && may_be_proxy_;
+  const bool is_not_its_own = presence_->away && may_speak_for_another();
+  const bool died_with_token = parting == nbd::Parting::kHungUp && who_.client().token() != 0;
   const bool stays = parting == nbd::Parting::kGoodbye
-                         ? (presence_->away && may_speak_for_another()) || has_idle_drive()
-                         : hung_up || is_exclusive_;
+                         ? is_not_its_own || has_idle_drive()
+                         : hung_up || is_exclusive_ || (died_with_token && is_not_its_own);
   presence_->hung_up = hung_up && !is_ousted();
   presence_->parting = stays || is_ousted() ? nbd::Parting::kCutOff : parting;
   presence_->away |= presence_->parting == nbd::Parting::kCutOff;
@@ -303,6 +334,25 @@ Task<> Holds::commit_presence(DiskId disk, std::shared_ptr<Presence> presence, p
   };
   co_await attempt(attachments_.edit(disk, tidying(record)));
   presence->unrecorded = false;
+}
+
+// A QEMU that writes is the token's VM, whoever had it before. Its exit will end the hold, so it
+// must still be connected when this is committed.
+Task<> Holds::commit_witness(DiskId disk, pb::Hold who) {
+  const auto adopt = [this, disk, who](pb::Disk& record) {
+    pb::Hold* hold = meta::find_hold(record, who.client());
+    const auto tenants = disks_.find(disk);
+    const auto is_its = [&](const Use* use) {
+      return use->changes_ && meta::is_same_process(use->who_.witness(), who.witness());
+    };
+    if (hold == nullptr || !meta::stands(record, *hold) || hold->witness().pid() != 0 ||
+        tenants == disks_.end() || std::ranges::none_of(tenants->second->uses, is_its)) {
+      return;
+    }
+    *hold->mutable_witness() = who.witness();
+    hold->set_program(who.program());
+  };
+  co_await attempt(attachments_.edit(disk, adopt));
 }
 
 // After a restart of this host, only `last` tells whether the recorded writer has written.

@@ -40,10 +40,11 @@ class Holds {
 
     // Before its hold is granted in `disk`: one that is suspended stays so, unless it is served.
     void note_grant(const pb::Disk& disk);
-    void note_change() {
-      if (!std::exchange(changes_, true) && is_onlooker_) oust_others();
-      presence_->away = false;
-    }
+    // False if another program has the token, and may keep this connection from writing.
+    bool may_change() const { return changes_ || (!is_outdone_ && !has_twin()); }
+    // Throws kDenied, from then on, unless that program is just leaving.
+    Task<> until_may_change(std::string disk);
+    void note_change();
     void note_flush() {
       if (!is_onlooker_ || changes_) presence_->away = false;
     }
@@ -54,7 +55,7 @@ class Holds {
     friend class Holds;
     const pb::Hold* recorded() const;
     bool ousts(const Use& older) const;
-    void oust_others();
+    bool has_twin() const;
     bool ousted_may_write() const;
     bool may_speak_for_another() const;
     bool has_idle_drive() const;
@@ -64,12 +65,14 @@ class Holds {
     const std::shared_ptr<Tenants> tenants_;
     std::shared_ptr<Presence> presence_;
     const pb::Hold who_;
+    const pb::Hold process_;
     const bool may_be_proxy_;
     const bool is_remote_;
     const bool is_exclusive_;
     const bool is_onlooker_;  // a tool with a token, which may be a running VM's
     bool seated_ = false;
     bool changes_ = false;
+    bool is_outdone_ = false;
     Promise<> ousted_;
   };
 
@@ -131,6 +134,7 @@ class Holds {
   void forget_exited_witnesses(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence, pb::Hold who);
+  Task<> commit_witness(DiskId disk, pb::Hold who);
   const pb::Hold* find_rival(const pb::Disk& disk, Seq last, const Presence& presence) const;
   Task<> choose_writer(std::shared_ptr<Tenants> tenants, std::shared_ptr<Presence> presence,
                        std::shared_ptr<Attachment> attachment);

@@ -73,16 +73,20 @@ TEST_P(Tokens, ARemoteVmComesBackPastALocalReaderButNotPastAWriter) {
   writer->write(0, 5);
 }
 
-TEST_P(Tokens, AToolThatOnlyReadsLeavesARemoteVmItsConnection) {
-  client = open(0, name, remote());
-  client->write(0, 3);
-  for (const char* program : {"qemu-io", "qemu-img", "nbdinfo", "nbddump", "nbdcopy"}) {
-    const auto tool = open(0, name, newcomer({.program = program}));
-    EXPECT_EQ(tool->read(0), 3);
-    tool->flush();
-    tool->say_goodbye();
-    ASSERT_THAT(reset(), HasSubstr("in use on host0")) << program;
-    ASSERT_TRUE(client->succeeds(client->send_write(0, 3))) << program;
+TEST_P(Tokens, AToolLeavesAVmItsConnectionAndItsDisk) {
+  for (const ProcessName& runs : {remote(), proxy()}) {
+    client = open(0, name, runs);
+    client->write(0, 3);
+    for (const char* program : {"qemu-io", "qemu-img", "qemu-nbd", "nbdinfo", "nbddump", "nbdcopy",
+                                "nbdfuse", "nbdublk", "fio"}) {
+      const auto tool = open(0, name, newcomer({.program = program}));
+      EXPECT_FALSE(tool->succeeds(tool->send_write(0, 9))) << program;
+      EXPECT_EQ(tool->read(0), 3);
+      tool->flush();
+      tool->say_goodbye();
+      ASSERT_THAT(reset(), HasSubstr("in use on host0")) << program;
+      ASSERT_TRUE(client->succeeds(client->send_write(0, 3))) << program;
+    }
   }
 }
 
@@ -97,15 +101,45 @@ TEST_P(Tokens, AToolsFlushDoesNotFreeTheDiskOfAVmThatIsAway) {
   }
 }
 
-TEST_P(Tokens, ARemoteConnectionDeliversNothingOnceAToolHasWritten) {
-  const auto old = open(0, name, remote());
-  old->write(0, 3);
+TEST_P(Tokens, AToolsGoodbyeDoesNotFreeTheDiskOfAVmThatLeftMeanwhile) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  const auto tool = open(0, name, newcomer({.program = "nbdfuse"}));
+  client.reset();
+  world.run_for(1s);
+  tool->flush();
+  tool->say_goodbye();
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+}
+
+TEST_P(Tokens, AVmThatReconnectsLeavesAReadingToolItsConnection) {
+  open(0, name, remote())->write(0, 3);
+  const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
+  client = open(0, name, remote());
+  client->write(0, 4);
+  ASSERT_TRUE(tool->is_open());
+  EXPECT_EQ(tool->read(0), 4);
+}
+
+TEST_P(Tokens, AToolThatWasRefusedAWriteStaysRefused) {
+  client = open(0, name, remote());
+  const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
+  EXPECT_FALSE(tool->succeeds(tool->send_write(0, 9)));
+  client->say_goodbye();
+  world.run_for(1s);
+  EXPECT_FALSE(tool->succeeds(tool->send_write(0, 9)));
+  open(0, name, newcomer({.program = "qemu-io"}))->write(0, 4);
+}
+
+TEST_P(Tokens, AToolWaitsOutTheWritesOfAClientThatHasJustDied) {
+  client = open(0, name, remote());
+  client->write(0, 3);
   const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
-  old->send_write(0, 4);
+  client->send_write(0, 4);
   world.run_for(10ms);
+  client.reset();
   tool->write(0, 5);
-  EXPECT_FALSE(old->is_open());
   world.run_for(5s);
   EXPECT_EQ(tool->read(0), 5);
 }
@@ -118,13 +152,19 @@ TEST_P(Tokens, ARemoteConnectionEndsBeforeALocalRestartHasWritten) {
   EXPECT_EQ(client->read(0), 3);
 }
 
-TEST_P(Tokens, AToolThatIsWritingWithOneShouldKeepOtherWritersOut) {
-  const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
-  tool->write(0, 3);
-  for (const ProcessName& other : {newcomer({.program = "nbdcopy"}), qemu()}) {
-    const auto second = try_open(0, name, other);
-    const bool wrote = second && second->succeeds(second->send_write(0, 4));
-    expect_to_fail("only one of them writes", !wrote || !tool->succeeds(tool->send_write(0, 3)));
+TEST_P(Tokens, AToolThatIsWritingWithOneKeepsOtherWritersOut) {
+  for (const char* program : {"nbdcopy", "fio"}) {
+    const auto tool = open(0, name, newcomer({.program = program}));
+    tool->write(0, 3);
+    for (const char* other : {"nbdcopy", "socat", "python3", "qemu-system-x86"}) {
+      const Process process = start({.program = other});
+      const auto second = open(0, name, process->name());
+      EXPECT_FALSE(second->succeeds(second->send_write(0, 4))) << program << " and " << other;
+      second->say_goodbye();
+      tool->write(0, 3);
+    }
+    tool->say_goodbye();
+    world.run_for(1s);
   }
 }
 
@@ -163,13 +203,36 @@ TEST_P(Tokens, AnInterruptedToolLeavesTheNextQemuItsProtection) {
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
 }
 
-// The first QEMU may be a tool, whose exit must not end the hold of a VM behind the proxy.
-TEST_P(Tokens, OneThatAProxyLeftShouldProtectTheNextQemu) {
+TEST_P(Tokens, OneThatAProxyLeftProtectsTheNextQemuThatWrites) {
   open(0, name, proxy())->write(0, 3);
-  client = open(0, name, qemu());
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  cluster.store().latency = {100ms, 100ms};
+  auto twin = open(0, name, qemu());
   client->write(0, 4);
-  const auto twin = open(0, name, qemu());
-  expect_to_fail("the second is refused", !twin->succeeds(twin->send_write(0, 9)));
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+  restart_host(0);
+  twin = open(0, name, qemu());
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+  open(0, name, vm->name())->write(0, 5);
+}
+
+TEST_P(Tokens, AQemuThatOnlyReadsAndExitsLeavesAProxiedVmItsHold) {
+  open(0, name, proxy())->write(0, 3);
+  vm = start({.program = "qemu-system-x86"});
+  EXPECT_EQ(open(0, name, vm->name())->read(0), 3);
+  stop_vm();
+  world.run_for(1s);
+  EXPECT_THAT(reset(), HasSubstr("in use on host0"));
+}
+
+// It looks like the same client, started again after it was killed.
+TEST_P(Tokens, AToolShouldNotWriteWithThatOfARemoteVmThatIsAway) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  restart_host(0);
+  const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
+  expect_to_fail("the tool is refused", !tool->succeeds(tool->send_write(0, 9)));
 }
 
 TEST_P(Tokens, AToolLetsGoThoughAnEarlierOneWasInterrupted) {
