@@ -88,7 +88,7 @@ Rope encode_references(const ByReference& segment) {
 ByReference decode_references(const Bytes& bytes, uint32_t count) {
   const auto size = load<uint32_t>(bytes);
   if (size > bytes.size() - sizeof size) throw Error(Code::kDamaged, "references are cut short");
-  const auto message = rpc::decode<pb::References>(bytes.slice(sizeof size, size));
+  const auto message = rpc::decode<pb::References>(bytes.slice(sizeof size, size), Code::kDamaged);
   if (!adds_up(message, count)) throw Error(Code::kDamaged, "a list of references is malformed");
 
   ByReference segment{.disk = message.disk()};

@@ -22,12 +22,12 @@ Rope encode(const google::protobuf::MessageLite& message) {
   return {std::move(bytes)};
 }
 
-void parse(const Bytes& bytes, google::protobuf::MessageLite& message) {
+void parse(const Bytes& bytes, google::protobuf::MessageLite& message, Code if_damaged) {
   const auto sum = load<uint32_t>(bytes);
   const ByteSpan body = ByteSpan(bytes).subspan(sizeof sum);
   if (sum != checksum(body) ||
       !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-    throw Error(Code::kDamaged, "a {} message is damaged", message.GetTypeName());
+    throw Error(if_damaged, "a {} message is damaged", message.GetTypeName());
   }
 }
 

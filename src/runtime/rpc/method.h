@@ -33,18 +33,19 @@ using Received = std::conditional_t<std::same_as<T, Raw>, Bytes, T>;
 
 inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
-// A protobuf message travels with a checksum. parse() throws kDamaged.
+// A protobuf message travels with a checksum.
 Rope encode(const google::protobuf::MessageLite& message);
-void parse(const Bytes& bytes, google::protobuf::MessageLite& message);
+void parse(const Bytes& bytes, google::protobuf::MessageLite& message, Code if_damaged);
 inline Rope encode(Rope rope) { return rope; }
 
+// A message that was damaged on its way is as one that was lost: it says nothing of stored data.
 template <class T>
-Received<T> decode(Bytes bytes) {
+Received<T> decode(Bytes bytes, Code if_damaged = Code::kUnavailable) {
   if constexpr (std::same_as<T, Raw>) {
     return bytes;
   } else {
     T message;
-    parse(bytes, message);
+    parse(bytes, message, if_damaged);
     return message;
   }
 }

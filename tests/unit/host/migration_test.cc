@@ -20,6 +20,19 @@ TEST_P(Migrating, IsRetriedAfterTheDestinationsMachineFails) {
   open(1, "d", newcomer())->write(0, 3);
 }
 
+TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
+  const Bytes right = client->read_bytes(0);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  int flips = 0;
+  host(1).on_received = [&](Bytes bytes) {
+    if (bytes.size() > kBlockBytes && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
+  };
+  EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
+  host(1).on_received = nullptr;
+  EXPECT_EQ(flips, 2);
+}
+
 TEST_P(Migrating, ARepeatedCommandLeavesADestinationAlone) {
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, "d", newcomer());

@@ -140,7 +140,7 @@ TEST_F(RpcTest, RefusesBadCallsAndCarriesOn) {
   Caller& peer = network.peer(kAddress);
   EXPECT_EQ(run(peer.call_bytes(99, {}, 1s)).error().code(), Code::kInvalid);
   EXPECT_EQ(run(peer.call_bytes(kRefuse.id, {Bytes::copy("not a message")}, 1s)).error().code(),
-            Code::kDamaged);
+            Code::kUnavailable);
   EXPECT_EQ(run(peer.call(kEcho, Rope(65, Bytes::zeros(kMiB)), 1s)).error().code(), Code::kInvalid);
   EXPECT_TRUE(echo("still here"));
 }

@@ -1,0 +1,13 @@
+# A message that was damaged on its way gave a guest EIO
+
+**Found by.** A test of a lead from a model's reading: that a read which a migration passes on carries no checksum.
+
+**Wrong guess.** The lead was false, and stood among the known issues for two releases. That read is a protobuf message, and each of those has a CRC. A flipped bit was never served.
+
+**How it showed.** The test flipped a bit of the reply as the destination's host received it. The guest got EIO, against promise 6.
+
+**Cause.** A message that failed its checksum gave the error that damaged storage gives. Callers pass that one on, and try again only after a lost message.
+
+**Fix.** `rpc::decode` treats it as lost, for every method. A list of references, which has the same encoding, keeps the old error.
+
+**Test.** `Migrating.ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry`.
