@@ -198,7 +198,8 @@ Task<> Nemesis::mount_late() {
 }
 
 // After a power cut one node starts on an old copy, and its partners are removed by force. They
-// come back whole, so only one node's storage was lost. The hosts stay off meanwhile.
+// come back whole, so only one node's storage was lost. The hosts stay off until then, since to a
+// takeover the log of a removed node is lost too.
 Task<> Nemesis::give_up_too_soon() {
   Member* old = victims_ == 0 ? victim() : nullptr;
   if (old == nullptr) co_return;
@@ -212,7 +213,8 @@ Task<> Nemesis::give_up_too_soon() {
   }
   spdlog::warn("fault: the power fails, and {} has its old copy", old->name());
   const std::vector<Member*> nodes = cluster_.members(Role::kNode);
-  std::vector<Member*> struck = cluster_.members(Role::kHost);
+  const std::vector<Member*> hosts = cluster_.members(Role::kHost);
+  std::vector<Member*> struck = hosts;
   struck.insert(struck.end(), nodes.begin(), nodes.end());
   for (Member* member : struck) {
     member->struck = true;
@@ -225,12 +227,19 @@ Task<> Nemesis::give_up_too_soon() {
     if (node == old || !given_up.contains(node)) cluster_.start(*node);
   }
   co_await stage_.env.sleep(kNoticeTime);
+  std::set<std::string> removed;
   for (Member* node : nodes) {
-    if (!node->process.powered()) co_await remove_node(*node);
+    if (node->process.powered()) continue;
+    for (const node::DriveOptions& drive : node->drives) removed.insert(drive.name);
+    co_await remove_node(*node);
   }
   co_await hold();
   probe("sim.given_up_too_soon");
-  co_await outage(struck, true);
+  co_await outage(nodes, true);
+  for (; !removed.empty(); co_await stage_.env.sleep(kPollInterval)) {
+    for (const pb::Node& node : cluster_.store().records(meta::nodes())) removed.erase(node.name());
+  }
+  co_await outage(hosts, true);
   co_await await_recovery(*old);
   victims_ -= stage_.plan.copies - 2;
 }
