@@ -26,9 +26,8 @@ That fix moved the cut to a tool's first write, so the tool and the VM wrote in 
 
 **Cost.** A VM that runs behind `nbdfuse` or `qemu-nbd` cannot take over from a dead tunnel whose connection lingers. It gets EPERM, and needs `disk detach --force`.
 
-**What is left.** A tool writes if the VM has no connection just then, since that looks like the same client started again after a kill. An unlisted tool
-looks like the VM's tunnel, request for request. Both need a token to be given to two programs.
+**What is left.** An unlisted tool, or one that is itself remote or behind a proxy, looks like the VM's tunnel, request for request.
 
 **Tests.** `Tokens.AToolLeavesAVmItsConnectionAndItsDisk`, `AVmThatReconnectsLeavesAReadingToolItsConnection`, `AToolsFlushDoesNotFreeTheDiskOfAVmThatIsAway`,
 `AToolsGoodbyeDoesNotFreeTheDiskOfAVmThatLeftMeanwhile`. The first replaces `ARemoteConnectionDeliversNothingOnceAToolHasWritten`, which needed the tool to win.
-`AToolShouldNotWriteWithThatOfARemoteVmThatIsAway` is expected to fail.
+For a VM with no connection, see [a-tool-passes-for-a-vm-that-is-away.md](a-tool-passes-for-a-vm-that-is-away.md).

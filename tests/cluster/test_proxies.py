@@ -107,6 +107,20 @@ def test_a_hold_outlasts_a_proxy_before_the_tcp_port(
     assert not is_removable(cluster)
 
 
+def test_a_tool_leaves_its_disk_to_a_remote_vm_that_is_away(cluster: Cluster, export: str) -> None:
+    port = Port(cluster)
+    vm = port.open(port.uri(export))
+    vm.pwrite(b"1" * 512, 0)
+    del vm
+    assert not is_removable(cluster)
+    qemu_io = ["qemu-io", "-f", "raw", cluster.uri(export), "-c"]
+    run(*qemu_io, "write 0 512", status=1)
+    run(*qemu_io, "read 0 512")
+    assert "in use" in run("qemu-img", "info", cluster.uri(export, "host1"), status=1).stderr
+    assert not is_removable(cluster)
+    assert port.open(port.uri(export)).pread(512, 0) == b"1" * 512
+
+
 def test_a_known_tool_has_many_connections_with_a_token(
     cluster: Cluster, export: str, tmp_path: Path
 ) -> None:

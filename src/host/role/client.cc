@@ -52,6 +52,11 @@ bool is_tool(const pb::Hold& who) {
   return is_direct_tool(who) || std::ranges::count(kQemuTools, who.program()) != 0;
 }
 
+// An empty witness is that of a QEMU which has exited.
+bool may_be_a_vms(const pb::Hold& hold) {
+  return !is_tool(hold) && (!hold.has_witness() || hold.witness().pid() != 0);
+}
+
 bool may_be_one_run(const pb::Hold& one, const pb::Hold& other) {
   return meta::is_same(one.client(), other.client()) ||
          (one.program() == "fio" && other.program() == "fio");

@@ -18,6 +18,8 @@ bool is_direct(const pb::Hold& who);
 bool is_direct_tool(const pb::Hold& who);
 // It is direct, and no VM runs in it, so it is not taken for a VM's restart.
 bool is_tool(const pb::Hold& who);
+// Of a token's recorded hold: a client that is no tool has had it, and is not known to have exited.
+bool may_be_a_vms(const pb::Hold& hold);
 // Of two processes: they are the same, or workers of a program that starts one for each job.
 bool may_be_one_run(const pb::Hold& one, const pb::Hold& other);
 // Its address or its process may be that of several VMs, or of one connection of a VM.

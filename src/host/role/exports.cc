@@ -173,7 +173,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, Arrival 
   }
   pb::HoldsOrder order;
   order.set_disk(disk.id());
-  order.set_token(client.token());
+  if (!is_tool(arrival.who)) order.set_token(client.token());
   if (client.has_process()) *order.add_askers() = client.process();
   for (const std::string& host : hosts_in_the_way(disk, client)) {
     if (co_await ask_about_holds(network_, uplink_, disk, host, order) == Handover::kReleased) {

@@ -72,8 +72,13 @@ bool Holds::Use::ousts(const Use& older) const {
   return is_remote_ ? !older.is_remote_ && !older.changes_ : older.is_remote_;
 }
 
-// A program that is seen to write with the token keeps it, and a tool gives way to any VM.
+// A program that is seen to write with the token keeps it. A tool that had it first and has not
+// written gives way to any VM, even one that is away.
 bool Holds::Use::has_twin() const {
+  if (is_onlooker_ && presence_->away && std::ranges::none_of(tenants_->uses, &Use::changes_)) {
+    const pb::Hold* own = recorded();
+    if (own != nullptr && may_be_a_vms(*own)) return true;
+  }
   return std::ranges::any_of(tenants_->uses, [this](const Use* other) {
     if (other->presence_ != presence_ || other->is_ousted() || other->is_outdone_) return false;
     if (is_onlooker_ && !other->is_onlooker_) return true;
@@ -364,12 +369,13 @@ const pb::Hold* Holds::find_rival(const pb::Disk& disk, Seq last, const Presence
     if (other.get() != &presence && other->wrote && holds && other->stays()) return &other->who;
   }
   for (const pb::Hold& hold : disk.holds()) {
-    if (!may_have_written(hold, last) || !meta::stands(disk, hold)) continue;
+    if (!meta::stands(disk, hold)) continue;
     const Presence* other = find(disk.id(), hold.client());
-    if (other == &presence || (other != nullptr && (other->untouched || other->has_let_go()))) {
-      continue;
+    if (other == &presence || (other != nullptr && other->has_let_go())) continue;
+    const bool wrote = may_have_written(hold, last) && (other == nullptr || !other->untouched);
+    if (wrote ? !is_gone(context_.env, hold.client()) : gives_way_to(presence.who, hold)) {
+      return &hold;
     }
-    if (!is_gone(context_.env, hold.client())) return &hold;
   }
   return nullptr;
 }

@@ -27,7 +27,9 @@ bool borrows_token(const pb::Disk& disk, const Arrival& arrival) {
   const uint64_t token = arrival.who.client().token();
   if (token == 0 || needs_token(arrival.as_process)) return false;
   const pb::Hold* own = meta::find_hold(disk, arrival.as_process.client());
-  return (own != nullptr && own->borrowed_token() == token) ||
+  const pb::Hold* shared = live_hold(disk, arrival.who.client());
+  const bool looks_on = is_tool(arrival.who) && shared != nullptr && may_be_a_vms(*shared);
+  return (own != nullptr && own->borrowed_token() == token) || looks_on ||
          find_lender(disk, arrival) != nullptr;
 }
 
@@ -132,6 +134,11 @@ void tell_from_witness(const pb::Disk& disk, Arrival& arrival) {
   probe("host.token_borrowed");
   const uint64_t token = arrival.who.client().token();
   (arrival.who = arrival.as_process).set_borrowed_token(token);
+}
+
+bool gives_way_to(const pb::Hold& who, const pb::Hold& hold) {
+  return who.borrowed_token() != 0 && who.borrowed_token() == hold.client().token() &&
+         who.client().host() == hold.client().host() && is_tool(who) && may_be_a_vms(hold);
 }
 
 void check_welcome(const pb::Disk& disk, const Arrival& arrival) {

@@ -131,8 +131,8 @@ TEST_P(Tokens, AToolThatWasRefusedAWriteStaysRefused) {
   open(0, name, newcomer({.program = "qemu-io"}))->write(0, 4);
 }
 
-TEST_P(Tokens, AToolWaitsOutTheWritesOfAClientThatHasJustDied) {
-  client = open(0, name, remote());
+TEST_P(Tokens, AToolWaitsOutTheWritesOfAToolThatHasJustDied) {
+  client = open(0, name, newcomer({.program = "nbdcopy"}));
   client->write(0, 3);
   const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
@@ -226,13 +226,94 @@ TEST_P(Tokens, AQemuThatOnlyReadsAndExitsLeavesAProxiedVmItsHold) {
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
 }
 
-// It looks like the same client, started again after it was killed.
-TEST_P(Tokens, AToolShouldNotWriteWithThatOfARemoteVmThatIsAway) {
+TEST_P(Tokens, AToolDoesNotWriteWithThatOfAVmThatIsAway) {
+  for (const ProcessName& away : {remote(), proxy()}) {
+    client = open(0, name, away);
+    const auto early = open(0, name, newcomer({.program = "qemu-io"}));
+    client.reset();
+    EXPECT_FALSE(early->succeeds(early->send_write(0, 9)));
+    restart_host(0);
+    const auto late = open(0, name, newcomer({.program = "nbdcopy"}));
+    EXPECT_FALSE(late->succeeds(late->send_write(0, 9)));
+    open(0, name, away)->write(0, 3);
+  }
+}
+
+TEST_P(Tokens, NorDoesOneThatHadItBeforeTheVm) {
+  const auto tool = open(0, name, newcomer({.program = "nbdfuse"}));
+  open(0, name, remote())->write(0, 3);
+  world.run_for(1s);
+  EXPECT_FALSE(tool->succeeds(tool->send_write(0, 9)));
+  EXPECT_EQ(open(0, name, remote())->read(0), 3);
+}
+
+TEST_P(Tokens, AToolWaitsOutTheWritesOfAVmThatHasJustClosed) {
   client = open(0, name, remote());
   client->write(0, 3);
-  restart_host(0);
+  const auto tool = open(0, name, newcomer({.program = "qemu-io"}));
+  for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
+  client->send_write(0, 4);
+  world.run_for(10ms);
+  client->say_goodbye();
+  tool->write(0, 5);
+  world.run_for(5s);
+  EXPECT_EQ(tool->read(0), 5);
+}
+
+TEST_P(Tokens, AToolOnAnotherHostIsNotTakenForARemoteVmsRestart) {
+  open(0, name, remote())->write(0, 3);
+  world.run_for(1s);
+  EXPECT_FALSE(try_open(1, name, newcomer({.program = "nbdinfo"})));
+  open(0, name, remote())->write(0, 4);
+}
+
+TEST_P(Tokens, AKilledRemoteVmStartsElsewhereThoughAToolHasLooked) {
+  open(0, name, remote())->write(0, 3);
+  world.run_for(1s);
+  open(0, name, newcomer({.program = "nbdinfo"}))->say_goodbye();
+  open(1, name, remote())->write(0, 4);
+}
+
+TEST_P(Tokens, AToolThatLooksDoesNotUndoAForcedDetach) {
+  open(0, name, remote())->write(0, 3);
+  detach(/*force=*/true);
+  open(0, name, newcomer({.program = "nbdinfo"}))->say_goodbye();
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(Tokens, AToolThatWritesAfterAForcedDetachKeepsTheVmOut) {
+  open(0, name, remote())->write(0, 3);
+  detach(/*force=*/true);
   const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
-  expect_to_fail("the tool is refused", !tool->succeeds(tool->send_write(0, 9)));
+  tool->write(0, 4);
+  tool->say_goodbye();
+  EXPECT_FALSE(try_open(0, name, remote()));
+}
+
+TEST_P(Tokens, ARefusedRemoteClientLeavesAWritingToolItsConnections) {
+  const ProcessName& nbdcopy = newcomer({.program = "nbdcopy"});
+  const auto busy = open(0, name, nbdcopy);
+  const auto idle = open(0, name, nbdcopy);
+  busy->write(0, 3);
+  EXPECT_FALSE(try_open(0, name, remote()));
+  busy->write(0, 4);
+  idle->write(0, 5);
+}
+
+TEST_P(Tokens, ALocalVmBecomesARemoteOneThroughAnotherHost) {
+  client = open(0, name, qemu());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, remote())->write(0, 4);
+}
+
+// One writer stays, since a host tells a destination from a second start only by a leave.
+TEST_P(Tokens, ALocalVmShouldBecomeARemoteOneOfTheSameHost) {
+  client = open(0, name, qemu());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(0), "");
+  expect_to_fail("the destination is let in", static_cast<bool>(try_open(0, name, remote())));
+  client->write(0, 4);
 }
 
 TEST_P(Tokens, AToolLetsGoThoughAnEarlierOneWasInterrupted) {
@@ -277,6 +358,8 @@ TEST_P(Tokens, ARemoteDestinationShouldOutlastItsConnection) {
   open(1, name, remote());
   world.run_for(2s);
   expect_to_fail("it is let in again", static_cast<bool>(try_open(1, name, remote())));
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, remote())->write(0, 4);
 }
 
 TEST_P(Tokens, AHoldOutlastsItsProxy) {
