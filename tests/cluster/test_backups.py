@@ -213,6 +213,7 @@ def test_a_refused_backup_changes_nothing(
         client.shutdown()
     before = state(cluster, copy)
     assert fault in cluster.refused("disk", "import-diff", copy, diff)
+    assert cluster.owner(copy) == "host0"
     assert state(cluster, copy) == before
 
     if fault != "no copy":

@@ -67,8 +67,11 @@ def test_attach_and_detach(shared_cluster: Cluster) -> None:
 def test_one_bad_name_does_not_stop_the_others(shared_cluster: Cluster) -> None:
     shared_cluster.create("some-1")
     shared_cluster.create("some-2")
-    assert "some-9" in shared_cluster.refused("disk", "rm", "some-1", "some-9", "some-2")
+    assert "some-9" in shared_cluster.refused("disk", "limit", "some-1", "some-9")
+    said = shared_cluster.cli("disk", "rm", "some-1", "some-9", "some-2", status=3).stderr
+    assert "some-9" in said and "may have been carried out" in said
     assert shared_cluster.json("disk", "ls", "some-") == []
+    assert "carried out" not in shared_cluster.refused("disk", "rm", "some-1", "some-2")
 
 
 def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:

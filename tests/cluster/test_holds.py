@@ -284,7 +284,7 @@ def test_the_throttled_writes_of_a_client_end_with_it(shared_cluster: Cluster) -
     names = ["slow", "slower"]
     for name in names:
         shared_cluster.create(name, "1M")
-    limited = shared_cluster.cli("disk", "limit", *names, "none", "--iops", 1, "--json", status=1)
+    limited = shared_cluster.cli("disk", "limit", *names, "none", "--iops", 1, "--json", status=3)
     assert [(one["name"], one["iops"]) for one in json.loads(limited.stdout)] == [
         (name, 1) for name in names
     ]

@@ -30,7 +30,7 @@ def test_a_machine_is_not_taken_for_a_drive_of_another(
 ) -> None:
     cluster = make_cluster(hosts=1)
     add_machine(cluster, "node0.b", domain)
-    assert "nobody" in cluster.refused("node", "away", "nobody", "node0")
+    assert "nobody" in cluster.cli("node", "away", "nobody", "node0", status=3).stderr
     assert away(cluster) == ["node0"]
     cluster.cli("node", "away", "node0.b")
     assert away(cluster) == ["node0", "node0.b.1"]

@@ -1,6 +1,8 @@
 // The last step of importing a backup, and the only one that touches the disk it is for.
 #include "manager/commands/commands.h"
 #include "manager/commands/holders.h"
+#include "manager/commands/orders.h"
+#include "runtime/base/outcome.h"
 
 namespace millpond::manager {
 namespace {
@@ -79,6 +81,16 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   co_return (co_await transaction.commit()).has_value();
 }
 
+// Only a detached disk shows whether it has changed. One that gets no new contents goes back.
+Task<> give_back(Context& context, pb::Disk seen) {
+  meta::Reader reader(context.meta);
+  const auto present = co_await reader.get(meta::disks() / seen.id());
+  if (!present || present->record.removed() || !present->record.owner().empty()) co_return;
+  pb::AttachOrder order;
+  order.set_disk(seen.id());
+  co_await give_order(context, seen.owner(), control::kAttach, order, Effect::kPreparatory);
+}
+
 }  // namespace
 
 Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request) {
@@ -89,7 +101,16 @@ Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request) {
   if (!target || !request.staged().empty()) {
     staged = co_await resolve(context, request.intent(), request.staged());
   }
-  co_await converge(context, [&] { return try_adopt(context, request, path, target, staged); });
+  const Result<> done = co_await attempt(
+      converge(context, [&] { return try_adopt(context, request, path, target, staged); }));
+  // After an outage the client repeats the command, and this attempt may give no more orders.
+  const bool is_refused =
+      !done && done.error().code() != Code::kUnavailable && done.error().code() != Code::kFenced;
+  if (target && !target->owner().empty() && (is_refused || (done && !staged))) {
+    const Result<> back = co_await attempt(give_back(context, *target));
+    if (!back && is_refused) throw left_open(done.error());
+  }
+  if (!done) throw Error(done.error());
   co_return {};
 }
 

@@ -85,13 +85,13 @@ int run(std::vector<std::string> arguments) {
     return kWrongUsage;
   } catch (const std::exception& error) {
     complain(error.what());
-    return exit_status_for(error.what());
+    return context.conclude(exit_status_for(error.what()));
   }
   if (std::fflush(stdout) != 0) {
     complain(fmt::format("cannot write the result: {}", std::strerror(errno)));
-    return kFailed;
+    return context.conclude(kFailed);
   }
-  return context.exit_status;
+  return context.conclude(context.exit_status);
 }
 
 }  // namespace millpond::cli

@@ -120,6 +120,7 @@ void add_away_command(CLI::App& family, Context& context) {
         for (const std::string& drive : drive_names(status, name)) {
           request.set_name(drive);
           context.call(admin::kExcuseNode, request);
+          context.note_effect();
         }
       } catch (const Error& error) {
         if (error.code() != Code::kNotFound && error.code() != Code::kInvalid) throw;

@@ -78,9 +78,17 @@ void Context::report_failure(const std::string& name, const std::string& error) 
 
 void Context::report_failures(const pb::Outcomes& outcomes) {
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() == 0) note_effect();
     if (outcome.code() != 0) report_failure(outcome.name(), outcome.error());
     if (!outcome.warning().empty()) complain("warning: " + outcome.warning());
   }
+}
+
+int Context::conclude(int status) const {
+  if (status != 1 || !had_effect_) return status;
+  const Error partial = left_open(Error(Code::kInvalid, "some of its names have taken effect"));
+  complain(partial.what());
+  return exit_status_for(partial.what());
 }
 
 }  // namespace millpond::cli

@@ -47,6 +47,10 @@ class Context {
   // Both also fail the command. The second reports each failure and warning among `outcomes`.
   void report_failure(const std::string& name, const std::string& error);
   void report_failures(const pb::Outcomes& outcomes);
+  // One of the command's names has taken effect, so a failure of another is no plain refusal.
+  void note_effect() { had_effect_ = true; }
+  // The exit status of a command that would end with `status`. Says why, if that is another.
+  int conclude(int status) const;
 
   // A place for a command's arguments, which lasts as long as this.
   template <class T>
@@ -61,6 +65,7 @@ class Context {
   }
   void ask(const std::string& activity, const std::function<Task<>(admin::Client&)>& question);
 
+  bool had_effect_ = false;
   std::optional<config::Config> config_;
   std::vector<std::shared_ptr<void>> arguments_;
 };

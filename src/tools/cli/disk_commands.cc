@@ -261,6 +261,7 @@ void add_limit(CLI::App& family, Context& context) {
     for (const std::string& name : names) disks.push_back({.name = name});
     context.run([&](rpc::Network& network) { return limit_all(network, context, request, disks); });
     for (const NamedLimits& disk : disks) {
+      if (disk.limits && (weight || iops || bandwidth)) context.note_effect();
       if (!disk.limits) context.report_failure(disk.name, disk.limits.error().what());
     }
     print_limits(disks, context.json);
