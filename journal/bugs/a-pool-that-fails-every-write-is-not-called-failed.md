@@ -12,3 +12,6 @@ calls itself failed (`Store::write_again`). The report's script passes.
 **Cost.** None.
 
 **Test.** `tests/unit/poolstore/store_test.cc`: `FailsOnceItsDataWritesKeepFailingThoughNoMoreCome`.
+
+**After a fault that has passed.** A pool takes no data until its drive is started again, since what a failed sync has dropped is unknown. `status` goes on saying that its drive has failed, and why:
+`Health.NamesAPoolThatTakesNoDataSinceItsDriveFailedForAMoment` passed with no change. It fails writes and syncs together; a failed sync alone is reported through the same field.

@@ -10,8 +10,10 @@ gone back: while deletion is stopped, once afterwards, and once after each start
 
 **Cost.** Those walks, with a rest of twenty times as long between them, up to 10 minutes.
 
-**What remains.** Health can be `ok` until a manager's first walk ends. Segments that vanish from every node with no restore are known only to the manager that ran `check`, until it restarts.
+Health was still `ok` until a manager's walk had ended. It is now `degraded` until then, and that walk waits for no rest. So in a cluster that was ever restored, each start of a manager costs one walk's time of `degraded` from that manager.
 
-**Tests.** `MissingSegments.HealthIsNotOkOnceACheckHasFoundThem`, `AfterARestoreTheyAreFoundWithNoCheckByEveryManager`.
+**What remains.** Segments that vanish from every node with no restore are known only to the manager that ran `check`, until it restarts.
+
+**Tests.** `MissingSegments.HealthIsNotOkOnceACheckHasFoundThem`, `AfterARestoreTheyAreFoundWithNoCheckByEveryManager`, `AfterARestoreHealthIsNotOkBeforeTheMapsHaveBeenRead`.
 
 **Rejected.** A mark in the metadata: the restored one lacks it just when it is needed, and the leap already says as much.

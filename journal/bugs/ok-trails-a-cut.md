@@ -17,6 +17,9 @@ A node whose ports the manager cannot reach makes health `degraded`.
 **Test.** `tests/unit/host/health_test.cc`: `IsNotOkASecondAfterAHostIsCutFromANode`, `IsNotOkTheMomentThatAHostIsCutFromANode` and
 `IsNotOkTheMomentThatADriveHangsOrFails`.
 
-**What is left.** A host that the manager cannot call, or of an earlier release, is judged by its heartbeats as before. In a cluster of over eight nodes a host still tries only those that it watches.
+**What is left.** A host that the manager cannot call, or of an earlier release, is judged by its heartbeats as before.
+
+**Over eight nodes.** A host tried only the nodes that it watches, so a cut from another went unseen for good. It now tries all that are up: two calls from each host to each node for a `status` that says `ok`, not measured at scale.
+Only the watched ones get a full frame, so a wrong MTU on another path can still go unseen. The test is `IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch`.
 
 **Tried.** On paper: putting the age of the last call and write into heartbeats. An idle drive is tried once a second, so every `status` would have taken that long.

@@ -8,6 +8,8 @@ import subprocess
 from pathlib import Path
 from typing import Callable
 
+import pytest
+
 from cluster import MIB, MILLPOND, Cluster, run, wait_until
 
 
@@ -107,3 +109,23 @@ def test_a_leader_on_a_slow_disk_hands_over(make_cluster: Callable[..., Cluster]
         finally:
             tracer.terminate()
     assert "ms to sync" in cluster.log("manager0")
+
+
+class CalledOk(Exception):
+    """The one failure that the test of an open bug may have."""
+
+
+@pytest.mark.parametrize("members", [2, pytest.param(1, marks=pytest.mark.xfail(
+    strict=True, raises=CalledOk, reason="a cluster with one member could then never be ok"))])
+def test_health_is_not_ok_with_too_few_members_to_spare_one(
+    make_cluster: Callable[..., Cluster], members: int
+) -> None:
+    cluster = make_cluster(etcd=members, hosts=1)
+
+    def is_decided() -> bool:
+        status = cluster.status()
+        if status["health"] == "ok":
+            raise CalledOk
+        return any("no member of etcd may stop" in each["what"] for each in status["problems"])
+
+    wait_until(is_decided, "a verdict on etcd")

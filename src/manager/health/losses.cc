@@ -62,13 +62,19 @@ Task<bool> Losses::look_for_missing() {
 
 Task<> Losses::keep_looking_for_missing() {
   Env& env = context_.env();
-  for (uint32_t examined_leap = 0;; co_await env.sleep(kLeastBetweenLooks)) {
-    const uint32_t leap = context_.overview.directory().view().leap();
-    if (leap == examined_leap && context_.cleaner.last_victims().empty()) continue;
+  for (Time rested = env.now();; co_await env.sleep(kWatchInterval)) {
+    const uint32_t present = leap();
+    if (present == examined_leap_ && context_.cleaner.last_victims().empty()) continue;
+    // Health waits for this one, so it does not wait for a rest.
+    const bool is_awaited =
+        present != examined_leap_ && !context_.roster.records().cluster.deletion_stopped();
     const Time began = env.now();
+    if (began < rested && !is_awaited) continue;
     const Result<bool> stands = co_await attempt(look_for_missing());
-    if (stands.value_or(false)) examined_leap = leap;
-    co_await env.sleep(std::min(kRestPerLook * (env.now() - began), kLongestRest));
+    if (stands.value_or(false)) examined_leap_ = present;
+    rested =
+        env.now() + kLeastBetweenLooks + std::min(kRestPerLook * (env.now() - began), kLongestRest);
+    if (is_awaited && present != examined_leap_) co_await env.sleep(kLeastBetweenLooks);
   }
 }
 
@@ -94,6 +100,9 @@ void Losses::judge(pb::ClusterStatus& status) const {
              (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
     add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
         "it is not yet known whether a disk needs them", "wait, or run `millpond check`");
+  } else if (leap() != examined_leap_ && !status.deletion_stopped()) {
+    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+        "the metadata once went back in time, and this manager is still reading the maps", "wait");
   }
 }
 

@@ -23,13 +23,15 @@ class Losses {
   using Segments = std::set<pool::SegmentId>;
 
   Segments reported() const;
+  uint32_t leap() const { return context_.overview.directory().view().leap(); }
   Task<> keep_looking();
   Task<> keep_looking_for_missing();
   Task<bool> look_for_missing();
 
   Context& context_;
   Segments examined_;
-  cleaner::MapReport found_;  // in those
+  cleaner::MapReport found_;    // in those
+  uint32_t examined_leap_ = 0;  // the last after which all maps were read
   TaskGroup tasks_;
 };
 

@@ -190,6 +190,10 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
                     one_to_spare ? "" : ", so no further one may stop"),
         "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
   }
+  if (members.size() == 2 && up == 2) {
+    add(status, Problem::DEGRADED, "no member of etcd may stop", "it has two, and needs both",
+        "add a third member");
+  }
 }
 
 void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {

@@ -36,7 +36,7 @@ inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211};
 
 // From a manager to a log or a pool: answered once a write to its drive is durable.
 inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};
-// From a manager to a host: it calls the nodes that it watches, but for those in the request, and
+// From a manager to a host: it calls every node that is up, but for those in the request, and
 // names the ones that give no answer within seconds.
 inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232};
 

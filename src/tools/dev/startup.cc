@@ -43,8 +43,9 @@ class Watch {
     for (const Process& process : processes(config_)) co_await await_process(network, process);
     if (config_.commit_memory) co_await await_memory(network.env());
     waiting_for_ = "the cluster's health";
-    // With no node to spare it never becomes ok, and a repair may take long.
-    const bool can_be_ok = config_.nodes.size() > config_.managers.front().options.copies;
+    // With no node or member to spare it never becomes ok, and a repair may take long.
+    const bool can_be_ok = config_.nodes.size() > config_.managers.front().options.copies &&
+                           config_.etcd_members.size() != 2;
     const Time deadline = network.env().now() + kSettlesWithin;
     while (network.env().now() < deadline) {
       co_await refresh(network);

@@ -71,6 +71,30 @@ TEST_P(Health, IsNotOkTheMomentThatAHostIsCutFromANode) {
   expect_recovery(15s);
 }
 
+TEST_P(Health, IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch) {
+  for (int i = 0; i < 7; ++i) cluster.add(sim::Role::kNode);
+  for (int i = 0; i < 17; ++i) cluster.add(sim::Role::kHost);
+  expect_recovery(5s);
+  for (size_t i = 3; i < 7; ++i) {
+    wires.cut(host(2), cluster.members(sim::Role::kNode)[i]->process);
+    EXPECT_EQ(health(), "degraded");
+    wires.heal_all();
+    expect_recovery(5s);
+  }
+}
+
+TEST_P(Health, NamesAPoolThatTakesNoDataSinceItsDriveFailedForAMoment) {
+  const auto is_named = [&] { return problems().contains("node " + first->name() + " "); };
+  first->pool().write_error_rate = 1;
+  ASSERT_TRUE(eventually(is_named));
+  first->pool().write_error_rate = 0;
+  world.run_for(1min);
+  EXPECT_EQ(health(), "degraded");
+  EXPECT_THAT(problems(), HasSubstr(is(first, "down: its drive has failed")));
+  restart(*first);
+  expect_recovery(30s);
+}
+
 TEST_P(Health, IsNotOkTheMomentThatADriveHangsOrFails) {
   for (sim::Drive* drive : {&spare->log(), &spare->pool()}) {
     const sim::Latency usual = drive->write_latency;

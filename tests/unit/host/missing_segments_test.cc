@@ -46,6 +46,18 @@ class MissingSegments : public Site {
     world.run_for(5s);
   }
 
+  void restore(sim::Member& keeper) {
+    restart(keeper, [&] {
+      pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
+      record.set_store_id(record.store_id() + 1);
+      pb::CommitRequest change;
+      pb::Entry& put = *change.add_puts();
+      put.set_key(meta::cluster_key().text);
+      put.set_value(meta::encode_value(1, record));
+      cluster.store().commit_now(change);
+    });
+  }
+
   bool status_names_the_loss() {
     const pb::ClusterStatus status = command(admin::kStatus, {});
     return status.health() == "degraded" &&
@@ -89,21 +101,29 @@ TEST_P(MissingSegments, HealthIsNotOkOnceACheckHasFoundThem) {
 TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {
   erase(/*with_map=*/false);
   sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
-  restart(keeper, [&] {
-    pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
-    record.set_store_id(record.store_id() + 1);
-    pb::CommitRequest change;
-    pb::Entry& put = *change.add_puts();
-    put.set_key(meta::cluster_key().text);
-    put.set_value(meta::encode_value(1, record));
-    cluster.store().commit_now(change);
-  });
+  restore(keeper);
   world.run_for(20s);
   EXPECT_TRUE(status_names_the_loss());
   command(admin::kResumeDeletion, {});
   restart(keeper);
   world.run_for(20s);
   EXPECT_TRUE(status_names_the_loss());
+}
+
+TEST_P(MissingSegments, AfterARestoreHealthIsNotOkBeforeTheMapsHaveBeenRead) {
+  erase(/*with_map=*/false);
+  sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
+  restore(keeper);
+  world.run_for(20s);
+  command(admin::kResumeDeletion, {});
+  world.run_for(20s);
+  restart(keeper);
+  for (int look = 0; look < 50; ++look, world.run_for(100ms)) {
+    ASSERT_NE(command(admin::kStatus, {}).health(), "ok");
+  }
+  EXPECT_EQ(run(admin::kRemoveDisks, "d"), "");
+  world.run_for(10s);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
 }
 
 TEST_P(MissingSegments, ThoseOfAnImageDoNotTakeAClonesPatchesWithThem) {
