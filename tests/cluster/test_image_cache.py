@@ -173,6 +173,29 @@ def test_a_file_system_that_is_frozen_or_full_costs_only_time(
     wait_until(lambda: not learnt.status()["problems"], "the warning going")
 
 
+def give_cache(cluster: Cluster, host: str, path: Path, size: str) -> None:
+    """And restarts the host."""
+    head, table, rest = cluster.config.read_text().partition(f"[host.{host}]\n")
+    own, bracket, others = rest.partition("\n[")
+    own = re.sub(r"(?m)^cache(_size)? = .*$", "", own)
+    settings = f'cache = "{path}"\ncache_size = "{size}"\n'
+    cluster.config.write_text(head + table + settings + own + bracket + others)
+    cluster.kill(host)
+    cluster.start(host)
+
+
+def test_a_cache_file_is_made_private_and_is_left_alone_by_a_second_host(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    path = tmp_path / "prepared"
+    run("truncate", "--size=32M", path)
+    path.chmod(0o644)
+    give_cache(cluster, "host0", path, "32M")
+    wait_until(lambda: any(path.read_bytes()[:512]), "the file's label")
+    give_cache(cluster, "host1", path, "8M")
+    assert (path.stat().st_size, path.stat().st_mode & 0o777) == (32 * MIB, 0o600)
+
+
 def test_a_device_serves_as_the_cache(learnt: Cluster, tmp_path: Path) -> None:
     with device_with_4k_sectors(tmp_path / "backing") as device:
         learnt.config.write_text(learnt.config.read_text().replace("host0/cache", device))

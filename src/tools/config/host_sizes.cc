@@ -1,11 +1,16 @@
 #include "tools/config/host_sizes.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "host/cache/chunk.h"
+#include "runtime/io/blank.h"
+#include "runtime/os/descriptor.h"
 
 namespace millpond::config {
 namespace {
@@ -20,6 +25,28 @@ bool is_cache_file(const fs::path& path) {
   std::string start(kSectorBytes, '\0');
   std::ifstream(path).read(start.data(), std::ssize(start));
   return cache::is_file_label(bytes_in(start));
+}
+
+bool is_blank_file(const fs::path& path, uint64_t size) {
+  std::ifstream file(path);
+  std::string end(std::min(size, kBlankBytes), '\0');
+  return std::ranges::all_of(std::array{uint64_t{0}, size - end.size()}, [&](uint64_t at) {
+    file.seekg(static_cast<std::streamoff>(at)).read(end.data(), std::ssize(end));
+    return file && end.find_first_not_of('\0') == std::string::npos;
+  });
+}
+
+// Changes no file that another process uses, or that holds something else.
+void fit_cache_file(const fs::path& path, uint64_t size) {
+  const os::Descriptor fd(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!fd || !os::lock_if_free(fd, path.native())) return;
+  const uint64_t present = fs::file_size(path);
+  const bool is_ours = present == 0 || is_cache_file(path);
+  if (!is_ours && !is_blank_file(path, present)) return;
+  if (fchmod(fd.get(), S_IRUSR | S_IWUSR) != 0) {
+    spdlog::warn("{}", os::failure(errno, "keep other users out of", path.native()).what());
+  }
+  if (is_ours && present != size) fs::resize_file(path, size);
 }
 
 }  // namespace
@@ -55,10 +82,10 @@ void prepare_cache(host::Options& host) {
     }
     if (!fs::exists(path)) {
       if (!host.cache_path.starts_with("/dev/")) fs::create_directories(path.parent_path());
-    } else if (present != host.cache_bytes && (present == 0 || is_cache_file(path))) {
-      fs::resize_file(path, host.cache_bytes);
+    } else {
+      fit_cache_file(path, host.cache_bytes);
     }
-  } catch (const fs::filesystem_error&) {
+  } catch (const std::exception&) {
     host.cache_bytes = std::max(host.cache_bytes, kGiB);
   }
 }
