@@ -12,3 +12,6 @@ it.
 **Cost.** It follows changes to snapshots, and, while a removed snapshot is still an image, to disks.
 
 **Test.** `tests/unit/host/images_test.cc`: `ARemovedSnapshotIsAnImageUntilOneCloneIsLeft`.
+
+**Still open.** With two clones or more the blocks stay, as the page on the boot cache says, against the sentence in the guarantees. No code was tried: those clones still read the blocks, and a site that removes
+a snapshot after cloning it would boot from the nodes after each restart of a host. The test above expects that part to fail.

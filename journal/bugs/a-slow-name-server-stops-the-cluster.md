@@ -12,7 +12,7 @@ meanwhile goes on with the old one. libcurl is given the addresses. A command's 
 **My first fix** had a command wait for every manager's name, and its exit waited for the loop's look-up threads. An independent test of the fix, by a model, showed that one name
 which never resolved then cost each command 40 s, where it had cost 20. Each name now has one thread, for which nothing waits.
 
-**Tests.** `LookUps.AnAnswerThatCameTooLateServesTheNextConnection` and `LookUps.HoldUpNoExit`. The limit for each address has no test.
+**Tests.** `LookUps.AnAnswerThatCameTooLateServesTheNextConnection` and `LookUps.HoldUpNoExit`. The limit for each address has `LookUps.AnAddressThatNeverAnswersLeavesTimeForTheNext`.
 
 **Cost.** A name's new address is used a few seconds later, after one more try of the old. A name that is withdrawn keeps its last address, where the cluster's key still decides who is let in.
 

@@ -210,19 +210,17 @@ def wait_for_groups(cluster: Cluster) -> None:
 def test_logs_are_quiet_while_all_is_well(cluster: Cluster) -> None:
     cluster.create("a")
     names = [name for role in ROLES for name in cluster.processes(role)]
-
-    def is_quiet_for_a_second() -> bool:
-        logs = [cluster.log(name) for name in names]
-        time.sleep(1)
-        return logs == [cluster.log(name) for name in names]
-
     with busy(cluster, "a"):
         wait_for_groups(cluster)
-        wait_until(is_quiet_for_a_second, "the hosts following the new groups")
         before = [cluster.log(name) for name in names]
         cluster.json("top")
-        time.sleep(3)
-    assert "".join(cluster.log(name)[len(old) :] for name, old in zip(names, before)) == ""
+        time.sleep(4)
+    added = "".join(cluster.log(name)[len(old) :] for name, old in zip(names, before))
+    # These follow from the new groups, and may come just after `status` has shown them.
+    expected = re.compile(r"created \d+ placement groups|its disks move to the logs of")
+    lines = added.splitlines()
+    assert [line for line in lines if not expected.search(line)] == []
+    assert len(lines) <= 1 + len(cluster.processes("host")), added
 
 
 def test_the_manager_logs_each_trouble_once_and_its_end(cluster: Cluster) -> None:

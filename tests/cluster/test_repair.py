@@ -1,9 +1,10 @@
 """Nodes are lost, come back, are added and are drained, and the pool keeps its copies."""
 
+import errno
 import mmap
 import os
 import random
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 from cluster import MIB, Cluster, assert_same, wait_until
 
@@ -103,20 +104,28 @@ def test_an_old_disk_and_an_empty_one_catch_up(cluster: Cluster) -> None:
     assert_same(read_cold(cluster, "d"), data)
 
 
+def written_places(fd: int, start: int) -> Iterator[int]:
+    """One in each MiB of a sparse file's data, from `start` to its end."""
+    while True:
+        try:
+            start = os.lseek(fd, start, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+            return
+        end = os.lseek(fd, start, os.SEEK_HOLE)
+        yield from range(start + 1000, end, MIB)
+        start = end
+
+
 def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> None:
     data = fill(cluster, "read", 48)
     fill(cluster, "unread", 48)
     wait_until_settled(cluster, 96 * MIB)
     with open(cluster.dir / "node0" / "pool", "r+b") as pool:
-        # Spare space lies between the data, and shows as holes.
-        for offset in range(16 * MIB + 1000, 160 * MIB, MIB):
-            if not any(os.pread(pool.fileno(), 512, offset)):
-                continue
-            pool.seek(offset)
-            byte = pool.read(1)[0]
-            pool.seek(offset)
-            pool.write(bytes([byte ^ 0x10]))
-        pool.flush()
+        for offset in written_places(pool.fileno(), 16 * MIB):
+            if any(sector := os.pread(pool.fileno(), 512, offset)):
+                os.pwrite(pool.fileno(), bytes([sector[0] ^ 0x10]), offset)
         os.fsync(pool.fileno())
     assert_same(read_cold(cluster, "read"), data)
     assert cluster.json("check")["mended"] > 0

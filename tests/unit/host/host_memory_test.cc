@@ -124,6 +124,21 @@ TEST_P(HostBuffers, AReplyThatIsNotTakenDoesNotKeepTheWriteThatItCameFrom) {
   EXPECT_TRUE(client->succeeds(read));
 }
 
+TEST_P(HostBuffers, AWriteThatNoLogCanReadBackForAMomentIsNotCalledLost) {
+  delay_destage(1min);
+  client->write(5, 1);
+  flip_bit(kept.back());
+  const ProbeCount failed_reads("log.unreadable");
+  const ProbeCount losses("disk.loss");
+  for (sim::Member* node : nodes()) node->log().read_error_rate = 1;
+  const Client::Ticket read = client->send_read(5);
+  EXPECT_FALSE(client->succeeds(read, 2s));
+  for (sim::Member* node : nodes()) node->log().read_error_rate = 0;
+  EXPECT_TRUE(client->succeeds(read));
+  EXPECT_GE(failed_reads(), 2);
+  EXPECT_EQ(losses(), 0);
+}
+
 TEST_P(HostBuffers, AReadOfSmallPiecesOfLongWritesHoldsFewOfThemAtOnce) {
   constexpr uint8_t kWrites = 200;
   manager().kill();

@@ -14,6 +14,7 @@
 #include <future>
 #include <semaphore>
 
+#include "runtime/os/endpoint.h"
 #include "unit/os/fixture.h"
 
 namespace {
@@ -28,6 +29,8 @@ constexpr std::string_view kUnanswered = "unanswered.invalid";
 std::counting_semaphore<> name_server_returns(0);
 constexpr std::string_view kAnsweredLate = "late.invalid";
 std::counting_semaphore<> late_answers(0);
+constexpr std::string_view kTwoAddresses = "two.invalid";
+std::atomic<int> silent_port = 0;  // of the first of those
 
 bool fails(std::atomic<int>& planted) {
   const int number = planted.exchange(0);
@@ -75,6 +78,11 @@ int __wrap_getaddrinfo(const char* name, const char* port, const addrinfo* hints
   if (name == kAnsweredLate && (hints->ai_flags & AI_NUMERICHOST) == 0) {
     late_answers.acquire();
     name = "127.0.0.1";
+  }
+  if (name == kTwoAddresses && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    const int error =
+        __real_getaddrinfo("127.0.0.1", std::to_string(silent_port).c_str(), hints, found);
+    return error != 0 ? error : __real_getaddrinfo("127.0.0.1", port, hints, &(*found)->ai_next);
   }
   if (name != kUnanswered || (hints->ai_flags & AI_NUMERICHOST) != 0) {
     return __real_getaddrinfo(name, port, hints, found);
@@ -173,6 +181,22 @@ LOOP_TEST(LookUps, AnAnswerThatCameTooLateServesTheNextConnection) {
   }
   EXPECT_TRUE(connected);
   late_answers.release(20);
+}
+
+LOOP_TEST(LookUps, AnAddressThatNeverAnswersLeavesTimeForTheNext) {
+  // A listener whose queue is full ignores whoever else calls.
+  const Descriptor silent =
+      Endpoint::resolve("127.0.0.1:0", Endpoint::Lookup::kNumbersOnly).front().bind("a port");
+  EXPECT_EQ(::listen(silent.get(), 0), 0);
+  silent_port = std::stoi(Endpoint::near_end(silent.get()).port());
+  const auto filler = co_await env.connect(fmt::format("127.0.0.1:{}", silent_port.load()));
+
+  const auto listener = env.listen("127.0.0.1:0");
+  const std::string own = listener->address();
+  const std::string address = std::string(kTwoAddresses) + own.substr(own.rfind(':'));
+  const Time began = env.now();
+  EXPECT_TRUE(co_await attempt(with_timeout(env, 30s, env.connect(address))));
+  EXPECT_GE(env.now() - began, 500ms) << "the first address has answered";
 }
 
 Task<> give_up_a_look_up(Env& env) {
