@@ -164,7 +164,8 @@ TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   ASSERT_FALSE(try_open(0, "d", vm->name()));
   ASSERT_NE(meta::find_hold(record(), meta_client(*vm)), nullptr);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
-    wires.reset_connections(host(0));
+    // The dead host's sockets would still deliver the write.
+    for (sim::Member* node : nodes()) wires.reset_connections(node->process);
     wires.heal_all();
   });
   world.run_for(3s);
