@@ -47,8 +47,7 @@ Plan Plan::draw(Random& random) {
     plan.large_share = 0;
   }
   plan.drill = random.chance(0.05) && !plan.pool_may_fill && plan.destage_limit == 0;
-  // The times hold for logs that are sized as the design says, for about a minute of writes.
-  if (plan.drill) plan.log_bytes = 32 * kMiB;
+  if (plan.drill && random.chance(0.75)) plan.log_bytes = kRoomyLog;
   plan.transfers = random.chance(0.15) ? random.between(1, 6) : 0;
   plan.more_shards = random.one_of({0, 1, 2});
   if (random.chance(0.25) && !plan.pool_may_fill && !plan.drill) {

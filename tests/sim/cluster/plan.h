@@ -8,6 +8,9 @@
 
 namespace millpond::sim {
 
+// For about a minute of a drill's writes, as the design sizes logs.
+constexpr uint64_t kRoomyLog = 32 * kMiB;
+
 struct Plan {
   static Plan draw(Random& random);
   std::string describe() const;

@@ -1,5 +1,6 @@
 // When a write goes to the spare log, and when it must not.
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -24,6 +25,33 @@ TEST_P(Hedging, PassesAFrozenNodeOnceItsSlowPartnerHasAnswered) {
   second->process.pause();
   EXPECT_TRUE(client->succeeds(client->send_write(1, 2), 300ms));
 }
+
+class SlowPool : public Site {
+ protected:
+  explicit SlowPool(uint64_t log_bytes = 4 * kMiB) : Site(256 * kMiB, log_bytes) {}
+
+  bool holds_up_no_write() {
+    for (uint64_t i = 0; i < 2000; ++i) {
+      if (i == 500) first->pool().read_latency = first->pool().write_latency = {1s, 1s};
+      if (!client->succeeds(client->send_write(i % kDiskBlocks, 1), 100ms)) return false;
+      world.run_for(5ms);
+    }
+    return true;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowPool, kSeeds);
+
+TEST_P(SlowPool, HoldsUpNoWriteToASmallLog) {
+  expect_to_fail("no write waits more than 100 ms", holds_up_no_write());
+}
+
+class SlowPoolAndRoomyLog : public SlowPool {
+ protected:
+  SlowPoolAndRoomyLog() : SlowPool(64 * kMiB) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowPoolAndRoomyLog, kSeeds);
+
+TEST_P(SlowPoolAndRoomyLog, HoldsUpNoWrite) { EXPECT_TRUE(holds_up_no_write()); }
 
 TEST_P(Hedging, AReadStopsWaitingForTheLogsOnceItsBlockIsInThePool) {
   client->write(0, 1);
