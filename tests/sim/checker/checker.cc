@@ -175,7 +175,7 @@ class Checker {
     }
     if (access.outcome == Outcome::kDenied &&
         !visits_.may_have_yielded(access.session, access.time.end) &&
-        !(write && clients_.may_have_had_a_rival(session, access.time.end))) {
+        !(write && clients_.may_have_had_a_rival(session, access.time.end, visits_))) {
       report(Guarantee::kOneWriter, access, "was denied, with no migration and no other writer");
     }
     if (!write || access.outcome != Outcome::kDone) return;

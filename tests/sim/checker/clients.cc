@@ -15,6 +15,12 @@ bool is_acknowledged_write(const History::Access& access) {
   return access.kind == History::Kind::kWrite && access.outcome == History::Outcome::kDone;
 }
 
+bool may_have_spared_holds(const History& history, const History::Eviction& eviction) {
+  return !eviction.forced && std::ranges::any_of(history.faults, [&](const Interval& fault) {
+    return fault.start < eviction.time.end && eviction.time.start - kLettingGo < fault.end;
+  });
+}
+
 }  // namespace
 
 Clients::Clients(const History& history) : history_(history) {
@@ -53,7 +59,10 @@ bool Clients::may_hold_unseen(size_t client, Tick at) const {
     return disk == gone.disk && gone.life.end < time.start && time.end < at;
   };
   const auto takes = [&](const auto& command) { return is_since(command.disk, command.time); };
-  return std::ranges::none_of(history_.evictions, takes) &&
+  const auto evicts = [&](const History::Eviction& eviction) {
+    return takes(eviction) && !may_have_spared_holds(history_, eviction);
+  };
+  return std::ranges::none_of(history_.evictions, evicts) &&
          std::ranges::none_of(history_.restores, takes) &&
          std::ranges::none_of(history_.accesses, [&](const History::Access& access) {
            return is_acknowledged_write(access) &&
@@ -84,7 +93,7 @@ bool Clients::had_exited(const Session& session, Tick by) const {
   return session.client && history_.clients[*session.client].life.end < by;
 }
 
-bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
+bool Clients::may_have_had_a_rival(const Session& session, Tick by, const Visits& visits) const {
   if (!session.client) return false;
   const Tick born = history_.clients[*session.client].life.start;
   std::set<size_t> writers;
@@ -92,6 +101,10 @@ bool Clients::may_have_had_a_rival(const Session& session, Tick by) const {
     if (access.kind == History::Kind::kWrite && access.time.start < by) {
       writers.insert(access.session);
     }
+  }
+  // A migration's destination becomes the writer if its source exits, even before it writes.
+  for (size_t other = 0; other < history_.sessions.size(); ++other) {
+    if (visits.may_be_visitor(other) && history_.sessions[other].opened < by) writers.insert(other);
   }
   return std::ranges::any_of(writers, [&](size_t writer) {
     const Session& other = history_.sessions[writer];

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sim/checker/history.h"
+#include "sim/checker/visits.h"
 
 namespace millpond::sim {
 
@@ -19,9 +20,9 @@ class Clients {
   std::set<std::string> disks_held_unseen(Tick at) const;
   // Whether its hold outlasted its goodbye for longer than faults can explain.
   bool lingered(size_t client) const;
-  // Whether another client has sent a write to the disk on the same host, in this one's life and by
-  // then.
-  bool may_have_had_a_rival(const History::Session& session, Tick by) const;
+  // Whether another client has sent a write to the disk on the same host, or migrated there, in
+  // this one's life and by then.
+  bool may_have_had_a_rival(const History::Session& session, Tick by, const Visits& visits) const;
 
   // Whether this is the connection of a client that closes no connection, and so keeps its hold.
   bool is_steady(const History::Session& session) const;

@@ -55,10 +55,12 @@ struct History {
   // An operator's leave for a host to take a disk by writing to it. With no host, its withdrawal.
   using Migration = Attach;
 
-  // A detach or a forced attach that succeeded. No hold from before it stands.
+  // A detach or a forced attach that succeeded. No hold from before it stands, except that a
+  // detach with no force leaves those of a silent host.
   struct Eviction {
     size_t disk = 0;
     Interval time;
+    bool forced = true;
   };
 
   // A process that opens one disk.

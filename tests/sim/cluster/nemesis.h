@@ -66,6 +66,7 @@ class Nemesis {
   Member* victim();
   Task<> swap_drives(Member& node, std::function<void()> swap);
   std::vector<Drive*> some_drives(Member& node);
+  void wipe_some_drives(Member& node);
   // Lets other nodes be damaged once the cluster says that it has recovered from this one.
   Task<> await_recovery(Member& node);
   Task<> remove_node(Member& node);

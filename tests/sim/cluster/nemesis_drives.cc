@@ -36,6 +36,18 @@ std::vector<Drive*> Nemesis::some_drives(Member& node) {
   return drives;
 }
 
+void Nemesis::wipe_some_drives(Member& node) {
+  spdlog::warn("fault: an empty drive ...");
+  const std::vector<Drive*> chosen = some_drives(node);
+  for (Drive* drive : chosen) drive->wipe();
+  // One that has never registered rightly stops at a blank pool, until its log is wiped too.
+  const std::vector<pb::Node> known = cluster_.store().records(meta::nodes());
+  for (size_t i = 0; i < node.drives.size(); ++i) {
+    const bool is_new = std::ranges::count(known, node.drives[i].name, &pb::Node::name) == 0;
+    if (is_new && chosen.back() == &node.pool(i)) node.log(i).wipe();
+  }
+}
+
 Task<> Nemesis::await_recovery(Member& node) {
   co_await stage_.env.sleep(kNoticeTime);
   while (!stage_.calm) {
@@ -70,10 +82,7 @@ Task<> Nemesis::swap_drives(Member& node, std::function<void()> swap) {
 Task<> Nemesis::wipe() {
   Member* node = victim();
   if (node == nullptr) co_return;
-  co_await swap_drives(*node, [&] {
-    spdlog::warn("fault: an empty drive ...");
-    for (Drive* drive : some_drives(*node)) drive->wipe();
-  });
+  co_await swap_drives(*node, [&] { wipe_some_drives(*node); });
   co_await await_recovery(*node);
 }
 
@@ -140,10 +149,8 @@ Task<> Nemesis::read_errors_in_rebuild() {
   Member* partner = idle_member(Role::kNode);
   if (partner->damaged) partner = nullptr;
   if (partner != nullptr) partner->damaged = true;
-  co_await outage({lost, idle_member(Role::kHost)}, random_.chance(0.5), [&] {
-    spdlog::warn("fault: an empty drive ...");
-    for (Drive* drive : some_drives(*lost)) drive->wipe();
-  });
+  co_await outage({lost, idle_member(Role::kHost)}, random_.chance(0.5),
+                  [&] { wipe_some_drives(*lost); });
   if (partner != nullptr) {
     spdlog::warn("fault: reads fail ...");
     const std::vector<Drive*> drives = some_drives(*partner);

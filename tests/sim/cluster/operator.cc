@@ -257,7 +257,8 @@ Task<> Operator::detach() {
   const Tick start = stage_.tick();
   const Fate fate = co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy},
                                      request.force() ? "" : "its log cannot be destaged");
-  if (fate == Fate::kDone) stage_.history.evictions.push_back({disk, {start, stage_.tick()}});
+  if (fate != Fate::kDone) co_return;
+  stage_.history.evictions.push_back({disk, {start, stage_.tick()}, request.force()});
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }

@@ -228,6 +228,30 @@ TEST_F(TunnelTest, SoDoesForceOnItsDisk) {
   EXPECT_FALSE(is_held(*this));
 }
 
+TEST_F(TunnelTest, SoDoesAPlainDetachUnlessItsHostMayHaveBeenSilent) {
+  evict();
+  history.evictions.back().forced = false;
+  EXPECT_FALSE(is_held(*this));
+  history.faults = {history.evictions.back().time};
+  EXPECT_TRUE(is_held(*this));
+  evict();
+  EXPECT_FALSE(is_held(*this));
+}
+
+TEST_F(TunnelTest, OneThatNeverWroteIsARivalOnlyWhereItMigrated) {
+  evict();
+  const auto denial_beside_an_idle_one = [](Story story) {
+    const size_t idle = story.start_client(true);
+    story.close(story.open_as(idle, 1));
+    story.end_client(idle);
+    story.answer(story.send(story.open_as(story.start_client(), 1), 9), Outcome::kDenied);
+    return story.verdict();
+  };
+  EXPECT_EQ(denial_beside_an_idle_one(*this), kOneWriter);
+  migrate(1);
+  EXPECT_EQ(denial_beside_an_idle_one(*this), kAllowed);
+}
+
 TEST_F(TunnelTest, SoDoesARollback) {
   const size_t taken = snapshot();
   EXPECT_TRUE(is_held(*this));
