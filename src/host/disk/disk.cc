@@ -129,7 +129,9 @@ void Disk::on_acknowledged(log::Record record, appender::MemberSet holders) {
 }
 
 void Disk::on_destaged() {
-  if (stack_.filling().record.id() == detour_) {
+  // The next batch would put later writes into the view.
+  const bool passed_shown_cut = shown_cut_ != 0 && cut_of(shown_cut_) == nullptr;
+  if (stack_.filling().record.id() == detour_ || passed_shown_cut) {
     probe("disk.detour_ended");
     tenure_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }

@@ -30,7 +30,8 @@ class Disk {
   // Its tail belongs to snapshots that a rollback has left behind, and the tenure ends once they
   // are destaged. Until then it must serve requests only by the next three calls.
   bool is_on_detour() const { return detour_ != 0; }
-  // Gives the disk's contents. Each use of them must be admitted.
+  // Gives the disk's contents. Each use of them must be admitted. Gives null if they are partly in
+  // the tail: `read` and `allocation` then serve them, until they are destaged and the tenure ends.
   Task<std::unique_ptr<SnapshotReader>> open_past_detour();
   Task<> admit_past_detour(uint64_t length, admission::Position position);
   // For a change. It always throws: kNoSpace, or why the tenure has ended.
@@ -95,6 +96,7 @@ class Disk {
   Task<Tenure::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
   Task<> settle_shared_cut(const Tenure::Lock& lock);
+  const pb::Cut* cut_of(LayerId layer) const;
   void on_destaged();
   void on_acknowledged(log::Record record, appender::MemberSet holders);
   void on_end();
@@ -111,6 +113,7 @@ class Disk {
   Meter meter_;
   Stack stack_;
   const LayerId detour_ = stack_.detour();
+  LayerId shown_cut_ = 0;  // the layer at whose cut reads take the tail to end
   Tail tail_;
   Straight straight_;
   Destager destager_;

@@ -3,13 +3,25 @@
 
 namespace millpond::disk {
 
+const pb::Cut* Disk::cut_of(LayerId layer) const {
+  const auto cut = std::ranges::find(record().cuts(), layer, &pb::Cut::layer);
+  return cut == record().cuts().end() ? nullptr : &*cut;
+}
+
 // Nothing has been written since the rollback, so the disk is the layer that it was rolled back to.
 Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
+  tenure_.check();
+  const LayerId layer = stack_.below_detour();
+  if (const pb::Cut* cut = cut_of(layer)) {
+    shown_cut_ = layer;
+    tail_.hide_after(cut->through());
+    co_return nullptr;
+  }
   const auto while_ours = [](Tenure& tenure) -> Task<meta::Reader> {
     const Tenure::Lock lock = co_await tenure.lock();
     co_return co_await tenure.refresh(lock);
   };
-  auto reader = std::make_unique<SnapshotReader>(context_, stack_.writable().record.parent(),
+  auto reader = std::make_unique<SnapshotReader>(context_, layer,
                                                  std::bind_front(while_ours, std::ref(tenure_)));
   co_await reader->open();
   co_return reader;

@@ -1,5 +1,7 @@
 #include "host/disk/stack.h"
 
+#include <ranges>
+
 #include "host/disk/obstacles.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -23,6 +25,16 @@ LayerId Stack::detour() const {
     if (layers_[i].record.parent() != layers_[i - 1].record.id()) return layers_[i].record.id();
   }
   return 0;
+}
+
+LayerId Stack::below_detour() const {
+  const LayerId first = detour();
+  LayerId below = writable().record.parent();
+  for (const VersionedLayer& layer : layers_ | std::views::reverse) {
+    if (layer.record.id() == below) below = layer.record.parent();
+    if (layer.record.id() == first) break;
+  }
+  return below;
 }
 
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {

@@ -61,6 +61,13 @@ void Tail::drop_through(Seq seq) {
   }
 }
 
+void Tail::hide_after(Seq seq) {
+  overlay_ = {};
+  for (const TailRecord& record : records_) {
+    if (record.range.seq <= seq) overlay_.add(record.range);
+  }
+}
+
 bool Tail::drop_spoiled_data() {
   const uint64_t before = held_bytes_;
   for (TailRecord& record : records_) {

@@ -51,6 +51,8 @@ class Tail {
   // member may hold one that a takeover has found.
   void add(log::Record record, appender::MemberSet holders = appender::MemberSet().set());
   void drop_through(Seq seq);
+  // From now on `find` gives what it would if the later records were not there.
+  void hide_after(Seq seq);
   // Leaves to the log whatever data is spoiled, and says whether any was. Slow.
   bool drop_spoiled_data();
 

@@ -15,10 +15,12 @@ class DetourExport final : public DiskExport {
     return read_piece(offset, length, {});
   }
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
+    if (!contents_) co_return co_await disk().read(offset, length, {place.before, place.after});
     co_await disk().admit_past_detour(length, {place.before, place.after});
     co_return co_await contents_->read(offset, length);
   }
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
+    if (!contents_) co_return co_await disk().allocation(offset, length);
     co_await disk().admit_past_detour(0, {});
     co_return co_await contents_->allocation(offset, length);
   }
@@ -32,7 +34,7 @@ class DetourExport final : public DiskExport {
   }
 
  private:
-  const std::unique_ptr<disk::SnapshotReader> contents_;
+  const std::unique_ptr<disk::SnapshotReader> contents_;  // null if the disk has them
 };
 
 }  // namespace millpond::host

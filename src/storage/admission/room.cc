@@ -76,9 +76,9 @@ std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need) {
 
 // A manager that has started during a node's absence gives its pool no size.
 bool is_awaited(const pb::NodeView& node) {
-  if (node.node().draining()) return false;
+  if (node.node().draining() || cluster::is_readable(node)) return false;
   if (node.pool_capacity_bytes() == 0) return node.pool_used_bytes() == 0;
-  return !cluster::is_readable(node) && node.pool_used_bytes() < node.pool_capacity_bytes();
+  return node.pool_used_bytes() < node.pool_capacity_bytes();
 }
 
 bool is_full(const pb::ClusterView& view, Need need) {

@@ -45,10 +45,11 @@ TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
 
 class OwingLogs : public KnownRoomFaults {
  protected:
-  // Another file takes all but the pools' spare space.
-  OwingLogs() {
+  // Another file takes all but the pools' spare space. In minutes they give back what they took for
+  // settling.
+  void fill_file_systems_after(Duration rest) {
     EXPECT_TRUE(fill(8 * kMiB));
-    world.run_for(3min);  // until the pools have given back what they took for settling
+    world.run_for(rest);
     for (sim::Member* node : nodes()) node->pool().full = true;
   }
   bool a_trim_frees_room() {
@@ -61,9 +62,18 @@ class OwingLogs : public KnownRoomFaults {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, OwingLogs, testing::Values(1));
 
-TEST_P(OwingLogs, ATrimFreesRoomIfNoWriteIsBeforeIt) { EXPECT_TRUE(a_trim_frees_room()); }
+TEST_P(OwingLogs, ATrimFreesRoomIfNoWriteIsBeforeIt) {
+  fill_file_systems_after(10s);
+  EXPECT_TRUE(a_trim_frees_room());
+}
+
+TEST_P(OwingLogs, AndOnceThePoolsHaveGivenSpaceBack) {
+  fill_file_systems_after(3min);
+  EXPECT_TRUE(a_trim_frees_room());
+}
 
 TEST_P(OwingLogs, ATrimFreesRoomThoughTheWritesBeforeItDoNotFit) {
+  fill_file_systems_after(3min);
   while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
   world.run_for(1min);
   ASSERT_GT(command(admin::kStatus, {}).log().used_bytes(), kMiB);

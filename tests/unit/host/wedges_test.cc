@@ -74,6 +74,12 @@ TEST_P(Wedged, AForcedDetachCutsTheClientOff) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+TEST_P(Wedged, AfterAForcedDetachAnotherHostServesTheDiskThoughItHasAnOwner) {
+  detach(/*force=*/true);
+  expect_to_fail("the disk has no owner", record().owner().empty());
+  EXPECT_EQ(open(1)->read(0), 2);
+}
+
 TEST_P(Wedged, ARemovalFreesTheLog) {
   take_stuck_snapshot();
   client.reset();
@@ -122,18 +128,43 @@ TEST_P(Wedged, ARollbackPastSuchASnapshotKeepsIt) {
   EXPECT_EQ(open(1, "d@new")->read(0), 2);
 }
 
-TEST_P(Wedged, ARollbackToOneSuchSnapshotPastAnotherShouldOpen) {
+TEST_P(Wedged, ARollbackToOneSuchSnapshotPastAnotherOpens) {
   take_stuck_snapshot();
   snapshot("d@newer");
   ASSERT_EQ(record().cuts_size(), 2);
   roll_back("d@new");
-  client = try_open(0);
-  expect_to_fail("the disk can be read", client && client->read(0) == 2);
-  client.reset();
+  client = open(0);
+  EXPECT_EQ(client->read(0), 2);
+  EXPECT_EQ(client->read(1), 2);
+  EXPECT_TRUE(client->succeeds(client->send_block_status(0)));
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
   set_room(true);
-  world.run_for(10s);
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
   EXPECT_EQ(open(0)->read(0), 2);
   EXPECT_EQ(open(1, "d@newer")->read(0), 3);
+}
+
+TEST_P(Wedged, ADiskOpensAfterSnapshotsThatFollowSuchARollback) {
+  take_stuck_snapshot();
+  snapshot("d@newer");
+  for (const auto& [name, value] : {std::pair("d@old", 1), {"d@new", 2}, {"d@old1", 1}}) {
+    roll_back(name);
+    snapshot(fmt::format("{}1", name));
+    snapshot(fmt::format("{}2", name));
+    EXPECT_EQ(open(0)->read(0), value) << name;
+  }
+  set_room(true);
+  world.run_for(20s);
+  EXPECT_EQ(open(0)->read(0), 1);
+  EXPECT_EQ(open(1, "d@new2")->read(0), 2);
+  EXPECT_EQ(open(1, "d@newer")->read(0), 3);
+}
+
+TEST_P(Wedged, ADiskThatWasRolledBackSoTakesTrims) {
+  take_stuck_snapshot();
+  roll_back("d@old");
+  client = open(0);
+  expect_to_fail("the trim succeeds", client->succeeds(client->send_trim(0, kBlockBytes)));
 }
 
 TEST_P(Wedged, ItsClientReadsMeanwhileAndWritesOnceThereIsRoom) {
