@@ -12,7 +12,20 @@ that layer, under the disk's lease. Its writes get ENOSPC while destage has no r
 **Set aside.** Taking writes too. They would follow the later snapshot's records in one log, which every reader and takeover would have to tell apart, and a
 pool that cannot destage refuses them anyway.
 
-**Cost.** Such an opening takes 10 s, and its trims are refused like writes. A disk that is rolled back to a snapshot which is itself stuck in the log, past a later one,
-still does not open: `Wedged.ARollbackToOneSuchSnapshotPastAnotherShouldOpen` is expected to fail.
+**Cost.** Such an opening takes 10 s, and its trims are refused like writes.
+`Wedged.ADiskThatWasRolledBackSoTakesTrims` is expected to fail.
 
 **Test.** `Wedged.ARollbackPastSuchASnapshotKeepsIt`, which expected the refusal, and `Wedged.ItsClientReadsMeanwhileAndWritesOnceThereIsRoom`.
+
+## When the layer that it went back to was in the log too
+
+The disk still did not open after a rollback to one stuck snapshot past another, or once it had been given a snapshot after any such rollback. Both were recorded during development.
+
+**Cause.** The reader took the writable layer's parent, and waited for it to be destaged.
+
+**Fix.** The layers since the rollback are empty, so they are passed over. If the layer below them is a cut, the tail's overlay is built again from the records up to that cut, and ordinary
+reads serve it. The tenure ends when that cut is destaged, before a later write can enter the view.
+
+**Cost.** The client must reconnect then, and may have to once more when the later snapshots have been destaged.
+
+**Tests.** `Wedged.ARollbackToOneSuchSnapshotPastAnotherOpens`, which was expected to fail. `ADiskOpensAfterSnapshotsThatFollowSuchARollback` reads a later snapshot's bytes if the empty layers are not passed over.

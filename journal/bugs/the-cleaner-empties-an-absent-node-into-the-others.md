@@ -9,7 +9,7 @@ wrote 4 MiB, the cleaner copied 460 MiB, and every write was refused until the n
    two. Over half live, it costs room, which made the cleaner more urgent.
 2. `is_full` added the absent node back by its last report. That misses all deletions since, and the garbage that waits for the node. On three nodes
    it could hardly ever say "wait": one roomy node is of no use beside two full ones.
-3. The erase of a returning node's garbage met the connection from before its absence, and was not repeated for 40 s. (By reading; no test shows this part alone.)
+3. The erase of a returning node's garbage met the connection from before its absence, and was not repeated for 40 s. `ClientTest.AnEraseThatFindsItsConnectionDeadIsSentAgain` fails without the second call. It takes a loss of power: with a kill behind a short cut, it passed.
 
 **Fix.** `cleaner::Gaps` takes out, before the ranking, each candidate that would cost room. It also bounds what one round puts on nodes outside
 the victims' groups, since a move that frees room in all can still fill the one node that has none. A group that must move (a drain, a node given

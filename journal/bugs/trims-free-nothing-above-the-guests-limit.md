@@ -22,5 +22,6 @@ nodes with up to 4 MiB in the logs did not show it.
 **Cost.** A host with a late view can take one node a little into its reserve, where it used to be refused and go elsewhere.
 
 **Tests.** `CleaningRoom.TrimsFreeAPoolAfterADrainThatDoesNotFit` and `...AfterALossThatDoesNotFit`, which pass with the cleaner's fix alone, and
-`ClientTest.PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot`. No test of a whole cluster makes data borrow. One that shrank the file systems under a log passed
+`ClientTest.PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot`. `ClientTest.DataBorrowsAPartOfTheReserve` fails if data is held to the guests' limit.
+No test of a whole cluster makes data borrow. One that shrank the file systems under a log passed
 without the fix, since those pools never fell below five fourths of their use, and was dropped.

@@ -15,3 +15,4 @@ capacity fell below what it had promised, and it refused even a map's page.
 
 **Another test's staging.** `OwingLogs` filled the file systems 10 s after its writes. The pools then still had the room that they had taken ahead, so the next writes fitted, and its open bug
 did not show. It showed after two minutes and not after one, so the test now waits three. Its assertions are unchanged, and nobody else has read the change.
+The trim that has no write before it is tested after both waits again.

@@ -67,6 +67,13 @@ TEST_F(RoomTest, AnAbsentNodeOfUnknownSizeIsAwaitedToo) {
   EXPECT_TRUE(is_full(view));
 }
 
+TEST_F(RoomTest, ARunningNodeWhoseFileSystemGivesItNothingIsNotAwaited) {
+  add(kGiB);
+  add(kGiB);
+  add(0, 0).set_ailment(pb::UNWRITABLE);
+  EXPECT_TRUE(is_full(view));
+}
+
 TEST_F(RoomTest, TheWorstStopNeedNotBeInTheRoomiestFailureDomain) {
   for (int i = 0; i < 5; ++i) add(0).mutable_node()->set_domain("rack");
   add(512 * kMiB);

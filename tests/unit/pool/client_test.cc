@@ -261,6 +261,36 @@ TEST_F(ClientTest, DestageStopsShortOfTheCleanersReserve) {
   write(kMaxSegmentBlocks, Purpose::kUpkeep);
 }
 
+TEST_F(ClientTest, DataBorrowsAPartOfTheReserve) {
+  EXPECT_THROW(write_mebibytes(100), Error);
+  world.run_for(1s);
+  const auto past_limit = [&](const Node& node) {
+    const uint64_t limit = fill_limit(reports[node.id].capacity_bytes(), Purpose::kDestage);
+    return used_bytes(node) > limit + kMiB;
+  };
+  EXPECT_GE(std::ranges::count_if(nodes, past_limit), 2);
+}
+
+TEST_F(ClientTest, AnEraseThatFindsItsConnectionDeadIsSentAgain) {
+  const Written first = write(64);
+  const Written second = write(64);
+  const auto erase = [&](const Written& written) {
+    const Address at = written.address;
+    world.run(host, client.erase({{at.segment, at.group, written.count}}));
+  };
+  // This opens the connections, and their ends are never heard of.
+  erase(first);
+  for (Node& node : nodes) {
+    node.process.cut_power();
+    node.process.restore_power();
+    start(node);
+  }
+  wait_until_whole();
+  erase(second);
+  world.run_for(1s);
+  for (const Node& node : nodes) EXPECT_THAT(reports[node.id].group_bytes(), testing::IsEmpty());
+}
+
 TEST_F(ClientTest, PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot) {
   SegmentId next{.layer = 2, .term = 1};
   const auto fill = [&](uint32_t blocks, Purpose purpose) {
