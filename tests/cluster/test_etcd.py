@@ -61,6 +61,28 @@ def test_a_member_with_a_disk_from_before_a_restore_rejoins(
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 
+def test_a_member_that_missed_a_second_restore_of_one_backup_does_not_lead(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    members = list(cluster.processes("etcd"))
+    restore = ("metadata", "restore", tmp_path / "backup", "--name")
+    cluster.create("kept")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.kill_all()
+    for name in [*members, members[0]]:  # Until it has run, a member may be restored again.
+        cluster.cli(*restore, name)
+    cluster.up()
+    cluster.create("given-up")
+    cluster.kill_all()
+    for name in members[:2]:
+        assert "--attempt 2" in cluster.refused(*restore, name)
+        cluster.cli(*restore, name, "--attempt", 2)
+        assert "--attempt 2" in cluster.refused(*restore, name)
+    cluster.up()
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
+
+
 def test_a_learner_that_is_told_its_former_id_starts_again(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -294,9 +294,20 @@ def test_a_tar_that_is_cut_between_its_members(bench: Bench) -> None:
         bench.refuses(bench.file("vm.ova", cut), "cut short")
 
 
-def test_two_tars_in_a_row(bench: Bench) -> None:
-    both = tar_of({"a.img": DISK}) + tar_of({"b.img": NOISE})
+@pytest.mark.parametrize("padding, form", [(0, "pax"), (2 * MIB, "gnu"), (0, "v7")])
+def test_two_tars_in_a_row(bench: Bench, padding: int, form: str) -> None:
+    second = bench.file("b.img", NOISE)
+    run("tar", "-H", form, "-C", second.parent, "-cf", f"{second}.tar", second.name)
+    both = tar_of({"a.img": DISK}) + bytes(padding) + Path(f"{second}.tar").read_bytes()
     bench.refuses(bench.file("vm.tar", both), "several archives")
+
+
+def test_the_last_volume_of_a_tar(bench: Bench) -> None:
+    disk = bench.file("disk.raw", NOISE[:512] * 300)
+    volumes = [disk.with_name(f"{number}.tar") for number in (1, 2)]
+    run("tar", "-H", "pax", "-M", "-L", 100, "-C", disk.parent, "-c", "-f", volumes[0],
+        "-f", volumes[1], disk.name)
+    bench.refuses(volumes[1], "one volume")
 
 
 def test_what_boots_or_describes_a_disk_is_no_second_disk(bench: Bench) -> None:

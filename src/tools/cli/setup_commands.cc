@@ -237,10 +237,15 @@ void add_backups(CLI::App& app, Context& context) {
   restore
       .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
       ->type_name("NAME");
+  auto& attempt = context.make<uint32_t>() = 1;
+  restore
+      .add_option("--attempt", attempt,
+                  "To go back to one backup again, give every member the same new number")
+      ->check(CLI::Range(1, 1'000'000));
   restore.callback([&] {
     const config::Config& config = context.config();
     const std::string former =
-        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
+        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file, attempt);
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
     fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
   });

@@ -75,16 +75,6 @@ constexpr auto kMarks = std::to_array<Mark>({
     {{"a description of a VM", kForeign}, "ovf vmx vbox", ""},
 });
 
-// The oldest kind has no mark but its header's checksum, in octal, which counts itself as spaces.
-bool is_tar_header(std::string header) {
-  if (header.size() < kSectorBytes) return false;
-  const uint64_t recorded = std::strtoul(header.substr(148, 8).c_str(), nullptr, 8);
-  header.replace(148, 8, 8, ' ');
-  uint64_t sum = 0;
-  for (size_t i = 0; i < kSectorBytes; ++i) sum += little<uint8_t>(header, i);
-  return sum == recorded;
-}
-
 // What a server sends in place of a download.
 bool is_markup(std::string_view start) {
   const absl::string_view text = absl::StripLeadingAsciiWhitespace({start.data(), start.size()});
@@ -94,6 +84,15 @@ bool is_markup(std::string_view start) {
 }
 
 }  // namespace
+
+bool is_tar_header(std::string header) {
+  if (header.size() < kSectorBytes) return false;
+  const uint64_t recorded = std::strtoul(header.substr(148, 8).c_str(), nullptr, 8);
+  header.replace(148, 8, 8, ' ');
+  uint64_t sum = 0;
+  for (size_t i = 0; i < kSectorBytes; ++i) sum += little<uint8_t>(header, i);
+  return sum == recorded;
+}
 
 std::string ending_of(const std::filesystem::path& path) {
   return absl::AsciiStrToLower(path.extension().string()).erase(0, 1);

@@ -34,4 +34,7 @@ Kind kind_at_start(const File& file);
 // Likewise, but a fixed VHD is told by its last bytes.
 Kind kind_of(const File& file);
 
+// The oldest kind has no mark but its header's checksum, in octal, which counts itself as spaces.
+bool is_tar_header(std::string header);
+
 }  // namespace millpond::image

@@ -26,11 +26,18 @@ Error unreadable(const File& file, const Kind& kind, const char* why) {
 }
 
 // Programs that compress in parallel write many streams, and a file may be cut in the mark of one.
-void require_only_zeros_from(const File& file, const Kind& kind, uint64_t offset) {
+// The file's size if there is none.
+uint64_t first_nonzero_from(const File& file, uint64_t offset) {
   for (; offset < file.size(); offset += kMiB) {
-    if (file.peek(offset, kMiB).find_first_not_of('\0') != std::string::npos) {
-      throw unreadable(file, kind, "something else follows the compressed data");
-    }
+    const size_t found = file.peek(offset, kMiB).find_first_not_of('\0');
+    if (found != std::string::npos) return offset + found;
+  }
+  return file.size();
+}
+
+void require_only_zeros_from(const File& file, const Kind& kind, uint64_t offset) {
+  if (first_nonzero_from(file, offset) < file.size()) {
+    throw unreadable(file, kind, "something else follows the compressed data");
   }
 }
 
@@ -194,10 +201,17 @@ void require_one_whole_tar(const File& file, const Kind& kind, uint64_t end,
   if (end >= file.size() && !are_a_whole_ova(members)) {
     throw unreadable(file, kind, "it has no end mark");
   }
-  const std::string rest = file.peek(end, kMiB);
-  const size_t next = round_down(std::min(rest.find_first_not_of('\0'), rest.size()), kSectorBytes);
-  if (file.peek(end + next + 257, 5) == "ustar") {
+  const uint64_t next = round_down(first_nonzero_from(file, end), kSectorBytes);
+  if (is_tar_header(file.peek(next, kSectorBytes))) {
     throw Error(Code::kInvalid, "{} is several archives in a row: unpack it with `tar -i`",
+                file.name());
+  }
+  // GNU tar names the rest of a file so, in the pax format.
+  const auto is_a_rest = [](const FilePtr& member) {
+    return member->path().parent_path().filename().string().starts_with("GNUFileParts");
+  };
+  if (std::ranges::any_of(members, is_a_rest)) {
+    throw Error(Code::kInvalid, "{} is one volume of several: unpack them with `tar -M`",
                 file.name());
   }
 }

@@ -9,6 +9,7 @@
 #include <array>
 #include <fstream>
 
+#include "manager/etcd/wal.h"
 #include "runtime/base/checksum.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
@@ -81,6 +82,19 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
   return {};
 }
 
+// Two histories of one cluster cannot be told apart, and the one that was given up may outrank the
+// other. A restored log is in the first term until it has had a leader.
+bool has_run_in(const fs::path& directory, const etcd::Log& restored) {
+  return std::ranges::any_of(fs::directory_iterator(directory), [&](const fs::path& data) {
+    try {
+      const etcd::Log log = etcd::read_log(data / "wal");
+      return log.cluster == restored.cluster && log.last.term > restored.last.term;
+    } catch (const std::exception&) {
+      return false;
+    }
+  });
+}
+
 }  // namespace
 
 etcd::Version installed_etcd() {
@@ -125,7 +139,7 @@ void back_up(const etcd::Options& etcd, const fs::path& file) {
               absl::StrJoin(failures, ""));
 }
 
-fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
+fs::path restore(const etcd::MemberOptions& member, const fs::path& file, uint32_t attempt) {
   const char* const restorer = etcd::restorer_for(installed_etcd());
   const etcd::MemberAddress& self = member.self();
   os::run([&](Env& env) { return require_stopped(env, self); });
@@ -140,8 +154,16 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file) {
       {"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
        "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
        "--initial-cluster=" + etcd::initial_cluster(member.members),
-       fmt::format("--initial-cluster-token={}-{:08x}", member.token, fingerprint(file))},
+       fmt::format("--initial-cluster-token={}-{:08x}{}", member.token, fingerprint(file),
+                   attempt > 1 ? fmt::format("-{}", attempt) : "")},
       restorer);
+  if (member.members.size() > 1 &&
+      has_run_in(directory, etcd::read_log(unfinished / "member/wal"))) {
+    throw Error(Code::kExists,
+                "{} has been restored here before, and etcd has run since. To go back to it again, "
+                "restore it with `--attempt {}` on every member, even those that took it without",
+                file.string(), attempt + 1);
+  }
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);
   const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
