@@ -18,3 +18,18 @@ is connected and has written. That needs no record, since a tool does not outliv
 **Cost.** A refusal takes 0.5 s, in case the other is just leaving. A refused connection stays refused, but its program may write after it reconnects.
 
 **Tests.** `Tokens.AToolThatIsWritingWithOneKeepsOtherWritersOut`, `AToolThatWasRefusedAWriteStaysRefused`. `AToolWaitsOutTheWritesOfAClientThatHasJustDied` guards against the fix's own risk.
+
+## A VM that starts while the tool writes
+
+**Found by** an independent test of that fix, by a model, with real QEMU and `fio`.
+
+**How it showed.** The VM's mere opening failed a job of `fio` that had not written yet. And the VM, refused its write, was allowed it after a restart of the host.
+
+**Cause.** The VM joined the tool's hold, and only its connection was refused.
+
+**Fix.** A tool that is writing lends its token as a QEMU does (`tell_from_tool`). A later process is a client of its own, whose refusal is recorded. A proxy is refused as it opens the disk.
+
+**What is left.** Two QEMUs that both open a hold which a proxy has left, before either writes, are one client. The loser may write if it reconnects after the winner has exited.
+`Tokens.ASecondQemuOnAProxysHoldShouldStayOutWhenItReconnects` is expected to fail.
+
+**Tests.** `Tokens.AToolThatIsWritingKeepsItOnAllItsConnections`, `AQemuThatAToolKeptOutStaysOutWhenItReconnects`.

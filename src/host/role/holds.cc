@@ -218,6 +218,19 @@ const Holds::Presence* Holds::find(DiskId disk, const pb::Client& client) const 
   return nullptr;
 }
 
+const pb::Hold* Holds::find_writing_tool(DiskId disk, const pb::Client& token) const {
+  const auto tenants = disks_.find(disk);
+  if (tenants == disks_.end()) return nullptr;
+  for (const Use* use : tenants->second->uses) {
+    const bool writes = use->is_onlooker_ && use->changes_ && use->presence_->wrote;
+    if (writes && meta::is_same(use->who_.client(), token) &&
+        !is_gone(context_.env, use->process_.client())) {
+      return &use->process_;
+    }
+  }
+  return nullptr;
+}
+
 pb::Whereabouts::Answer Holds::whereabouts(DiskId disk, const pb::Client& client) const {
   const Presence* presence = find(disk, client);
   if (presence != nullptr && presence->connections > 0) return pb::Whereabouts::CONNECTED;
@@ -289,6 +302,10 @@ Task<Arrival> Holds::greet(pb::Disk disk, Arrival arrival, bool without_metadata
   Env& env = context_.env;
   tell_from_witness(disk, arrival);
   const pb::Client& client = arrival.who.client();
+  // A client of its own needs a hold of its own, and so a commit.
+  if (const pb::Hold* tool = without_metadata ? nullptr : find_writing_tool(disk.id(), client)) {
+    tell_from_tool(disk, *tool, arrival);
+  }
   if (client.has_process()) {
     const std::optional<Duration> age = env.age_of(meta::from_record(client.process()));
     arrival.is_young = age && *age < env.now() - started_;

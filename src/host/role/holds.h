@@ -131,6 +131,7 @@ class Holds {
   };
 
   const Presence* find(DiskId disk, const pb::Client& client) const;
+  const pb::Hold* find_writing_tool(DiskId disk, const pb::Client& token) const;
   void forget_exited_witnesses(pb::Disk& disk) const;
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_presence(DiskId disk, std::shared_ptr<Presence> presence, pb::Hold who);

@@ -34,13 +34,26 @@ bool borrows_token(const pb::Disk& disk, const Arrival& arrival) {
 }
 
 // For a client that cannot borrow it, since it has no name of its own.
+Error token_in_use(const pb::Disk& disk, const Arrival& arrival, const std::string& program,
+                   const pb::Process& process) {
+  return {Code::kDenied,
+          "that token of disk {} is in use by {} on {} (pid {}). Stop that first, or open a "
+          "snapshot",
+          disk.name(),
+          program,
+          arrival.who.client().host(),
+          process.pid()};
+}
+
 void check_token_unused(const pb::Disk& disk, const Arrival& arrival) {
   const pb::Process* lender = find_lender(disk, arrival);
-  if (lender == nullptr) return;
-  throw Error(Code::kDenied,
-              "that token of disk {} is in use by a QEMU on {} (pid {}). Stop that first, or open "
-              "a snapshot",
-              disk.name(), arrival.who.client().host(), lender->pid());
+  if (lender != nullptr) throw token_in_use(disk, arrival, "a QEMU", *lender);
+}
+
+void borrow(Arrival& arrival) {
+  probe("host.token_borrowed");
+  const uint64_t token = arrival.who.client().token();
+  (arrival.who = arrival.as_process).set_borrowed_token(token);
 }
 
 // One that an older release let in keeps its hold.
@@ -130,10 +143,15 @@ bool is_held_by_writer(const pb::Disk& disk, const pb::Hold& hold) {
 }  // namespace
 
 void tell_from_witness(const pb::Disk& disk, Arrival& arrival) {
-  if (!borrows_token(disk, arrival)) return;
-  probe("host.token_borrowed");
-  const uint64_t token = arrival.who.client().token();
-  (arrival.who = arrival.as_process).set_borrowed_token(token);
+  if (borrows_token(disk, arrival)) borrow(arrival);
+}
+
+void tell_from_tool(const pb::Disk& disk, const pb::Hold& tool, Arrival& arrival) {
+  if (may_be_one_run(tool, arrival.as_process)) return;
+  if (needs_token(arrival.as_process)) {
+    throw token_in_use(disk, arrival, tool.program(), tool.client().process());
+  }
+  borrow(arrival);
 }
 
 bool gives_way_to(const pb::Hold& who, const pb::Hold& hold) {

@@ -28,7 +28,10 @@ struct Arrival {
 // A local program that comes with the token of another QEMU which runs is a client of its own, from
 // then on. So is a tool that comes with any VM's. `disk` is tidy.
 void tell_from_witness(const pb::Disk& disk, Arrival& arrival);
-// Such a tool does not write while that VM's hold stands, even if the VM has not written.
+// The same, for the token with which the process `tool` is writing. Throws kDenied if the client
+// cannot be told from others.
+void tell_from_tool(const pb::Disk& disk, const pb::Hold& tool, Arrival& arrival);
+// A tool does not write while the hold of its token's VM stands, even if the VM has not written.
 bool gives_way_to(const pb::Hold& who, const pb::Hold& hold);
 
 // Throws kDenied if the client has lost the disk, or cannot be told from others.

@@ -156,7 +156,8 @@ TEST_P(Tokens, AToolThatIsWritingWithOneKeepsOtherWritersOut) {
   for (const char* program : {"nbdcopy", "fio"}) {
     const auto tool = open(0, name, newcomer({.program = program}));
     tool->write(0, 3);
-    for (const char* other : {"nbdcopy", "socat", "python3", "qemu-system-x86"}) {
+    EXPECT_FALSE(try_open(0, name, proxy()));
+    for (const char* other : {"nbdcopy", "python3", "qemu-system-x86"}) {
       const Process process = start({.program = other});
       const auto second = open(0, name, process->name());
       EXPECT_FALSE(second->succeeds(second->send_write(0, 4))) << program << " and " << other;
@@ -166,6 +167,47 @@ TEST_P(Tokens, AToolThatIsWritingWithOneKeepsOtherWritersOut) {
     tool->say_goodbye();
     world.run_for(1s);
   }
+}
+
+TEST_P(Tokens, AToolThatIsWritingKeepsItOnAllItsConnections) {
+  const ProcessName& tool = newcomer({.program = "nbdfuse"});
+  const auto busy = open(0, name, tool);
+  busy->write(0, 3);
+  const auto idle = open(0, name, tool);
+  client = open(0, name, qemu());
+  EXPECT_FALSE(try_open(0, name, proxy()));
+  EXPECT_THAT(refusal, HasSubstr("is in use by nbdfuse"));
+  idle->write(0, 4);
+  open(0, name, tool)->write(0, 5);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 9)));
+}
+
+TEST_P(Tokens, AQemuThatAToolKeptOutStaysOutWhenItReconnects) {
+  const auto tool = open(0, name, newcomer({.program = "nbdcopy"}));
+  tool->write(0, 3);
+  const ProcessName& late = qemu();
+  client = open(0, name, late);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 9)));
+  tool->say_goodbye();
+  world.run_for(1s);
+  restart_host(0);
+  client = open(0, name, late);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 9)));
+}
+
+// Both came before either wrote, so the record has one client, and only a connection was refused.
+TEST_P(Tokens, ASecondQemuOnAProxysHoldShouldStayOutWhenItReconnects) {
+  open(0, name, proxy())->write(0, 3);
+  vm = start({.program = "qemu-system-x86"});
+  client = open(0, name, vm->name());
+  const ProcessName& second = qemu();
+  auto twin = open(0, name, second);
+  client->write(0, 4);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 9)));
+  stop_vm();
+  restart_host(0);
+  twin = open(0, name, second);
+  expect_to_fail("it is refused still", !twin->succeeds(twin->send_write(0, 9)));
 }
 
 TEST_P(Tokens, NoOtherClientWritesWithThatOfALocalQemu) {
