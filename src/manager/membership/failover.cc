@@ -117,7 +117,9 @@ Task<bool> Failover::evacuate(std::string host) {
   const bool standing_in =
       meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
-  for (const auto& [ref, revision] : owned) {
+  for (const auto& entry : owned) {
+    recall_hold(entry);
+    const pb::DiskRef& ref = entry.record;
     if (peers_.is_mine(ref.disk()) || (standing_in && !peers_.hold_back(ref.disk()))) {
       keys.push_back(meta::disks() / ref.disk());
     }
@@ -141,9 +143,47 @@ Task<bool> Failover::evacuate(std::string host) {
     last.to = roster_.host(targets[i])->session();
     last.ordered = meta_.env.now();
     last.running = true;
+    last.is_news = false;
     tasks_.spawn(move(std::move(disks[i]), targets[i]));
   }
+  std::vector<Task<>> notes;
+  for (const auto& entry : owned) {
+    const auto found = moves_.find(entry.record.disk());
+    if (found == moves_.end() || !found->second.is_news) continue;
+    notes.push_back(note_hold(host, entry, found->second));
+  }
+  co_await run_all(meta_.env, std::move(notes));
   co_return false;
+}
+
+// Clocks that disagree change only the length of the hold, and within its usual bound.
+void Failover::recall_hold(const meta::Versioned<pb::DiskRef>& owned) {
+  const pb::DiskRef& ref = owned.record;
+  if (ref.strikes() == 0) return;
+  const std::chrono::seconds left(ref.held_until() - meta_.env.unix_seconds());
+  if (left < -2 * kLongestHold) return;
+  Move& last = moves_[ref.disk()];
+  if (last.running || last.is_news || last.noted == owned.revision) return;
+  const Time now = meta_.env.now();
+  last = {.ordered = now,
+          .strikes = ref.strikes(),
+          .not_before = now + std::min<Duration>(left, 2 * kLongestHold),
+          .noted = owned.revision};
+}
+
+Task<> Failover::note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
+  pb::DiskRef& ref = owned.record;
+  ref.set_strikes(last.strikes);
+  ref.set_held_until(meta_.env.unix_seconds() + (last.not_before - meta_.env.now()) / 1s);
+  meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
+  transaction.expect(meta::owned_by(host) / ref.disk(), owned.revision);
+  transaction.put(meta::owned_by(host) / ref.disk(), ref);
+  const std::optional<Revision> revision = co_await transaction.commit();
+  const auto found = moves_.find(ref.disk());
+  if (!revision || found == moves_.end()) co_return;
+  probe("manager.disk_held_back");
+  found->second.is_news = false;
+  found->second.noted = *revision;
 }
 
 bool Failover::admit(DiskId disk, SessionId owner) {
@@ -162,7 +202,7 @@ bool Failover::admit(DiskId disk, SessionId owner) {
       const Duration hold = std::min(kFirstHold * (1 << doublings), kLongestHold);
       // Spread out, so that the disks which only kept it company part from it.
       last.not_before = now + hold + Duration(meta_.env.random() % hold.count());
-      probe("manager.disk_held_back");
+      last.is_news = true;
       spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
                     disk);
     }

@@ -13,7 +13,8 @@ namespace millpond::manager {
 
 // The manager only picks a new host and gives the order; that host does the takeover, which is
 // safe against any verdict here. Disks are split among managers by id, so one manager sees all the
-// moves of a disk, and can hold back one whose hosts keep dying of it.
+// moves of a disk, and can hold back one whose hosts keep dying of it. It notes that in the
+// dead owner's list, for whichever manager comes after it.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
@@ -35,6 +36,8 @@ class Failover {
     bool running = false;
     uint32_t strikes = 0;  // hosts in a row that fell silent soon after they took it
     Time not_before;
+    bool is_news = false;  // its hold is not in the metadata yet
+    Revision noted = 0;    // of the last note of a hold that was written or read
   };
 
   Task<> watch();
@@ -42,6 +45,8 @@ class Failover {
   void review_hosts();
   Task<> look_at(std::string host);
   Task<bool> evacuate(std::string host);
+  void recall_hold(const meta::Versioned<pb::DiskRef>& owned);
+  Task<> note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
   bool admit(DiskId disk, SessionId owner);
   Task<> move(pb::Disk disk, std::string to);
 

@@ -2,7 +2,6 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
-#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -341,7 +340,15 @@ TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
     start_manager(name);
   }
   world.run_for(9s);
-  expect_to_fail("no further host is given the disk so soon", alive() == 4);
+  EXPECT_EQ(alive(), 4);
+
+  // The next death doubles the wait, as if they had never stopped.
+  world.run_until([&] { return alive() == 3; });
+  world.run_for(20s);
+  EXPECT_EQ(alive(), 3);
+  poison = 0;
+  world.run_for(30s);
+  EXPECT_TRUE(hosts[disk("desk-0007").owner()].uplink);
 }
 
 class Restore : public Site {
