@@ -12,6 +12,12 @@ namespace {
 constexpr int kInvalidArgument = 3;
 constexpr int kOutOfRange = 11;
 
+// With a manager's look at etcd each second, these find a dead machine by when a host on it is
+// called silent.
+constexpr Duration kSlowCall = 200ms;
+constexpr Duration kSlowPing = 300ms;
+constexpr Duration kPingTimeout = 5s;
+
 // A gRPC message follows a byte that says that it is not compressed, and its length.
 constexpr size_t kFrameBytes = 5;
 
@@ -71,8 +77,61 @@ Gateway::Gateway(Env& env, std::vector<std::string> endpoints, Credentials crede
       endpoints_(std::move(endpoints)),
       dialect_(dialect),
       http_(env, std::move(credentials), headers_for(dialect),
-            dialect == Dialect::kJson ? Http::Version::k1 : Http::Version::k2) {
+            dialect == Dialect::kJson ? Http::Version::k1 : Http::Version::k2),
+      desertions_(endpoints_.size()),
+      inquiry_(env) {
   if (endpoints_.empty()) throw Error(Code::kInvalid, "no member of etcd is configured");
+}
+
+std::string Gateway::url_of(size_t member, const std::string& path) const {
+  return fmt::format("https://{}/{}{}", endpoints_[member],
+                     dialect_ == Dialect::kGrpc ? "etcdserverpb." : "v3/", path);
+}
+
+Task<Http::Response> Gateway::post(size_t member, std::string url, std::string request,
+                                   Duration timeout) {
+  if (dialect_ != Dialect::kGrpc || endpoints_.size() == 1) {
+    co_return co_await http_.post(url, request, timeout);
+  }
+  const uint64_t desertions = desertions_[member];
+  std::optional<Result<Http::Response>> response;
+  TaskGroup sending(env_);
+  sending.spawn(deliver(http_.post(url, request, timeout), response, news_));
+  for (Time slow_at = env_.now() + kSlowCall; !response;) {
+    if (desertions_[member] != desertions) {
+      throw silence(endpoints_[member], "it has fallen silent");
+    }
+    if (env_.now() >= slow_at) {
+      slow_at = env_.now() + kSlowCall;
+      if (inquiry_.empty()) inquiry_.spawn(leave_if_silent(member));
+    }
+    co_await news_.wait_until(slow_at);
+  }
+  co_return unwrap(std::move(*response));
+}
+
+// A member that runs answers this by itself, however slow its commits are.
+Task<Http::Response> Gateway::ping(size_t member) {
+  const std::string url = url_of(member, "Maintenance/Status");
+  const std::string request = frame_for(0);
+  co_return co_await http_.post(url, request, kPingTimeout);
+}
+
+Task<> Gateway::leave_if_silent(size_t member) {
+  const size_t next = (member + 1) % endpoints_.size();
+  std::optional<Result<Http::Response>> own;
+  std::optional<Result<Http::Response>> other;
+  Condition answered;
+  TaskGroup pings(env_);
+  pings.spawn(deliver(ping(member), own, answered));
+  co_await answered.wait_until(env_.now() + kSlowPing);
+  if (own) co_return;
+  pings.spawn(deliver(ping(next), other, answered));
+  co_await answered.wait();
+  if (own || !other || !*other || (*other)->status != 200) co_return;
+  if (current_ == member) current_ = next;
+  ++desertions_[member];
+  news_.notify_all();
 }
 
 Task<std::string> Gateway::call(std::string path, std::string request, Duration timeout) {
@@ -82,9 +141,7 @@ Task<std::string> Gateway::call(std::string path, std::string request, Duration 
   for (size_t tries = 1;; ++tries) {
     const size_t tried = current_;
     const std::string& endpoint = endpoints_[tried];
-    const std::string url =
-        fmt::format("https://{}/{}{}", endpoint, grpc ? "etcdserverpb." : "v3/", path);
-    Http::Response response = co_await http_.post(url, request, timeout);
+    Http::Response response = co_await post(tried, url_of(tried, path), request, timeout);
     Result<std::string> reply = grpc ? message_in(response, endpoint) : json_in(response, endpoint);
     if (reply || reply.error().code() != Code::kUnavailable) co_return unwrap(std::move(reply));
 

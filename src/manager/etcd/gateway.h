@@ -2,6 +2,8 @@
 #pragma once
 
 #include "manager/etcd/http.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::etcd {
 
@@ -16,7 +18,8 @@ class Gateway {
   // Sends JSON to a path such as "kv/range", or a protobuf message to a method such as "KV/Txn",
   // and returns the reply. It moves on to the next member after a failure, but sends the request at
   // most once. Throws kStale for a revision that etcd does not have, kInvalid for a request that it
-  // refuses, and otherwise kUnavailable.
+  // refuses, and otherwise kUnavailable. With gRPC it does not wait out `timeout` for a member that
+  // has fallen silent while the next one answers.
   Task<std::string> call(std::string path, std::string request, Duration timeout);
 
   // The place among the endpoints of the member that gets the next call.
@@ -24,11 +27,19 @@ class Gateway {
   void turn_to(size_t member) { current_ = member; }
 
  private:
+  std::string url_of(size_t member, const std::string& path) const;
+  Task<Http::Response> post(size_t member, std::string url, std::string request, Duration timeout);
+  Task<Http::Response> ping(size_t member);
+  Task<> leave_if_silent(size_t member);
+
   Env& env_;
   std::vector<std::string> endpoints_;
   Dialect dialect_;
   size_t current_ = 0;
   Http http_;
+  std::vector<uint64_t> desertions_;  // how often each member has been left for its silence
+  Condition news_;                    // an answer, or a desertion
+  TaskGroup inquiry_;
 };
 
 }  // namespace millpond::etcd

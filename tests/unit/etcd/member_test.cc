@@ -64,6 +64,20 @@ Task<> lose_members(Env& env) {
 }
 TEST(Members, CatchUpBeforeTheyVote) { os::run(lose_members); }
 
+// An election takes up to two timeouts. A commit that a failover sends sooner, 1.5 s after the
+// leader's death, is passed on to that leader and lost.
+Task<> read_the_election_timeout(Env& env) {
+  constexpr std::string_view kFlag = "--election-timeout=";
+  TestCluster cluster(env, 1);
+  const Start start = co_await prepare_member(cluster.network(), cluster.member(0));
+  Duration timeout = 1s;
+  for (const std::string& argument : start.arguments) {
+    if (argument.starts_with(kFlag)) timeout = 1ms * std::stoi(argument.substr(kFlag.size()));
+  }
+  EXPECT_LT(2 * timeout, 1500ms);
+}
+TEST(Members, ElectALeaderBeforeAFailoverBegins) { os::run(read_the_election_timeout); }
+
 // A member that rejoins as a learner gets a new one.
 Task<std::string> id_of(Env& env, const TestCluster& cluster, size_t member) {
   const MemberOptions options = cluster.member(member);

@@ -249,5 +249,18 @@ Task<> lose_an_answer(Env& env) {
 }
 TEST(Store, NeverResendsACommitWhoseAnswerIsLost) { os::run(lose_an_answer); }
 
+Task<> freeze_the_member_in_use(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await store->commit(change("a", 0, "kept"));
+
+  cluster.signal(0, SIGSTOP);
+  const auto read = co_await attempt(store->read(lookup("a")));
+  EXPECT_TRUE(!read && std::string(read.error().what()).contains("fallen silent"));
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
+}
+TEST(Store, LeavesAFrozenMemberBeforeItsCallsTimeOut) { os::run(freeze_the_member_in_use); }
+
 }  // namespace
 }  // namespace millpond::etcd
