@@ -20,8 +20,8 @@ constexpr size_t kBatchRecords = 8192;
 constexpr size_t kMostTailRecords = 4 * kBatchRecords;
 constexpr uint64_t kMostTailBytes = 512 * kMiB;
 // While nothing can be committed, guests go on and a takeover gets longer. One answer of a log must
-// still hold all the headers.
-constexpr double kTailsWithoutMetadata = 16;
+// still hold all the headers. The data stays in the logs, so its size does not matter.
+constexpr size_t kMostRecordsWithoutMetadata = 16 * kMostTailRecords;
 
 // Each destage is a commit, so a quiet disk waits one to two of these.
 constexpr Duration kLeastAge = 60s;
@@ -47,7 +47,17 @@ Task<> give_back_when_late(Env& env, Semaphore::Permit /*memory*/) {
   co_await env.sleep(kPatience);
 }
 
+double fill_of(const Tail& tail) {
+  return std::max(static_cast<double>(tail.size()) / kMostTailRecords,
+                  static_cast<double>(tail.written_bytes()) / kMostTailBytes);
+}
+
 }  // namespace
+
+bool is_full(const Tail& tail, bool metadata_is_away) {
+  if (tail.has_too_many_records()) return true;
+  return metadata_is_away ? tail.size() >= kMostRecordsWithoutMetadata : fill_of(tail) >= 1;
+}
 
 Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
                    std::function<void()> on_progress)
@@ -75,16 +85,10 @@ void Destager::on_record() {
 }
 
 bool Destager::tail_is_full() const {
-  if (tail_.has_too_many_records()) return true;
-  const double fill = tail_fill();
-  return fill >= 1 &&
-         (fill >= kTailsWithoutMetadata || !context_.metadata_calls.are_stuck(context_.env.now()));
+  return is_full(tail_, context_.metadata_calls.are_stuck(context_.env.now()));
 }
 
-double Destager::tail_fill() const {
-  return std::max(static_cast<double>(tail_.size()) / kMostTailRecords,
-                  static_cast<double>(tail_.written_bytes()) / kMostTailBytes);
-}
+double Destager::tail_fill() const { return fill_of(tail_); }
 
 bool Destager::is_pressing() const {
   const bool migrating = !tenure_.record().migration().to().empty();

@@ -18,6 +18,9 @@
 
 namespace millpond::disk {
 
+// The tail is as long as a takeover, or the host's memory, can afford: writes must wait.
+bool is_full(const Tail& tail, bool metadata_is_away);
+
 class Destager {
  public:
   // `on_progress` runs after each batch.
@@ -31,7 +34,6 @@ class Destager {
   void hurry();
   void on_record();
   void on_cut() { wake_.notify_all(); }
-  // The tail is as long as a takeover, or the host's memory, can afford: writes must wait.
   bool tail_is_full() const;
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }

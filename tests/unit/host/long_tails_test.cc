@@ -1,4 +1,5 @@
 // Disks with far more in the log than one batch takes.
+#include "host/disk/destager.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -48,6 +49,21 @@ TEST_P(LongTails, WritesPassTheUsualBoundWhileNoManagerAnswers) {
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   world.run_for(10s);
   EXPECT_EQ(open(1)->read(0), 2);
+}
+
+TEST(LongTail, TakesAnyAmountOfLargeWritesWhileTheMetadataIsAway) {
+  disk::TailMemory memory{.limit = disk::Budget(kGiB).tails};
+  disk::Tail tail(memory, 0);
+  log::Record record;
+  record.header.kind = log::Kind::kWrite;
+  record.header.length = log::kMaxRecordBytes;
+  while (tail.written_bytes() < 64 * kGiB && !disk::is_full(tail, true)) {
+    record.header.seq = tail.last() + 1;
+    record.header.offset = tail.written_bytes();
+    tail.add(record);
+  }
+  EXPECT_EQ(tail.written_bytes(), 64 * kGiB);
+  EXPECT_TRUE(disk::is_full(tail, false));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Which writes a new owner finds, and when it must wait or stay down.
+#include "protocol/log/record.h"
 #include "protocol/meta/client.h"
 #include "unit/host/site.h"
 
@@ -178,6 +179,32 @@ TEST_P(Takeover, AWipedPairKeepsTheDiskDownUntilItIsAccepted) {
   wipe(*first);
   wipe(*second);
   expect_down_until_accepted();
+}
+
+// The other two logs tell the old owner that it is not fenced, which is true until a moment later.
+TEST_P(Takeover, ALogThatRestartsInTheMiddleGivesTheOldOwnerNoSecondCopy) {
+  client->write(0, 1);
+  wires.cut(host(0), manager());
+  for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
+  world.run_for(1200ms);
+  for (const size_t other : {1, 2}) {
+    wires.cut(host(other), second->process);
+    wires.cut(host(other), spare->process);
+  }
+  const uint32_t term = record().term();
+  ASSERT_TRUE(eventually([&] { return record().term() > term; }));
+  world.run_for(1s);
+
+  restart(*first);
+  for (sim::Member* node : nodes()) wires.heal(host(0), node->process);
+  world.run_for(5s);
+  wires.cut(host(0), second->process);
+  for (const size_t other : {1, 2}) wires.heal(host(other), second->process);
+  ASSERT_TRUE(eventually([&] {
+    const pb::Disk disk = record();
+    return log::term_of(disk.epochs().rbegin()->id()) > term;
+  }));
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 2), 5s));
 }
 
 }  // namespace
