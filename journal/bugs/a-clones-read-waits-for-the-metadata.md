@@ -18,3 +18,6 @@ is behind it goes on regardless, since a full pool would stop every guest, and t
 **Test.** `MovedBlocks.AreReadWithoutAManagerByAHostThatMissedTheMove` and `MovedBlocksInASmallPool.GiveUpTheirRoomThoughAHostHasMissedTheMove`.
 
 **Tried.** On paper: keeping a list of withheld segments, which would be wrong after the metadata had gone back; and pausing all cleaning, which lets one closed port fill the pool.
+
+In code: sparing the layer however short the room is. Another host's writes then failed or hung on the first MiB past the room that was left, on 3 seeds of 3, so one cut link stopped every guest. It was taken out.
+To have both, the new places must reach the host through the nodes, which know nothing of layers' maps today.

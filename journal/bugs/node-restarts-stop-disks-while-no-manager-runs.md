@@ -15,8 +15,11 @@ Once one of the two had restarted, the old owner would have two logs again. It w
 **Nor is it enough to keep fences on the drive.** A node that comes back on an old copy of its drive, which is promised to be survived, has forgotten the fence too. The owner cannot
 detect that: a copy from between its last write and the fence has every record that it knows of.
 
-**What might be safe.** Fences on the drive, and an owner that goes on with a new boot only after every member of the epoch has said that it is not fenced. Of two fenced
-logs only one may be old at a time. That changes the log's format and the rules of a survey, which treats another boot as unsure, and a node would have to serve before it has registered.
-It was not attempted: it puts the fencing of every takeover at risk, to shorten a wait that takes three faults.
+**Tried, and taken out.** The owner went on with a member's new boot once every other member had granted it a lease, asked for after that boot was first seen. So no log that could remember
+a fence had one. The find's script and the cluster test both passed. But a takeover may be half done: it has the testimony of the old boot, and fences a second log a moment later. The old owner then
+has the restarted log and the third. Staged in the simulator, it acknowledged a write after the new owner had begun its epoch, on 3 seeds of 3.
 
-**Test.** `tests/cluster/test_restarts_without_managers.py`, which is expected to fail.
+**What might be safe.** The other members would have to record that the owner has taken up the new boot, and tell every later survey, which would then discard the old boot's testimony. That
+changes the rules of a survey, and a host of an earlier release would not follow them. It puts the fencing of every takeover at risk, to shorten a wait that takes three faults.
+
+**Test.** `tests/cluster/test_restarts_without_managers.py`, which is expected to fail. `Takeover.ALogThatRestartsInTheMiddleGivesTheOldOwnerNoSecondCopy` is the staging above, for whoever tries next.

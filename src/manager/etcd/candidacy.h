@@ -1,5 +1,5 @@
 // How far the log of a running member goes. etcd tells that only to its peers, when it stands for
-// election, which a member with no leader does every second or two.
+// election, which a member with no leader does at least every two seconds.
 #pragma once
 
 #include <optional>
