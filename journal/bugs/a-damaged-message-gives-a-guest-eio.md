@@ -2,7 +2,7 @@
 
 **Found by.** A test of a lead from a model's reading: that a read which a migration passes on carries no checksum.
 
-**Wrong guess.** The lead was false, and stood among the known issues for two releases. That read is a protobuf message, and each of those has a CRC. A flipped bit was never served.
+**Wrong guess.** The lead was false, and stood among the known issues for two releases. That read is a protobuf message, and each of those has a CRC. A bit that flipped on the way was never served; one that flipped [after the parser](a-bit-that-flips-in-a-migrations-read-is-served.md) could be.
 
 **How it showed.** The test flipped a bit of the reply as the destination's host received it. The guest got EIO, against promise 6.
 

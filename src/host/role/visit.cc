@@ -12,21 +12,11 @@ namespace {
 constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
-constexpr int kMostReadTries = 3;
 
 bool has_source(const pb::Disk& disk, const pb::Client& visitor) {
   return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
     return hold.client().host() != visitor.host() && meta::is_live(disk, hold);
   });
-}
-
-Task<Rope> checked(Task<pb::VisitData> asking) {
-  const pb::VisitData reply = co_await std::move(asking);
-  Bytes data = Bytes::copy(reply.data());
-  if (reply.has_checksum() && checksum(data) != reply.checksum()) {
-    throw Error(Code::kDamaged, "a read has changed on its way from the disk's owner");
-  }
-  co_return Rope{std::move(data)};
 }
 
 }  // namespace
@@ -109,12 +99,11 @@ Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t
 
 Task<Rope> Visit::read(uint64_t offset, uint32_t length) {
   if (client_) co_return co_await client_->read(offset, length);
-  // Damage to one answer passes, and that of a block does not.
-  for (int tries = 1;; ++tries) {
-    Result<Rope> data = co_await attempt(checked(ask_owner(control::kVisitRead, offset, length)));
-    if (data || data.error().code() != Code::kDamaged || tries == kMostReadTries) {
-      co_return unwrap(std::move(data));
-    }
+  for (;;) {
+    const pb::VisitData reply = co_await ask_owner(control::kVisitRead, offset, length);
+    Bytes data = Bytes::copy(reply.data());
+    if (!reply.has_checksum() || checksum(data) == reply.checksum())
+      co_return Rope{std::move(data)};
   }
 }
 

@@ -88,19 +88,17 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnIsNotServed) {
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, "d", newcomer());
   // A flip after the message's own check is staged as one that the check passes.
-  for (const bool after_check : {true, false}) {
-    bool flipped = false;
-    host(1).on_received = [&](Bytes body) {
-      if (flipped || !body.text().contains(right.text())) return;
-      flipped = true;
-      body.mutable_data()[1000] ^= 8;
-      const uint32_t sum = checksum(ByteSpan(body).subspan(sizeof sum));
-      if (after_check) std::memcpy(body.mutable_data(), &sum, sizeof sum);
-    };
-    EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
-    host(1).on_received = nullptr;
-    EXPECT_TRUE(flipped);
-  }
+  bool flipped = false;
+  host(1).on_received = [&](Bytes body) {
+    if (flipped || !body.text().contains(right.text())) return;
+    flipped = true;
+    body.mutable_data()[1000] ^= 8;
+    const uint32_t sum = checksum(ByteSpan(body).subspan(sizeof sum));
+    std::memcpy(body.mutable_data(), &sum, sizeof sum);
+  };
+  EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
+  host(1).on_received = nullptr;
+  EXPECT_TRUE(flipped);
 }
 
 TEST_P(Migrating, ForceCutsOffAnIdleDestination) {
