@@ -13,7 +13,9 @@ too: the node's main thread and both shards were in it.
 
 **Test.** `test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else`.
 
-**Not done.** A reload or a start of the node while the hung drive is still in the configuration waits for it, and later reloads wait behind that one. Take the drive out first.
-`test_a_drive_that_hangs_holds_up_no_reload_or_start` shows both, and is expected to fail.
+**A start or a reload** still waited for a hung drive that was in the configuration, since the node looked at all its paths in one go. `DriveList` now looks at each drive on a thread of its own.
+One that has not answered in 3 s is left out, or keeps the options that it had, and is taken up when it answers, from the text that was last loaded. The test is
+`test_a_drive_that_hangs_holds_up_no_reload_or_start`, which was expected to fail before. A file system that begins to hang in the moment between that look and the next still holds up the rest.
+A node no longer looks at other nodes' paths. Taking up a late drive also starts failed ones again, as a reload does.
 
-**Rejected.** A time limit on the look: a node would start a drive that is merely slow under a wrong path.
+**Rejected.** Guessing what a path is once a time limit is over: a node would start a drive that is merely slow under a wrong path.

@@ -158,11 +158,6 @@ def test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else(
         cluster.wait_for_member("node0", up=True)
 
 
-class HeldUp(Exception):
-    """The one failure that the test of an open bug may have."""
-
-
-@pytest.mark.xfail(strict=True, raises=HeldUp, reason="a node looks at all its drives' paths first")
 @pytest.mark.parametrize("step", ["reload", "start"])
 def test_a_drive_that_hangs_holds_up_no_reload_or_start(
     cluster: Cluster, tmp_path: Path, step: str
@@ -188,12 +183,9 @@ def test_a_drive_that_hangs_holds_up_no_reload_or_start(
             stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
         else:
             os.kill(pid, signal.SIGHUP)
-        try:
-            wait_until(lambda: is_up("node0.2"), "the sound drive", timeout=15)
-        except AssertionError as error:
-            server.send_signal(signal.SIGCONT)
-            cluster.wait_for_member("node0.2", up=True)
-            raise HeldUp from error
+        wait_until(lambda: is_up("node0.2"), "the sound drive", timeout=15)
+        server.send_signal(signal.SIGCONT)
+        cluster.wait_for_member("node0.1", up=True)
 
 
 def test_a_raw_device_holds_a_log_and_a_pool(

@@ -56,7 +56,7 @@ const config::Config& Context::config() {
 }
 
 void Context::load_config(config::Examined examined) {
-  config_ = config::load(config::locate(config_flag), examined);
+  config_ = config::load(config::locate(config_flag), std::move(examined));
 }
 
 void Context::run(const std::function<Task<>(rpc::Network&)>& main) {

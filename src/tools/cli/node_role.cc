@@ -3,40 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "runtime/os/os.h"
-#include "tools/cli/role_startup.h"
+#include "tools/cli/drive_list.h"
 #include "tools/config/lasting.h"
 
 namespace millpond::cli {
 namespace {
-
-// A device has no size to set. The node itself reads the label of a drive that is divided.
-void note_unmet_sizes(node::DriveOptions& drive) {
-  if (drive.pool_path == drive.log_path) return;
-  const auto check = [&](std::string_view key, const std::string& path, uint64_t wanted) {
-    std::error_code not_a_file;
-    const uint64_t size = std::filesystem::file_size(path, not_a_file);
-    if (!not_a_file) drive.note_size(key, path, wanted, size);
-  };
-  check("log_size", drive.log_path, drive.log_bytes);
-  check("pool_size", drive.pool_path, drive.pool_bytes);
-}
-
-// What fails here fails again when the drive is opened, and then stops only that drive.
-void prepare(std::vector<node::DriveOptions>& drives) {
-  for (node::DriveOptions& drive : drives) {
-    try {
-      for (const std::string& path : {drive.log_path, drive.pool_path}) {
-        config::require_no_missing_device(path);
-        make_parent(path);
-      }
-    } catch (const Error& error) {
-      if (drives.size() == 1) throw;
-      spdlog::warn("{}", error.what());
-    }
-    note_unmet_sizes(drive);
-  }
-}
 
 // The pool's folder comes last, since it may be on the very file system that is missing.
 std::string note_of_mounts(const std::filesystem::path& config_file,
@@ -60,35 +31,16 @@ void check_mounts(const std::filesystem::path& config_file, const node::DriveOpt
   }
 }
 
-Task<> reload_when_told(Env& env, std::filesystem::path file, std::string name,
-                        Remote<node::Controls> controls) {
-  while (true) {
-    co_await os::reload_signal(env);
-    try {
-      // A file system that hangs must not hold up the heartbeat.
-      auto drives = co_await compute(env, [file, name] {
-        const config::Config config = config::load(file);
-        node::Options node = config::find_own(config, config.nodes, "node", name);
-        prepare(node.drives);
-        return node.drives;
-      });
-      spdlog::info("taking the drives from {} again", file.string());
-      co_await controls.call_once_served(
-          env, [drives = std::move(drives)](node::Controls& node) { node.set_drives(drives); });
-    } catch (const Error& error) {
-      spdlog::error("the drives stay as they are: {}", error.what());
-    }
-  }
-}
-
 }  // namespace
 
-Task<> serve_node(rpc::Network& network, std::filesystem::path config_file, node::Options options,
+Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
                   Remote<node::Controls> controls) {
-  prepare(options.drives);
-  options.before_opening = std::bind_front(check_mounts, config_file);
+  options.before_opening = std::bind_front(check_mounts, config.file);
+  DriveList list(network.env(), std::move(config), options.name);
+  co_await list.read();
+  options.drives = list.drives();
   TaskGroup reloads(network.env());
-  reloads.spawn(reload_when_told(network.env(), std::move(config_file), options.name, controls));
+  reloads.spawn(list.follow(controls));
   co_await node::serve(network, std::move(options), controls);
 }
 

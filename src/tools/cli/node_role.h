@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "node/role/node.h"
+#include "tools/config/config.h"
 #include "tools/monitor/sites.h"
 
 namespace millpond::cli {
 
-// As node::serve. On SIGHUP it takes its drives from `config_file` again.
-Task<> serve_node(rpc::Network& network, std::filesystem::path config_file, node::Options options,
+// As node::serve. It takes its drives from `config`, and on SIGHUP from its file again.
+Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
                   Remote<node::Controls> controls);
 
 // For its metrics.

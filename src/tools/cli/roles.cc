@@ -87,14 +87,13 @@ void run_monitored(Context& context, monitor::Options options,
 }  // namespace
 
 void run_node(Context& context, const std::string& name) {
-  context.load_config({.caches = false});
   const node::Options& options = assume(context.config(), context.config().nodes, "node", name);
   const Remote<node::Controls> controls;
   const monitor::Options monitored{
       .role = "node", .name = options.name, .members = std::bind_front(drives_of, controls)};
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return either(network.env(), stop_node_when_told(network.env(), controls),
-                  serve_node(network, context.config().file, options, controls));
+                  serve_node(network, context.config(), options, controls));
   });
 }
 

@@ -39,7 +39,7 @@ constexpr int kHostMetricsPort = 7413;
 // Turns the sections into a Config, and sees that no two of them listen on one address.
 class Loader {
  public:
-  explicit Loader(Examined examined) : examined_(examined) {}
+  explicit Loader(Examined examined) : examined_(std::move(examined)) {}
 
   Config load(const Section& root, const fs::path& file) {
     root.allow({"cluster", "etcd", "manager", "node", "host"});
@@ -157,7 +157,7 @@ class Loader {
     const bool has_first_drive = !section.has("drive") || section.has("log") || section.has("pool");
     const std::string log_address = has_first_drive ? own_address(section, "log_address") : "";
     read_drives(section, node, log_address,
-                has_first_drive ? own_address(section, "pool_address") : "", examined_.drives);
+                has_first_drive ? own_address(section, "pool_address") : "", examined_);
     node.shards = section.integer("shards", 0, 1, node::kMaxShards);
     node.cache_bytes = section.size("cache", node.cache_bytes);
     node.commit_memory = config_.commit_memory;
@@ -245,7 +245,7 @@ Config load(const fs::path& file, Examined examined) {
                 "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
                 error.what());
   }
-  return parse(text, file, examined);
+  return parse(text, file, std::move(examined));
 }
 
 Config parse(std::string_view text, const fs::path& file, Examined examined) {
@@ -253,7 +253,9 @@ Config parse(std::string_view text, const fs::path& file, Examined examined) {
   require_shallow(text, absolute);
   try {
     const toml::table table = toml::parse(text);
-    return Loader(examined).load(Section(table, absolute), absolute);
+    Config config = Loader(std::move(examined)).load(Section(table, absolute), absolute);
+    config.text = text;
+    return config;
   } catch (const toml::parse_error& error) {
     throw Error(Code::kInvalid, "{}, line {}: {}", absolute.string(), error.source().begin.line,
                 error.description());

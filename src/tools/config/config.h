@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct Manager {
 // Every path is absolute, and every list is in the order of the file.
 struct Config {
   std::filesystem::path file;
+  std::string text;     // of the file
   std::string machine;  // the one that the file is for
   std::string key_file;
   tls::Encryption encryption = tls::Encryption::kBetweenMachines;
@@ -51,6 +53,7 @@ std::filesystem::path locate(const std::string& flag);
 struct Examined {
   bool drives = true;
   bool caches = true;
+  std::set<std::string> named_drives{};  // even without `drives`
 };
 
 // Throws kNotFound, kDenied, or kInvalid with the line of the mistake.

@@ -38,10 +38,14 @@ node::DriveOptions first_drive(const Section& section, bool examine) {
   return drive;
 }
 
+std::string drive_name(const Section& node, const Section& drive) {
+  return fmt::format("{}.{}", node.name(), drive.name());
+}
+
 node::DriveOptions named_drive(const Section& node, const Section& section, bool examine) {
   section.allow({"path", "log", "log_size", "pool_size"});
   node::DriveOptions drive{
-      .name = fmt::format("{}.{}", node.name(), section.name()),
+      .name = drive_name(node, section),
       .log_path = store_path(section, section.has("log") ? "log" : "path", "log", examine),
       .pool_path = store_path(section, "path", "pool", examine)};
   try {
@@ -71,12 +75,16 @@ std::string store_path(const Section& section, std::string_view key, std::string
 }
 
 void read_drives(const Section& section, node::Options& node, const std::string& log_address,
-                 const std::string& pool_address, bool examine) {
+                 const std::string& pool_address, const Examined& examined) {
+  const auto examines = [&](const std::string& name) {
+    return examined.drives || examined.named_drives.contains(name);
+  };
   std::map<fs::path, std::string> users;
   const auto add = [&](const Section& from, node::DriveOptions drive) {
     for (const std::string& path : {drive.log_path, drive.pool_path}) {
       std::error_code unreadable;
-      const fs::path real = examine ? fs::weakly_canonical(path, unreadable) : fs::path(path);
+      const fs::path real =
+          examines(drive.name) ? fs::weakly_canonical(path, unreadable) : fs::path(path);
       const auto user = users.emplace(unreadable ? fs::path(path) : real, drive.name).first;
       if (user->second != drive.name) {
         from.refuse("", fmt::format("{} is also a part of drive {}", path, user->second));
@@ -85,12 +93,12 @@ void read_drives(const Section& section, node::Options& node, const std::string&
     node.drives.push_back(std::move(drive));
   };
   if (!pool_address.empty()) {
-    add(section, first_drive(section, examine));
+    add(section, first_drive(section, examines(section.name())));
     node.drives.back().log_address = log_address;
     node.drives.back().pool_address = pool_address;
   }
   for (const Section& drive : section.named_tables("drive"))
-    add(drive, named_drive(section, drive, examine));
+    add(drive, named_drive(section, drive, examines(drive_name(section, drive))));
   const bool has_default = !pool_address.empty() && !section.has("address");
   node.address = has_default ? usual_address(pool_address) : section.address("address");
 }

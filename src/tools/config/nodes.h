@@ -13,7 +13,7 @@ std::string store_path(const Section& section, std::string_view key, std::string
 // Sets the node's drives and its run of ports. If the table itself names a log and a pool, they are
 // the first drive, which has these addresses.
 void read_drives(const Section& section, node::Options& node, const std::string& log_address,
-                 const std::string& pool_address, bool examine);
+                 const std::string& pool_address, const Examined& examined);
 
 // Nodes that share a machine divide its cores, or half of them if it has a host. A number of shards
 // that is not zero stays.

@@ -1,0 +1,150 @@
+#include "tools/cli/drive_list.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "runtime/os/os.h"
+#include "tools/cli/role_startup.h"
+#include "tools/config/lasting.h"
+
+namespace millpond::cli {
+namespace {
+
+constexpr Duration kLookPatience = 3s;
+
+// A device has no size to set. The node itself reads the label of a drive that is divided.
+void note_unmet_sizes(node::DriveOptions& drive) {
+  if (drive.pool_path == drive.log_path) return;
+  const auto check = [&](std::string_view key, const std::string& path, uint64_t wanted) {
+    std::error_code not_a_file;
+    const uint64_t size = std::filesystem::file_size(path, not_a_file);
+    if (!not_a_file) drive.note_size(key, path, wanted, size);
+  };
+  check("log_size", drive.log_path, drive.log_bytes);
+  check("pool_size", drive.pool_path, drive.pool_bytes);
+}
+
+// What fails here fails again when the drive is opened, and then stops only that drive.
+void prepare(std::vector<node::DriveOptions>& drives, bool is_alone) {
+  for (node::DriveOptions& drive : drives) {
+    try {
+      for (const std::string& path : {drive.log_path, drive.pool_path}) {
+        config::require_no_missing_device(path);
+        make_parent(path);
+      }
+    } catch (const Error& error) {
+      if (is_alone) throw;
+      spdlog::warn("{}", error.what());
+    }
+    note_unmet_sizes(drive);
+  }
+}
+
+// A look cannot be cancelled, so nothing waits for its thread.
+DriveList::Answered look_at(const node::DriveOptions& drive) {
+  auto answered = std::make_shared<std::atomic<bool>>(false);
+  try {
+    std::thread([answered, drive] {
+      for (const std::filesystem::path path : {drive.log_path, drive.pool_path}) {
+        std::error_code ignored;
+        std::ignore = exists(path.parent_path(), ignored);
+        std::ignore = exists(path, ignored);
+      }
+      *answered = true;
+    }).detach();
+  } catch (const std::system_error&) {
+    *answered = true;
+  }
+  return answered;
+}
+
+std::vector<node::DriveOptions> examined_drives(const config::Config& listed,
+                                                const std::string& node,
+                                                const std::set<std::string>& names) {
+  const config::Config config = config::parse(
+      listed.text, listed.file, {.drives = false, .caches = false, .named_drives = names});
+  std::vector drives = config::find_own(config, config.nodes, "node", node).drives;
+  const bool is_alone = drives.size() == 1;
+  std::erase_if(drives, [&](const auto& drive) { return !names.contains(drive.name); });
+  prepare(drives, is_alone);
+  return drives;
+}
+
+}  // namespace
+
+DriveList::DriveList(Env& env, config::Config config, std::string name)
+    : env_(env), config_(std::move(config)), name_(std::move(name)) {
+  signals_.spawn(note_signals());
+}
+
+Task<> DriveList::read() {
+  co_await examine(config_);
+  while (drives_.empty() && !late_.empty()) co_await take_late();
+}
+
+Task<> DriveList::follow(Remote<node::Controls> controls) {
+  for (;;) {
+    while (!is_told_ && late_.empty()) co_await told_.wait();
+    const Result<> taken =
+        co_await attempt(std::exchange(is_told_, false) ? reload() : take_late());
+    if (!taken) {
+      spdlog::error("the drives stay as they are: {}", taken.error().what());
+    } else {
+      co_await controls.call_once_served(
+          env_, [drives = drives_](node::Controls& node) { node.set_drives(drives); });
+    }
+  }
+}
+
+Task<> DriveList::note_signals() {
+  for (;;) {
+    co_await os::reload_signal(env_);
+    is_told_ = true;
+    told_.notify_all();
+  }
+}
+
+Task<> DriveList::reload() {
+  config::Config config = co_await compute(env_, [file = config_.file] {
+    return config::load(file, {.drives = false, .caches = false});
+  });
+  co_await examine(config);
+  config_ = std::move(config);
+  spdlog::info("taking the drives from {} again", config_.file.string());
+}
+
+// From the text that was last asked for: the file may be half edited by now.
+Task<> DriveList::take_late() {
+  const auto has_answered = [](const auto& each) { return each.second->load(); };
+  while (std::ranges::none_of(late_, has_answered)) {
+    if (is_told_) co_return;
+    co_await env_.sleep(100ms);
+  }
+  std::erase_if(late_, has_answered);
+  co_await examine(config_);
+}
+
+Task<> DriveList::examine(config::Config config) {
+  const node::Options listed = config::find_own(config, config.nodes, "node", name_);
+  std::map<std::string, Answered> late;
+  for (const node::DriveOptions& drive : listed.drives) late[drive.name] = look_at(drive);
+  std::set<std::string> prompt;
+  for (const Time deadline = env_.now() + kLookPatience; !late.empty() && env_.now() < deadline;) {
+    co_await env_.sleep(1ms);
+    std::erase_if(late, [&](const auto& each) {
+      return each.second->load() && prompt.insert(each.first).second;
+    });
+  }
+  std::vector<node::DriveOptions> drives =
+      co_await compute(env_, std::bind_front(examined_drives, config, name_, prompt));
+  for (const auto& [name, answered] : late) {
+    spdlog::warn("drive {} waits for its file system, which does not answer", name);
+    const auto known = std::ranges::find(drives_, name, &node::DriveOptions::name);
+    if (known != drives_.end()) drives.push_back(*known);
+  }
+  drives_ = std::move(drives);
+  late_ = std::move(late);
+}
+
+}  // namespace millpond::cli
