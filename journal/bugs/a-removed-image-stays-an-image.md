@@ -13,5 +13,5 @@ it.
 
 **Test.** `tests/unit/host/images_test.cc`: `ARemovedSnapshotIsAnImageUntilOneCloneIsLeft`.
 
-**Still open.** With two clones or more the blocks stay, as the page on the boot cache says, against the sentence in the guarantees. No code was tried: those clones still read the blocks, and a site that removes
-a snapshot after cloning it would boot from the nodes after each restart of a host. The test above expects that part to fail.
+**With two clones or more** the blocks still stayed in the files, against the guarantee. Such an image now gets a new id, which makes hosts erase them, and is kept in memory only.
+The cost is that its clones boot from the nodes, or from other hosts, after a host's restart. The same test covers it.

@@ -168,25 +168,29 @@ Task<> Librarian::look_after_all() {
     return !images_.contains(each.first) || std::ranges::any_of(each.second, has_changed);
   });
   looked_at_ = co_await reader.bookmark();
-  const std::set<LayerId> retired = co_await find_retired(reader);
+  const std::set<LayerId> removed = co_await find_removed(reader);
   for (const auto& image : all) {
     const LayerId layer = image.record.layer();
-    if (retired.contains(layer) || (is_mine_(layer) && !current_.contains(layer))) {
-      co_await look_after(reader, image, retired.contains(layer));
+    // A layer outlasts its image while both its disk and a last clone lie on it.
+    const bool retired = removed.contains(layer) && clones_.clones_of(layer) <= 1;
+    if (removed.contains(layer) && !retired && !image.record.memory_only()) {
+      co_await take_out_of_files(image);
+    } else if (retired || (is_mine_(layer) && !current_.contains(layer))) {
+      co_await look_after(reader, image, retired);
     }
   }
 }
 
-// A layer outlasts its image while both its disk and a last clone lie on it.
-Task<std::set<LayerId>> Librarian::find_retired(meta::Reader& reader) {
+// The images that no snapshot names. Their clones are then freshly counted.
+Task<std::set<LayerId>> Librarian::find_removed(meta::Reader& reader) {
   const Time now = meta_.env.now();
   if (now < next_retirement_) co_return {};
   next_retirement_ = now + kRetirementInterval;
-  std::set<LayerId> retired;
+  std::set<LayerId> removed;
   for (const auto& [layer, image] : images_) {
-    if (is_mine_(layer)) retired.insert(layer);
+    if (is_mine_(layer)) removed.insert(layer);
   }
-  if (retired.empty()) co_return {};
+  if (removed.empty()) co_return {};
   const auto take = [this](const pb::Entry& entry) {
     named_.erase(entry.key());
     if (entry.revision() == 0) return;
@@ -195,12 +199,22 @@ Task<std::set<LayerId>> Librarian::find_retired(meta::Reader& reader) {
     named_[entry.key()] = snapshot.layer();
   };
   co_await reader.follow(meta::all_snapshots().text, named_at_, [this] { named_.clear(); }, take);
-  for (const auto& [key, layer] : named_) retired.erase(layer);
-  if (retired.empty()) co_return {};
+  for (const auto& [key, layer] : named_) removed.erase(layer);
+  if (removed.empty()) co_return {};
   const Semaphore::Permit turn = co_await counting_.acquire();
   co_await clones_.count_unless_since(now);
-  std::erase_if(retired, [this](LayerId layer) { return clones_.clones_of(layer) > 1; });
-  co_return retired;
+  co_return removed;
+}
+
+// Hosts erase from their files what is of an id that no image has.
+Task<> Librarian::take_out_of_files(meta::Versioned<pb::Image> image) {
+  const meta::Key<pb::Image> key = images::records() / image.record.layer();
+  image.record.set_id(meta::new_id(meta_.env));
+  image.record.set_memory_only(true);
+  meta::Transaction transaction(meta_);
+  transaction.expect(key, image.revision);
+  transaction.put(key, image.record);
+  co_await transaction.commit();
 }
 
 // A commit that fails is made again in the next round.

@@ -30,7 +30,8 @@ class Librarian {
   Task<pb::Image> name(pb::NameImageRequest request);
   Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
   Task<> look_after_all();
-  Task<std::set<LayerId>> find_retired(meta::Reader& reader);
+  Task<std::set<LayerId>> find_removed(meta::Reader& reader);
+  Task<> take_out_of_files(meta::Versioned<pb::Image> image);
   Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image, bool retired);
 
   meta::Client meta_;

@@ -142,8 +142,8 @@ void list_images(Context& context) {
   for (const pb::ImageStatus& image : status.images()) {
     if (!image.memory_only()) continue;
     fmt::print(stderr,
-               "{0} may be a desktop's own, so hosts keep it in memory only. If it is not, run "
-               "`millpond image warm {0}`.\n",
+               "{0} is removed, or may be a desktop's own, so hosts keep it in memory only. If "
+               "it is neither, run `millpond image warm {0}`.\n",
                image.name());
   }
 }

@@ -8,7 +8,6 @@
 #include "protocol/pool/protocol.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/nbd_client.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -450,7 +449,10 @@ TEST_F(Images, ARemovedSnapshotIsAnImageUntilOneCloneIsLeft) {
   admin::require_success(command(admin::kRemoveSnapshots, snapshots));
   for (int i = 3; i <= 9; ++i) remove(fmt::format("golden-000{}", i));
   world.run_for(1min);
-  expect_to_fail("a removed image leaves the cache files", blocks_on_disk(0, 1) == 0);
+  EXPECT_EQ(stage.cluster.store().records(images::records()).size(), 1);
+  boot(0, "golden-0002", boot_reads());
+  world.run_for(1min);
+  EXPECT_EQ(blocks_on_disk(0, 1), 0) << "it is kept in memory only";
   remove("golden-0002");
   world.run_for(1min);
   EXPECT_EQ(blocks_on_disk(0, 1), 0);
