@@ -17,6 +17,9 @@ the next member then answers first, it turns to that one and fails the calls tha
 | 1,000 ms | 13 of 18 | 5 |
 | 500 ms | 18 of 18 | 0 |
 
+On a whole cluster with three managers, a host and each member in turn were frozen (10 runs) or killed (6) together. The new owner had read the tail after 1.4 to 1.8 s in all 16. With 0.5.0 two
+of 16 took 2.5 s and the rest up to 1.7, so those runs did not show the miss itself. The drill was not run again.
+
 **Cost.** Twice as many heartbeats between members. A leader that stalls for half a second may be replaced, where it had a second. A manager that asks
 its member's status does so at most five times a second for each slow call, one question at a time.
 

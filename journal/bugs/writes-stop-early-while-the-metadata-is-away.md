@@ -23,7 +23,16 @@ A host that has never heard of any placement group never reaches its commit, and
 and stops after about 24,000 writes for want of memory for entries. To pass it must take 600,000, which is past the tail's bound
 too.
 
-**Why it stays.** Looked at again for 0.5.0, on paper only. A read must find the newest logged write of each sector, and only the host indexes those by place. Random
+**Tried, and taken out.** Both remaining bounds were lifted while the metadata was away, on real processes with a host of 256 MiB and scattered zeroings of 4 KiB. The host was then killed and started again.
+
+| Records | The writer's peak | The takeover |
+|---|---|---|
+| 900,000 | 158 MiB | Read the tail in 1.4 s, and peaked at 264 MiB |
+| 1,150,000 | 194 MiB | Had not read it after 25 s. One message holds 1,048,576 headers |
+
+So writes went on, and past a million they were acknowledged and could not be recovered.
+
+**Why it stays.** A read must find the newest logged write of each sector, and only the host indexes those by place. Random
 small writes shadow none of each other, so that index grows with the log: at a bare 16 bytes a write, a log of 64 GiB of 4 KiB writes needs 256 MiB, where a host may have 64. Going on would break the
 promise about memory, or give a stale read. Dropping overwritten entries would pass this test, which rewrites 64 sectors, and help no random writer. A real fix has the logs
 answer reads by place, or the host page its index from them.
