@@ -24,3 +24,7 @@ a new field; an older manager spares those segments for ten minutes, and logs th
 
 **Tests.** `CleaningRoom.AnOrderThatCannotReadItsVictimsHoldsUpNoOtherDisk` and `ADiskDestagesThoughItsHostCannotReadSomeVictims`, and
 `HostWithoutManager.LeavesThemLikewiseIfItIsThePoolsThatItCannotReach`, for which the simulator learnt to close one port.
+
+**A test that passed by chance.** `ADiskDestagesThough...` required that a victim had been passed over by its end. In 6 seeds of 60 only one had, and with slightly different staging none had in 3 of 40.
+In those three the first order that stuck came late, and the layer then rested until the guest wrote, when the cleaner had no reason to work. It passed victims over once the pool was idle again.
+A first guess, that the two nodes shared no segment, was wrong. The test now waits for that before the guest writes. Its limit for the writes is unchanged: they took at most 18 s of 40.

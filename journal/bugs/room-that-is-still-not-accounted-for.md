@@ -17,10 +17,23 @@ full, which is more than three hold. The only fix is to refuse those writes.
 | 16 | A node's room | 76% | None |
 | 16 | That and a sixteenth | 70% | None |
 
-So it works, and was taken out: on small clusters it refuses writes in a half-empty pool, against promise 5. From about eight nodes the cost would be bearable. That
-version is not built. It must also keep an absent node's room until the node is given up, and it would refuse writes in a fuller cluster during its upgrade.
+So it works, and was taken out: on small clusters it refuses writes in a half-empty pool, against promise 5.
 
-**Set aside.** Keeping the room only while a node is absent. Every restart in a well-filled pool would then stop all writes, to save what guests write in 75 s.
+**Tried next,** in `Room::of`, on simulated pools of 128 MiB, one run each. Both were taken out.
+
+| Kept back | Case | Without it | With it |
+|---|---|---|---|
+| The largest node's room, from eight nodes | Eight nodes are filled, and one is lost | ENOSPC at 78%, and 31 MiB lacking | ENOSPC at 66%, and none lacking |
+| What an absent node holds | One of three is lost, and guests go on until they cannot | 34 MiB lacking | 19 MiB lacking |
+| The same | One of three stops at 60% | 30 of 30 writes go on | The fifth waits for over 10 s |
+
+The first works, but a pool at 66% is not nearly full, and a fuller cluster would refuse writes from its upgrade on. Pools this small have unusually large margins, so real ones
+would lose less. The second stops writes in an ordinary restart, and still does not make the rebuild fit.
+
+## A forced detach leaves the disk with its owner
+
+Records that are not destaged need an owner, who reads and repairs them, and the pool has no room for them. The clients are cut off, the command warns, and any host can then open the disk.
+Nothing was built. `Wedged.AfterAForcedDetachAnotherHostServesTheDiskThoughItHasAnOwner` shows both, and expects the lack of an owner to fail.
 
 ## Without a manager, writes stop at a host's part of the pool's room
 

@@ -27,3 +27,5 @@ More garbage stays during an absence.
 **Tests.** `CleaningRoom.TheCleanerDoesNotEmptyAnAbsentNodeIntoTheOthers` and `OverwritesWaitForAnAbsentNodeAndAreNeverRefused` failed before.
 `APoolThatWasFullStillRefusesWhileANodeIsAbsent` and `ADrainEndsIfTheLiveDataFits` hold what the fix could have broken. The random simulator
 never met this: its pools are either nearly empty, or filled with data that is seldom overwritten.
+
+`APoolThatWasFull...` cannot require that the first write fails, since the lost node's margins go with it. Over 39 seeds at most 704 KiB passed first, so it allows 2 MiB, where it allowed 4.

@@ -90,7 +90,7 @@ TEST_P(CleaningRoom, APoolThatWasFullStillRefusesWhileANodeIsAbsent) {
   world.run_for(5s);
   const auto before = refused();
   // Two nodes keep smaller margins than three, so a little room may have appeared.
-  const uint64_t most = filled + 4 * kMiB / kBlockBytes;
+  const uint64_t most = filled + 2 * kMiB / kBlockBytes;
   while (big->succeeds(big->send_write(filled, 1, kRun), 5s)) ASSERT_LT(filled += kRun, most);
   EXPECT_EQ(refused(), before + 1);
 }
@@ -164,10 +164,11 @@ TEST_P(CleaningRoom, ADiskDestagesThoughItsHostCannotReadSomeVictims) {
   trim(kMiB);
   const ProbeCount passed_over("cleaner.victim_out_of_reach");
   world.run_for(20s);
+  // The layer rests after the first order that is stuck, and a pool that is busy has no cleaning.
+  ASSERT_TRUE(eventually([&] { return passed_over() > 0; }, 1min));
   const Duration began = world.now();
   overwrite(48 * kMiB);
   EXPECT_LT(world.now() - began, 40s);
-  EXPECT_GT(passed_over(), 0);
 }
 
 }  // namespace
