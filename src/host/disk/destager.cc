@@ -140,6 +140,11 @@ Task<> Destager::run() {
 std::optional<Error> Destager::obstacle() const {
   // Long enough for the cleaner to make room, if it can.
   constexpr Duration kLastingFailure = 5s;
+  if (!flights_.empty() &&
+      flights_.front().reading_since < context_.env.now() - 2 * kLastingFailure) {
+    return Error(Code::kUnavailable,
+                 "a block that was written in part has no good copy on a node that answers");
+  }
   if (!failure_ || context_.env.now() - failing_since_ < kLastingFailure) return {};
   // Newer views have not cured it, and missing blocks of data would have been given up by now.
   if (failure_->code() == Code::kStale &&
@@ -314,7 +319,9 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
   if (!survivors.partial_blocks.empty()) {
     // What lies under them may be in the batch before.
     co_await flight.earlier.get();
+    flight.reading_since = context_.env.now();
     bases = co_await read_below(survivors.partial_blocks);
+    flight.reading_since = kNever;
   }
   co_return co_await compute(context_.env,
                              [survivors = std::move(survivors), bases = std::move(bases)] {

@@ -38,7 +38,8 @@ class Destager {
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
-  // Why destage has been failing for seconds, if that is for want of room or of a readable block.
+  // Why destage has failed or waited for seconds, if that is for want of room or of a readable
+  // block.
   std::optional<Error> obstacle() const;
 
   // Keeps batches out while somebody else writes segments for the filling layer.
@@ -55,6 +56,7 @@ class Destager {
     Promise<> earlier;       // the commit of everything through `after`
     Promise<> committed;
     map::Extents pointed;   // what its pointers add to the map
+    Time reading_since = kNever;  // while it reads what lies under its partial blocks
     bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
 

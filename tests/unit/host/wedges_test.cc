@@ -232,6 +232,38 @@ TEST_P(Wedged, ARollbackThatFailsHasLostNothing) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+using HeldUp = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, HeldUp, testing::Values(1));
+
+TEST_P(HeldUp, ADetachFailsWhileABlockIsRottenAndItsOtherCopyIsAway) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
+  const Bytes sector = client->read_bytes(0, kSectorBytes);
+  detach(/*force=*/true);
+  world.run_for(20s);
+  const auto place_on = [&](sim::Member* node) {
+    return node->pool().peek(0, 16 * kMiB).text().find(sector.text());
+  };
+  std::vector<sim::Member*> holders;
+  for (sim::Member* node : nodes()) {
+    if (place_on(node) != std::string::npos) holders.push_back(node);
+  }
+  ASSERT_EQ(holders.size(), 2);
+  restart(*holders[0], [&] { holders[0]->pool().flip_bit(place_on(holders[0]) + 100); });
+  holders[1]->process.kill();
+  world.run_for(5s);
+  client = open(1);
+  client->write_bytes(kSectorBytes, sector);
+  client.reset();
+
+  pb::DetachRequest request;
+  request.add_names("d");
+  EXPECT_THAT(command(admin::kDetach, request).outcomes(0).error(), HasSubstr("no good copy"));
+  restart(*holders[1]);
+  world.run_for(5s);
+  detach();
+  EXPECT_TRUE(open(2)->read_bytes(0, 2 * kSectorBytes) == flatten(Rope{sector, sector}));
+}
+
 using Throttled = Site;
 INSTANTIATE_TEST_SUITE_P(Seeds, Throttled, kSeeds);
 
