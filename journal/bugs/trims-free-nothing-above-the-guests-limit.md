@@ -14,10 +14,8 @@ names the purpose `kPage`, which older nodes hold to the old limit.
 
 **Dropped.** Writing those pages as upkeep, as the finder suggested: nothing would have bounded it, and it does nothing for a trim that is behind a write in the log.
 
-**What remains.** Logs that owe more than can be borrowed still wait for room, with the trims behind them; other disks' trims and removals make it. A file
+**What remains.** Logs that owe more than can be borrowed still wait for room; trims and removals make it. A file
 system with nothing left at all has no reserve to lend. A pool that 0.4.0 has filled beyond half the reserve needs a removal or a new node.
-`OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit` shows the wait on a file system that another file has filled, and is expected to fail. Losing one of three
-nodes with up to 4 MiB in the logs did not show it.
 
 **Cost.** A host with a late view can take one node a little into its reserve, where it used to be refused and go elsewhere.
 
@@ -25,3 +23,16 @@ nodes with up to 4 MiB in the logs did not show it.
 `ClientTest.PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot`. `ClientTest.DataBorrowsAPartOfTheReserve` fails if data is held to the guests' limit.
 No test of a whole cluster makes data borrow. One that shrank the file systems under a log passed
 without the fix, since those pools never fell below five fourths of their use, and was dropped.
+
+## Trims waited behind writes that did not fit
+
+Recorded during development. It showed on a file system that another file had filled. Losing one of three nodes with up to 4 MiB in the logs did not show it.
+
+**Fix.** Once destage has lacked room for 5 s, a batch of pages alone puts the whole blocks of the tail's trims into the map, and commits with the same mark. The trims stay in the
+tail, so reads are unchanged, and are applied again in their turn. No format changed.
+
+**Cost.** If every log that has the tail is lost just then, `accept-loss` gives a disk that has those trims and lacks the writes before them.
+
+**What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's.
+
+**Tests.** `OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit`, which was expected to fail. `ATrimThatWentAheadKeepsItsPlaceAmongTheWrites` and `ATrimDoesNotGoAheadIntoASnapshot` hold what the fix could break.

@@ -237,10 +237,12 @@ Task<> Destager::destage(Flight& flight) {
   holder.spawn(give_back_when_late(context_.env, std::move(memory)));
   co_await publish(flight, std::move(changes), writer);
 
+  trimmed_ = std::max(trimmed_, flight.trimmed);
   most_share_ = std::min(2 * std::max(most_share_, kProbeBytes / 2), budget.batch);
   context_.totals.destaged_bytes += blocks * kBlockBytes;
   oldest_due_ = kNever;
   if (tail_.size() > 0) on_record();
+  if (flight.trimmed != 0) hurry();
   on_progress_();
 }
 
@@ -297,11 +299,38 @@ Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
   co_return unwrap(std::move(batch));
 }
 
+// With a cut, the layer that is filling is a snapshot's. Any later cut will lie after these trims.
+std::optional<Batch> Destager::trims_ahead(Flight& flight) {
+  const std::optional<Error> why = obstacle();
+  if (!why || why->code() != Code::kNoSpace || !tenure_.record().cuts().empty()) return {};
+  Overlay blocks;
+  Survivors trims;
+  Seq seq = std::max(trimmed_, flight.after);
+  while (seq < tail_.last() && trims.records.size() < kBatchRecords) {
+    const TailRecord& record = tail_.at(++seq);
+    const uint64_t from = round_up(record.range.offset, kBlockBytes);
+    const uint64_t to = round_down(record.range.end(), kBlockBytes);
+    if (!record.zero || from >= to) continue;
+    blocks.add({from, to - from, seq});
+    trims.records.emplace(seq, record);
+  }
+  if (trims.records.empty()) {
+    trimmed_ = seq;
+    return {};
+  }
+  probe("disk.trims_went_ahead");
+  flight.end = flight.after;
+  flight.trimmed = seq;
+  trims.pieces = blocks.find(0, UINT64_MAX);
+  return assemble(trims, {});
+}
+
 Task<Batch> Destager::build(Flight& flight, uint64_t share) {
   {
     // A snapshot holds the lock from fixing its cut to committing it.
     const Tenure::Lock lock = co_await tenure_.lock();
     tenure_.check();
+    if (std::optional<Batch> trims = trims_ahead(flight)) co_return std::move(*trims);
     flight.end = batch_end(flight.after, share);
   }
   wake_.notify_all();

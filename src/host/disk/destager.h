@@ -4,6 +4,9 @@
 // commit releases the log. A disk that is behind writes one batch's segments while the batch before
 // it waits for its syncs and its commit. Batches commit in order, and none after one that failed.
 //
+// While the tail does not fit, its trims go into the map ahead of their turn, to make room. They
+// stay in the tail, where they hide that from reads, and are applied again in order.
+//
 // A batch that waits for nodes which are away gives the host's memory back, so that other disks go
 // on.
 #pragma once
@@ -55,7 +58,8 @@ class Destager {
     uint32_t floor = 0;      // none of its segments has a lower counter
     Promise<> earlier;       // the commit of everything through `after`
     Promise<> committed;
-    map::Extents pointed;   // what its pointers add to the map
+    map::Extents pointed;  // what its pointers add to the map
+    Seq trimmed = 0;  // if it is only trims ahead of their turn, the last record that it looked at
     Time reading_since = kNever;  // while it reads what lies under its partial blocks
     bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
@@ -71,6 +75,7 @@ class Destager {
   Task<> destage(Flight& flight);
   Task<Batch> build_in_time(Flight& flight, uint64_t share);
   Task<Batch> build(Flight& flight, uint64_t share);
+  std::optional<Batch> trims_ahead(Flight& flight);
   Task<> publish(Flight& flight, map::Extents changes, pool::Writer& writer);
   Task<std::vector<Remains>> read_below(std::span<const uint64_t> blocks);
   Task<std::vector<pool::Address>> write(Batch& batch, pool::Writer& writer);
@@ -87,6 +92,7 @@ class Destager {
   Semaphore writing_{kMostFlights};
   std::deque<Flight> flights_;
   Seq wanted_ = 0;
+  Seq trimmed_ = 0;  // the map has had all trims up to here
   // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.
   uint64_t most_share_ = context_.budget.batch;
   bool met_stale_ = false;  // since the last success

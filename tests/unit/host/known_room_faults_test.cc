@@ -1,6 +1,7 @@
 // Open bugs. The last expectation of each test states what should hold, and is expected to fail.
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -77,7 +78,44 @@ TEST_P(OwingLogs, ATrimFreesRoomThoughTheWritesBeforeItDoNotFit) {
   while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
   world.run_for(1min);
   ASSERT_GT(command(admin::kStatus, {}).log().used_bytes(), kMiB);
-  expect_to_fail("room is freed", a_trim_frees_room());
+  EXPECT_TRUE(a_trim_frees_room());
+}
+
+TEST_P(OwingLogs, ATrimThatWentAheadKeepsItsPlaceAmongTheWrites) {
+  fill_file_systems_after(3min);
+  big->write(1, 2);
+  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+  world.run_for(1min);
+  const ProbeCount went_ahead("disk.trims_went_ahead");
+  ASSERT_TRUE(big->succeeds(big->send_trim(kBlockBytes, kBlockBytes)));
+  ASSERT_TRUE(big->succeeds(big->send_trim((filled - 1) * kBlockBytes, kBlockBytes)));
+  ASSERT_TRUE(eventually([&] { return went_ahead() > 0; }));
+  world.run_for(1s);
+  const auto expect_contents = [&](Client& disk) {
+    for (const uint64_t block : {uint64_t{1}, filled - 1}) EXPECT_EQ(disk.read(block), 0);
+    for (const uint64_t block : {uint64_t{2}, filled - 2}) EXPECT_EQ(disk.read(block), 1);
+  };
+  expect_contents(*big);
+  host(0).kill();
+  big = open(1, "big");
+  expect_contents(*big);
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  snapshot("big@after");
+  world.run_for(30s);
+  expect_contents(*open(2, "big@after"));
+}
+
+TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoASnapshot) {
+  fill_file_systems_after(3min);
+  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+  world.run_for(1min);
+  snapshot("big@before");
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
+  world.run_for(30s);
+  ASSERT_EQ(record("big").cuts_size(), 1);
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  world.run_for(30s);
+  EXPECT_EQ(open(1, "big@before")->read(0), 1);
 }
 
 }  // namespace
