@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <map>
 #include <numeric>
@@ -84,9 +85,11 @@ class TestCluster {
     pointers.push_back(nullptr);
     const std::string log = directory_ / (members_[i].name + ".log");
     has_run_[i] = true;
+    std::array<int, 2> ends{};
+    CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
     pids_[i] = fork();
     CHECK(pids_[i] >= 0);
-    if (pids_[i] > 0) return;
+    if (pids_[i] > 0) return await_exec(ends);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(::open(log.c_str(), O_CREAT | O_WRONLY | O_APPEND, 0600), STDERR_FILENO);
     execvp(pointers[0], pointers.data());
@@ -128,6 +131,15 @@ class TestCluster {
   }
 
  private:
+  // Until then the child holds the other members' roll calls open, on ports that they will need.
+  static void await_exec(std::array<int, 2> ends) {
+    ::close(ends[1]);
+    char nothing = 0;
+    while (::read(ends[0], &nothing, 1) < 0 && errno == EINTR) {
+    }
+    ::close(ends[0]);
+  }
+
   Task<> launch_and_await(size_t i) {
     co_await launch(i);
     co_await await(i);
