@@ -63,6 +63,9 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
 }
 
 Task<pb::Done> Orders::attach(pb::AttachOrder order) {
+  if (order.has_read_by_ns() && context_.env.now() > Time(Duration(order.read_by_ns()))) {
+    throw Error(Code::kStale, "the order reached {} too late", context_.host);
+  }
   if (order.accept_loss()) {
     context_.acceptances[order.disk()] = context_.env.now() + disk::kAcceptanceLasts;
   }

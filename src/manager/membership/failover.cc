@@ -17,6 +17,8 @@ constexpr Duration kRecheckInterval = 10s;
 constexpr Duration kStartGrace = 30s;
 // By when the manager whose share a disk is would have moved it, if it could.
 constexpr Duration kStandInDelay = 5s;
+// A host that was frozen reads its orders later. If the owner is still silent, they are given anew.
+constexpr Duration kOrderLife = 3s;
 constexpr uint64_t kConcurrentMoves = 512;
 
 constexpr Duration kProbation = 10s;
@@ -213,7 +215,13 @@ bool Failover::admit(DiskId disk, SessionId owner) {
 Task<> Failover::move(pb::Disk disk, std::string to) {
   const Semaphore::Permit slot = co_await slots_.acquire();
   probe("manager.failover");
-  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, takeover_of(disk)));
+  pb::AttachOrder order = takeover_of(disk);
+  const pb::Host* taker = roster_.host(to);
+  if (const auto* heard = taker == nullptr ? nullptr : liveness_.host(taker->session())) {
+    const Duration since_report = meta_.env.now() + kOrderLife - heard->last;
+    order.set_read_by_ns(heard->report.clock_ns() + since_report.count());
+  }
+  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, order));
   moves_.at(disk.id()).running = false;
   if (!result && result.error().code() != Code::kStale) {
     spdlog::warn("disk {} did not move to {}: {}", disk.name(), to, result.error().what());

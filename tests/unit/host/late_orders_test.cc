@@ -253,9 +253,29 @@ TEST_P(LateOrders, NorDoesItEvictTheHostLate) {
   faults.spawn(once([&] { return evictions() > 0; }, hold_up));
   ASSERT_NE(failure_of(admin::kDetach, detach_request(/*force=*/true), 0s), "");
   wires.heal_all();
+  // First, or another host may be heard while this one is still silent, and be given its disk.
+  host(0).resume();
+  world.run_for(5s);
   thaw_hosts();
   expect_undisturbed(before);
   client->write(0, 2);
+}
+
+TEST_P(LateOrders, AFailoverTakesNoDiskFromAHostThatIsLongBack) {
+  client = open(0);
+  const pb::Disk before = record();
+  const ProbeCount failovers("manager.failover");
+  TaskGroup faults(stage.env);
+  wires.latency = {1ms, 1ms};
+  faults.spawn(once([&] { return failovers() > 0; }, [this] { freeze_hosts(); }));
+  wires.isolate(host(0));
+  ASSERT_TRUE(eventually([&] { return failovers() > 0; }));
+  world.run_for(1s);
+  wires.rejoin(host(0));
+  host(0).resume();
+  world.run_for(10s);
+  thaw_hosts();
+  expect_undisturbed(before);
 }
 
 TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
