@@ -7,7 +7,7 @@ from typing import Any
 from .record import DONE, Command
 
 FULL = 0.7  # Of a drive's pool. The rest is more than the reserves and hosts' parts.
-LAG = 10.0  # For how long a pool that was full may go on refusing.
+LAG = 5.0  # For how long a pool that was full may go on refusing.
 
 
 class Room:

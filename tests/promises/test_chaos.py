@@ -20,6 +20,7 @@ def test_promises_hold_under_faults(tmp_path: Path) -> None:
         f"promise {promise.value}: {evidence}" for promise, evidence in findings.violations[:5])
     assert result.returncode == 0
     assert findings.faults
-    for promise in (Promise.DURABLE, Promise.FRESH, Promise.SNAPSHOT, Promise.COMMANDS,
-                    Promise.PRESENCE):
+    for promise in (Promise.DURABLE, Promise.FRESH, Promise.INTACT, Promise.STATUS,
+                    Promise.ONE_WRITER, Promise.SNAPSHOT, Promise.CLONES, Promise.NO_ERRORS,
+                    Promise.COMMANDS, Promise.PRESENCE, Promise.PROGRESS):
         assert findings.checked[promise] > 0

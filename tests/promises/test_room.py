@@ -22,6 +22,15 @@ def test_write_is_refused_with_room(planted: bool) -> None:
 
 
 @both
+def test_write_is_refused_long_after_room_was_made(planted: bool) -> None:
+    story = Story()
+    sent = story.write(story.vm, 1, "ENOSPC").start
+    story.status(sent - 20, 0.9)
+    story.status(sent - (6 if planted else 4), 0.3)
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
 def test_one_full_pool_refuses_what_two_others_could_take(planted: bool) -> None:
     story = Story()
     story.status(story.write(story.vm, 1, "ENOSPC").end, 0.9, 0.3, 0.3 if planted else 0.9)

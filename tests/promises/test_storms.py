@@ -105,6 +105,18 @@ def test_storms_command_fails_with_no_excuse(planted: bool, flaw: str, what: str
 
 
 @both
+@pytest.mark.parametrize("flaw", ["served", "long ago", "only managers"])
+def test_storms_command_blames_etcds_recovery(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    story = lapsed(f"clone: {NO_MANAGER}",
+                   Fault("kill", MANAGERS if flaw == "only managers" else ["etcd0", "etcd1"], 60,
+                         87 if flaw == "long ago" else 100))
+    story.events.append(
+        Command("snapshot create a@s".split(), 105, 106 if flaw == "served" else 115, DONE))
+    story.expect(Promise.STORM, planted)
+
+
+@both
 @pytest.mark.parametrize("flaw", ["other host", "other time", "one manager", "one host"])
 def test_storms_snapshot_blames_a_host(planted: bool, flaw: str) -> None:
     flaw *= planted
