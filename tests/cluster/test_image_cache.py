@@ -6,7 +6,7 @@ import re
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 from typing import Any, Callable, Iterator
@@ -14,7 +14,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
-from test_drives import device_with_4k_sectors
+from test_drives import device_with_4k_sectors, file_on_fuse
 from test_health import move_onto, volume  # noqa: F401
 from test_page import browser, wait_for_text  # noqa: F401
 from watching import fetch, setting
@@ -227,6 +227,33 @@ def test_a_file_whose_reads_never_end_costs_only_time(learnt: Cluster, tmp_path:
         finally:
             fuse.send_signal(SIGCONT)
             learnt.down()
+
+
+def test_a_host_starts_while_the_file_system_of_its_cache_hangs(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1, host_memory="32M")
+
+    def is_warned_of() -> bool:
+        return any("host0 cannot use its cache" in p["what"] for p in cluster.status()["problems"])
+
+    cluster.create("d")
+    cluster.write("d", 0, IMAGE)
+    cluster.cli("snapshot", "create", "d@s")
+    cluster.kill("host0")
+    path = tmp_path / "hanging"
+    cluster.config.write_text(cluster.config.read_text().replace("host0/cache", str(path)))
+    with ExitStack() as stack, file_on_fuse(path) as server:
+        server.send_signal(SIGSTOP)
+        look = ["timeout", "--signal=KILL", "1", "stat", path]
+        wait_until(lambda: run(*look, status=None).returncode, "the end of its cached attributes")
+        words = [cluster.program, "host", "--name=host0", f"--config={cluster.config}"]
+        stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
+        wait_until(is_warned_of, "the host going on without its file", timeout=30)
+        cluster.write("d", 0, b"x" * 4096)
+        assert "does not answer" in cluster.cli("image", "warm", "d@s", status=1).stdout
+        server.send_signal(SIGCONT)
+        wait_until(lambda: not is_warned_of(), "the host taking up its file")
 
 
 def test_a_host_fetches_again_what_the_cleaner_moves(learnt: Cluster) -> None:

@@ -15,10 +15,21 @@ uint64_t blocks_held(const Image& image) {
 
 void HostCache::start(Options options) {
   library_.file_expected = !options.path.empty();
-  if (library_.file_expected) tasks_.spawn(open_file(options.path, options.file_bytes));
+  if (library_.file_expected) {
+    tasks_.spawn(options.late ? open_late_file(options.late)
+                              : open_file(options.path, options.file_bytes));
+  }
   tasks_.spawn(library_.follow_records());
   tasks_.spawn(library_.ask_managers(std::move(options.managers)));
   tasks_.spawn(warmer_.run());
+}
+
+Task<> HostCache::open_late_file(LatePlace late) {
+  file_failure_ = "its file system does not answer";
+  spdlog::warn("going on without a cache file: {}", file_failure_);
+  const Result<FilePlace> place = co_await attempt(late(library_.env));
+  if (place) co_return co_await open_file(place->path, place->bytes);
+  file_failure_ = place.error().what();
 }
 
 Task<> HostCache::open_file(std::string path, uint64_t size) {
@@ -49,7 +60,7 @@ pb::CacheReport HostCache::report() const {
     report.set_file_bytes(library_.file->held_bytes());
     report.set_file_capacity_bytes(library_.file->capacity_bytes());
   }
-  report.set_file_failure(file_failure_.empty() ? warmer_.file_failure() : file_failure_);
+  report.set_file_failure(file_failure());
   for (const auto& [layer, image] : library_.images) {
     const uint64_t wanted = image->wanted().blocks();
     if (wanted > 0 && blocks_held(*image) >= wanted - wanted / 20) report.add_warm(layer);
@@ -82,7 +93,7 @@ Task<pb::WarmProgress> HostCache::warm(pb::WarmOrder order) {
   progress.set_finished(informed && warmer_.is_finished(*image));
   progress.set_whole(image->whole);
   progress.set_lasting(lasting);
-  progress.set_failure(image->failure);
+  progress.set_failure(image->failure.empty() ? file_failure() : image->failure);
   co_return progress;
 }
 

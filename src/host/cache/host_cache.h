@@ -7,10 +7,18 @@
 
 namespace millpond::cache {
 
+struct FilePlace {
+  std::string path;
+  uint64_t bytes = 0;
+};
+// For a file whose file system has not answered yet.
+using LatePlace = std::function<Task<FilePlace>(Env&)>;
+
 struct Options {
   std::vector<std::string> managers;
   std::string path;  // of a file or a block device; empty for none
   uint64_t file_bytes = 0;
+  LatePlace late{};  // if set, it replaces those two
 };
 
 class HostCache {
@@ -30,7 +38,11 @@ class HostCache {
   Task<Rope> share(pb::ShareRequest request) { return give_share(library_, std::move(request)); }
 
  private:
+  std::string file_failure() const {
+    return file_failure_.empty() ? warmer_.file_failure() : file_failure_;
+  }
   Task<> open_file(std::string path, uint64_t size);
+  Task<> open_late_file(LatePlace late);
 
   Library library_;
   Warmer warmer_;

@@ -76,7 +76,8 @@ class Host {
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     if (options_.commit_memory) context_.pool.cache().commit_memory();
-    context_.cache.start({options_.managers, options_.cache_path, options_.cache_bytes});
+    context_.cache.start(
+        {options_.managers, options_.cache_path, options_.cache_bytes, options_.late_cache});
     control_.emplace(network_, std::move(control), orders_.router());
     nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
     if (remote) nbd_->serve_remote(std::move(remote), options_.start_tls);

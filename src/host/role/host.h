@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "host/cache/host_cache.h"
 #include "host/nbd/server.h"
 #include "runtime/base/units.h"
 #include "runtime/io/sync.h"
@@ -25,6 +26,7 @@ struct Options {
   bool commit_memory = false;  // at the start, and not as the cache fills
   std::string cache_path;      // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
+  cache::LatePlace late_cache{};
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

@@ -51,12 +51,9 @@ Task<> with_client(rpc::Network& network, Context& context, std::string activity
 }  // namespace
 
 const config::Config& Context::config() {
-  if (!config_) load_config({.drives = false, .caches = false});
+  if (!config_)
+    config_ = config::load(config::locate(config_flag), {.drives = false, .caches = false});
   return *config_;
-}
-
-void Context::load_config(config::Examined examined) {
-  config_ = config::load(config::locate(config_flag), std::move(examined));
 }
 
 void Context::run(const std::function<Task<>(rpc::Network&)>& main) {

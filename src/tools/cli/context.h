@@ -24,9 +24,8 @@ class Context {
   int exit_status = 0;
   Duration patience = 10s;  // with a cluster that does not answer
 
-  // Loaded on first use, with no look at drives or caches unless load_config has asked for that.
+  // Loaded on first use, with no look at drives or caches.
   const config::Config& config();
-  void load_config(config::Examined examined);
 
   // Runs an event loop, with the cluster's key, until `main` ends.
   void run(const std::function<Task<>(rpc::Network&)>& main);

@@ -46,6 +46,7 @@ Task<> warm_host(rpc::Network& network, pb::WarmOrder order, Warming& warming) {
     if (warming.failure.empty()) warming.failure = "it has stopped making progress";
     co_return;
   }
+  if (!warming.is_warm()) warming.failure = warming.progress.failure();
 }
 
 Task<> show_warming(Env& env, const std::vector<Warming>& all) {

@@ -1,3 +1,6 @@
+#include <future>
+#include <thread>
+
 #include "tools/cli/roles.h"
 
 #include <spdlog/spdlog.h>
@@ -55,6 +58,38 @@ nbd::StartTls load_remote_key(const config::Config& config, const std::string& f
                          std::make_shared<const tls::Context>(parsed, line.substr(0, colon)));
 }
 
+cache::FilePlace examine_cache(const config::Config& listed, const std::string& name) {
+  const config::Config config = config::parse(listed.text, listed.file, {.drives = false});
+  host::Options host = config::find_own(config, config.hosts, "host", name);
+  config::prepare_cache(host);
+  return {host.cache_path, host.cache_bytes};
+}
+
+Task<cache::FilePlace> await_cache(std::shared_future<cache::FilePlace> place, Env& env) {
+  while (place.wait_for(0s) != std::future_status::ready) co_await env.sleep(200ms);
+  co_return place.get();
+}
+
+// A host does not wait long for the file system of its cache. A look at that cannot be cancelled,
+// so nothing waits for its thread.
+void find_cache(const config::Config& config, host::Options& host) {
+  if (host.cache_path.empty()) return;
+  const auto look = std::make_shared<std::packaged_task<cache::FilePlace()>>(
+      std::bind_front(examine_cache, config, host.name));
+  const std::shared_future<cache::FilePlace> place = look->get_future();
+  try {
+    std::thread([look] { (*look)(); }).detach();
+  } catch (const std::system_error&) {
+    (*look)();
+  }
+  if (place.wait_for(1s) != std::future_status::ready) {
+    host.late_cache = std::bind_front(await_cache, place);
+    return;
+  }
+  host.cache_path = place.get().path;
+  host.cache_bytes = place.get().bytes;
+}
+
 Task<> serve_host(rpc::Network& network, host::Options options) {
   const Promise<> stop;
   TaskGroup tasks(network.env());
@@ -98,13 +133,12 @@ void run_node(Context& context, const std::string& name) {
 }
 
 void run_host(Context& context, const std::string& name) {
-  context.load_config({.drives = false});
   host::Options options = assume(context.config(), context.config().hosts, "host", name);
   if (!options.remote_address.empty()) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
   make_parent(options.socket);
-  config::prepare_cache(options);
+  find_cache(context.config(), options);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
