@@ -54,9 +54,19 @@ bool is_listening(const std::string& path) {
   return connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
+// libvirt can give the wrong reason either way: it blames the user if a request fails as a
+// migration ends, and the request if one fails as a user suspends the VM. QEMU knows which came
+// first. Any other state of QEMU's, as after a failed save, leaves libvirt's reason standing.
+bool user_paused(const std::string& vm, bool libvirt_says_so) {
+  const std::string status = ask({"qemu-monitor-command", vm, R"({"execute":"query-status"})"});
+  return libvirt_says_so ? !status.contains(R"("io-error")") : status.contains(R"("paused")");
+}
+
 // The sockets that the VM waits for. None if it is paused for any other reason.
 std::vector<std::string> awaited(const std::string& vm, const std::vector<std::string>& sockets) {
-  if (!ask({"domstate", "--reason", vm}).starts_with("paused (I/O error)")) return {};
+  const std::string state = ask({"domstate", "--reason", vm});
+  const bool blames_user = state.starts_with("paused (user)");
+  if (!blames_user && !state.starts_with("paused (I/O error)")) return {};
   const std::vector<NbdDisk> disks = nbd_disks(ask({"dumpxml", vm}));
   std::vector<std::string> found;
   for (const std::string& line : lines_of(ask({"domblkerror", vm}))) {
@@ -68,6 +78,8 @@ std::vector<std::string> awaited(const std::string& vm, const std::vector<std::s
     if (socket == sockets.end()) return {};
     found.push_back(*socket);
   }
+  // Last, since libvirt marks a VM whose QEMU has been asked as tainted.
+  if (found.empty() || user_paused(vm, blames_user)) return {};
   return found;
 }
 

@@ -10,7 +10,8 @@
 namespace millpond::libvirt {
 
 // Watches the libvirt that `virsh` reaches by default, through its restarts, for ever. A VM is left
-// paused if a disk that failed is not served at one of `sockets`, or has no space.
+// paused if a user paused it, or a disk that failed is not served at one of `sockets` or has no
+// space.
 [[noreturn]] void resume_vms(const std::vector<std::string>& sockets);
 
 }  // namespace millpond::libvirt
