@@ -31,7 +31,7 @@ The service runs `virsh` rather than linking libvirt, which storage machines wou
 ## Migration
 
 libvirt runs a hook on the destination, with the VM's XML, before it starts QEMU there. That is the one thing that
-tells a migration from a VM that was started twice. The hook acts at that event alone, and never forces anything: a
+tells a migration from a VM that was started twice. The hook gives leave at that event alone, and never forces anything: a
 hook at `start` would let a second start take the disk from the first.
 
 ## The test

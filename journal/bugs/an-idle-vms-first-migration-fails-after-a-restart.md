@@ -9,6 +9,8 @@ Open. No data is at risk: the VM runs on, and a second try works.
 **Cause.** libvirt before 9.2 cannot give QEMU a time to wait for its server. QEMU then reconnects only after a request has failed. Here that is the flush with
 which it stops the VM, to which no error policy applies.
 
+**If the VM is suspended,** no second try works: QEMU 7.2 says that it "was paused due to previous migration". After `virsh resume` it can be saved, even if it is suspended again first.
+
 **Not built.** The resume service could suspend and resume every running VM when its host returns, to spend that failure. But libvirt does not record who suspended a VM, so the service
 would undo an operator's own suspend, or cross a migration, to save a repeated command.
 

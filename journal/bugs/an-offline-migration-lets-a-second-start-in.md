@@ -11,7 +11,7 @@ good.
 client, as before.
 
 **Cost.** A flag in the leave, and a read of the peer's arguments at each opening. Where they cannot be read the client
-is let in, as before. `virsh restore` also uses `-incoming`.
+is let in, as before. `virsh restore` also uses `-incoming`: see [the sequel](an-offline-migration-lets-an-old-save-in.md).
 
 **Test.** `tests/unit/host/migration_test.cc`: `TheHooksLeaveIsNotForAVmThatStartsAfresh`;
 `tests/cluster/test_libvirt.py`: `test_an_offline_migration_lets_no_second_start_in`.

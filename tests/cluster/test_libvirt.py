@@ -76,13 +76,9 @@ class Machine:
     @contextlib.contextmanager
     def running(self) -> Iterator["Machine"]:
         with contextlib.ExitStack() as stack:
-            command = ["unshare", "--mount", "--uts", "sh", "-c", START, self.root]
-            daemon = stack.enter_context(subprocess.Popen(command, env=self.env))
-            stack.callback(daemon.terminate)
-            wait_until(
-                lambda: daemon.poll() is not None or self.virsh("list", status=None), "libvirtd"
-            )
-            command = ["nsenter", "--mount", f"--target={daemon.pid}", "millpond", "libvirt"]
+            stack.callback(self.stop_libvirt)
+            self.start_libvirt()
+            command = ["nsenter", "--mount", f"--target={self.daemon.pid}", "millpond", "libvirt"]
             log = stack.enter_context((self.root / "resumer.log").open("w"))
             resumer = subprocess.Popen(
                 [*command, "resume"], env=dict(self.env, SPDLOG_LEVEL="debug"), stderr=log
@@ -90,6 +86,17 @@ class Machine:
             stack.callback(stack.enter_context(resumer).terminate)
             stack.callback(self.virsh, "destroy", "vm", status=None)
             yield self
+
+    def start_libvirt(self) -> None:
+        command = ["unshare", "--mount", "--uts", "sh", "-c", START, str(self.root)]
+        self.daemon = subprocess.Popen(command, env=self.env)
+        wait_until(
+            lambda: self.daemon.poll() is not None or self.virsh("list", status=None), "libvirtd"
+        )
+
+    def stop_libvirt(self) -> None:
+        self.daemon.terminate()
+        self.daemon.wait()
 
     def virsh(self, *words: object, status: int | None = 0) -> str:
         result = run("virsh", *words, env=self.env, status=status)
@@ -110,6 +117,11 @@ class Machine:
 
     def wait_for_state(self, state: str) -> None:
         wait_until(lambda: self.virsh("domstate", "--reason", "vm") == state, state)
+
+    def is_resumed_within(self, seconds: float) -> bool:
+        with contextlib.suppress(AssertionError):
+            return bool(wait_until(lambda: self.virsh("domstate", "vm") == "running", "", seconds))
+        return False
 
     def migrate(self, to: "Machine", address: str = "127.0.0.1", status: int | None = 0) -> str:
         words = ["migrate", "--live", "vm", to.uri, f"tcp://{address}"]
@@ -159,6 +171,7 @@ def vm(
 
     for machine in machines:
         machine.virsh("destroy", "vm", status=None)
+        machine.virsh("managedsave-remove", "vm", status=None)
     counted = sum(len(machine.console()) for machine in machines)
     for machine in machines:
         (machine.root / "var/log/serial").unlink(missing_ok=True)
@@ -252,6 +265,140 @@ def test_an_offline_migration_lets_no_second_start_in(
     a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
     assert "host0" in b.virsh("start", "vm", status=1)
     a.wait_for_work()
+
+
+def test_an_offline_migration_lets_no_old_save_in(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    a.virsh("save", "vm", tmp_path / "old")
+    a.virsh("restore", tmp_path / "old")
+    a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+    assert "in use on host0" in b.virsh("restore", tmp_path / "old", status=1)
+    a.wait_for_work()
+
+    # Moving the VM by a save is no second start.
+    a.virsh("save", "vm", tmp_path / "new")
+    b.virsh("restore", tmp_path / "new")
+    b.wait_for_work()
+    assert shared_cluster.owner(vm) == "host1"
+
+
+@pytest.mark.parametrize("change", ["rollback", "reset"])
+def test_a_managed_save_is_not_resumed_on_other_contents(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, change: str
+) -> None:
+    a = machines[0]
+    a.virsh("managedsave", "vm")
+    shared_cluster.cli("snapshot", "create", f"{vm}-idle@saved")
+    a.virsh("start", "vm")
+    a.wait_for_work()
+
+    a.virsh("managedsave", "vm")
+    shared_cluster.cli("disk", change, f"{vm}-idle" + ("@saved" if change == "rollback" else ""))
+    for _ in range(2):
+        assert f"disk {vm}-idle was rolled back" in a.virsh("start", "vm", status=1)
+    if change == "rollback":
+        (a.root / "var/lib/libvirt/qemu/save/vm.save.millpond").unlink()
+        a.virsh("start", "vm")
+    else:
+        a.virsh("start", "vm", "--force-boot")
+    a.wait_for_work()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the hook is not told which save it is"
+)
+def test_a_plain_save_is_not_restored_on_other_contents(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+) -> None:
+    a = machines[0]
+    a.virsh("save", "vm", tmp_path / "save")
+    shared_cluster.cli("disk", "reset", f"{vm}-idle")
+    a.virsh("restore", tmp_path / "save", status=None)
+    if a.virsh("domstate", "vm") == "running":
+        pytest.fail("it was restored")
+
+
+def test_a_save_is_restored_with_the_snapshot_that_was_taken_of_it(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+) -> None:
+    a = machines[0]
+    a.virsh("save", "vm", tmp_path / "save")
+    shared_cluster.cli("snapshot", "create", f"{vm}@saved")
+    shared_cluster.cli("disk", "rollback", f"{vm}@saved")
+    a.virsh("restore", tmp_path / "save")
+    a.wait_for_work()
+
+
+def test_a_vm_is_resumed_that_libvirt_wrongly_says_a_user_paused(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    """libvirt says so if a request fails while a migration ends. That is a race, so here the
+    reason is changed in the state that libvirt keeps."""
+    a = machines[0]
+    shared_cluster.kill("host0")
+    a.wait_for_state("paused (I/O error)")
+    a.stop_libvirt()
+    state = a.root / "run/libvirt/qemu/vm.xml"
+    state.write_text(state.read_text().replace("reason='ioerror'", "reason='user'"))
+    a.start_libvirt()
+    assert a.virsh("domstate", "--reason", "vm") == "paused (user)"
+    shared_cluster.start("host0")
+    a.wait_for_work()
+
+
+@pytest.mark.parametrize("iothread", [False, True])
+def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
+    shared_cluster: Cluster,
+    machines: tuple[Machine, Machine],
+    vm: str,
+    tmp_path: Path,
+    iothread: bool,
+) -> None:
+    """With an I/O thread libvirt blames the request, and without one the user."""
+    a = machines[0]
+    if iothread:
+        domain = tmp_path / "vm.xml"
+        text = domain.read_text().replace("<os>", "<iothreads>1</iothreads><os>")
+        domain.write_text(text.replace("<driver ", "<driver iothread='1' "))
+        a.virsh("destroy", "vm")
+        a.virsh("define", domain)
+        a.virsh("start", "vm")
+        a.wait_for_work()
+    a.virsh("suspend", "vm")  # so that the host freezes between requests
+    shared_cluster.freeze("host0")
+    a.virsh("resume", "vm")
+    sockets = ["ss", "--unix", "--no-header", "src", shared_cluster.socket("host0")]
+    wait_until(
+        lambda: any(line.split()[2] != "0" for line in run(*sockets).stdout.splitlines()),
+        "a request that hangs",
+    )
+    with subprocess.Popen(["virsh", "suspend", "vm"], env=a.env):
+        try:
+            wait_until(lambda: "occupied" in a.virsh("domcontrol", "vm"), "the suspend")
+        finally:
+            shared_cluster.kill("host0")
+    assert "unspecified error" in a.virsh("domblkerror", "vm")
+    shared_cluster.start("host0")
+    assert not a.is_resumed_within(3)
+    a.virsh("resume", "vm")
+    a.wait_for_work()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="libvirt ignores a paused VM's suspend"
+)
+def test_a_suspend_during_a_pause_for_the_host_lasts(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+) -> None:
+    a = machines[0]
+    shared_cluster.kill("host0")
+    a.wait_for_state("paused (I/O error)")
+    a.virsh("suspend", "vm")
+    shared_cluster.start("host0")
+    if a.is_resumed_within(60):
+        pytest.fail("the service resumed it")
 
 
 def test_a_migration_that_fails_leaves_the_vm_working(

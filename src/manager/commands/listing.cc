@@ -68,6 +68,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   pb::DiskInfo info;
   info.set_name(disk.name());
   info.set_id(disk.id());
+  info.set_incarnation(disk.intent());
   info.set_size(disk.size());
   info.set_parent(disk.origin());
   info.set_owner(disk.owner());

@@ -1,0 +1,20 @@
+# A saved VM resumed on a disk that had been rolled back or reset
+
+Fixed for `virsh managedsave`. Open for `virsh save`.
+
+**Found by** an independent test of VMs and their clients, by a model.
+
+**How it showed.** `virsh managedsave`, `disk rollback` and `virsh start` all succeeded, and the guest ran on with the memory of other contents.
+
+**Cause.** A saved VM has no process, so it holds nothing, and its restore is a new client.
+
+**Fix.** When libvirt releases a VM that has a managed save, the hook notes each disk's id and incarnation beside that file. At `restore` it refuses if one differs. `DiskInfo` has gained the incarnation.
+
+**Why not for `virsh save`.** The hook is not told that a VM stopped for a save, cannot add to the saved XML, and at a restore is not told the file. So it cannot know which of a VM's saves this is, or on which machine it was made.
+And a save, a snapshot, and later a rollback and a restore are the right way to return to a checkpoint. A rule by incarnation would refuse that.
+
+**Also not noticed.** Another client's writes while the VM is saved. And nothing is noted if the manager is older, or silent for 2 s: libvirt ignores a failure at that event, and to refuse every save without a note would refuse those from before the upgrade.
+
+**Cost.** One question to a manager for each disk at a managed save. After a rollback to a snapshot of the saved state, the operator must remove the note.
+
+**Tests.** `tests/cluster/test_libvirt.py`: `test_a_managed_save_is_not_resumed_on_other_contents`, and `test_a_save_is_restored_with_the_snapshot_that_was_taken_of_it`. `test_a_plain_save_is_not_restored_on_other_contents` is expected to fail.
