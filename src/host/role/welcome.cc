@@ -81,7 +81,7 @@ void check_not_lost(const pb::Disk& disk, const Arrival& arrival) {
                 disk.name());
   }
   const pb::Hold* hold = meta::find_hold(disk, client);
-  if (hold == nullptr) hold = meta::find_lost_token(disk, client);
+  if (hold == nullptr) hold = meta::find_lost(disk, client);
   if (hold == nullptr || meta::is_live(disk, *hold)) return;
   if (hold->state() == pb::Hold::RENAMED && arrival.knows_of_rename) return;
   probe("host.former_client_refused");
@@ -245,6 +245,7 @@ void grant_hold(pb::Disk& disk, const Arrival& arrival, std::optional<Seq> last)
   if (hold.state() != pb::Hold::HELD) hold.clear_migration();
   hold.set_state(pb::Hold::HELD);
   meta::pardon_moved_tokens(disk);
+  meta::let_move(disk, client.process(), client.host());
 }
 
 void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
@@ -274,6 +275,7 @@ void end_visit(pb::Disk& disk, const Arrival& arrival) {
   hold->set_state(pb::Hold::HELD);
   meta::take_holds(disk, client.host());
   meta::bar_displaced(disk, client.host());
+  meta::let_move(disk, client.process(), client.host());
   if (std::ranges::none_of(disk.holds(), std::bind_front(is_held_by_writer, std::cref(disk)))) {
     hold->set_role(pb::Hold::WRITER);
   }

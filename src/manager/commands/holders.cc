@@ -97,6 +97,7 @@ pb::MeantClients present_clients(const pb::Disk& disk) {
 
 void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced,
             const meta::Processes& askers) {
+  for (const pb::Process& asker : askers) meta::let_move(disk, asker, host);
   const auto is_meant = [&](const pb::Hold& hold) {
     const pb::Hold* then = meta::find_hold(seen, hold.client());
     return hold.client().host() == host && !meta::is_live(disk, hold) && then != nullptr &&

@@ -22,6 +22,11 @@ bool has_moved(const pb::Disk& disk, const pb::Hold& hold) {
          });
 }
 
+bool is_lost_by(const pb::Disk& disk, const pb::Hold& hold, const pb::Process& process) {
+  return process.pid() != 0 && is_same_process(hold.client().process(), process) &&
+         !is_live(disk, hold) && hold.state() != pb::Hold::RENAMED;
+}
+
 void demote(pb::Disk& disk, pb::Hold& hold, pb::Hold::State state) {
   if (!is_live(disk, hold)) return;
   if (hold.state() == pb::Hold::VISITING && hold.migration() == disk.migration().id()) {
@@ -100,13 +105,20 @@ bool bars_host(const pb::Disk& disk, const pb::Hold& hold) {
          (hold.client().token() == 0 || hold.witness().pid() != 0);
 }
 
-const pb::Hold* find_lost_token(const pb::Disk& disk, const pb::Client& client) {
-  if (client.token() == 0) return nullptr;
+const pb::Hold* find_lost(const pb::Disk& disk, const pb::Client& client) {
   for (const pb::Hold& hold : disk.holds()) {
+    if (is_lost_by(disk, hold, client.process()) && !hold.may_move()) return &hold;
+    if (client.token() == 0) continue;
     const bool taken = hold.client().token() == client.token() && hold.state() == pb::Hold::TAKEN;
     if (taken && !has_moved(disk, hold)) return &hold;
   }
   return nullptr;
+}
+
+void let_move(pb::Disk& disk, const pb::Process& process, const std::string& host) {
+  for (pb::Hold& hold : *disk.mutable_holds()) {
+    if (hold.client().host() != host && is_lost_by(disk, hold, process)) hold.set_may_move(true);
+  }
 }
 
 void pardon_moved_tokens(pb::Disk& disk) {

@@ -39,8 +39,12 @@ bool has_attended_hold(const pb::Disk& disk, const std::string& host);
 // Its client has lost the disk and may still run, so its host admits no newcomer.
 bool bars_host(const pb::Disk& disk, const pb::Hold& hold);
 
-// The entry, on any host, by which the client's token has lost the disk. Null if there is none.
-const pb::Hold* find_lost_token(const pb::Disk& disk, const pb::Client& client);
+// The entry, on any host, by which the client's token or process has lost the disk. Null if there
+// is none.
+const pb::Hold* find_lost(const pb::Disk& disk, const pb::Client& client);
+// For a process that has asked for the disk on `host`, or has itself taken it there. It stays out
+// of the hosts that it has left.
+void let_move(pb::Disk& disk, const pb::Process& process, const std::string& host);
 // A token that has lost its hold only to itself, on another host, is kept out of the old host
 // alone.
 void pardon_moved_tokens(pb::Disk& disk);

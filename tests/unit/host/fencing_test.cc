@@ -348,6 +348,46 @@ TEST_P(BarringTokens, ANewVmWaitsForAnOldQemuWithOneToExitOrForAnAttach) {
   }
 }
 
+using BarringProcesses = Holding;
+INSTANTIATE_TEST_SUITE_P(Seeds, BarringProcesses, kSeeds);
+
+TEST_P(BarringProcesses, AnOldOneIsRefusedByEveryHostOfItsMachineUntilItAsks) {
+  attach(1, /*force=*/true);
+  EXPECT_FALSE(try_open(1, "d", vm->name()));
+  EXPECT_THAT(refusal, HasSubstr("taken from it"));
+  attach(0);
+  EXPECT_FALSE(try_open(2, "d", vm->name()));
+  pb::AttachRequest request;
+  request.set_host(host(1).name());
+  *request.add_askers() = meta::to_record(vm->name());
+  ASSERT_EQ(run(admin::kAttach, request), "");
+  open(1, "d", vm->name())->write(0, 3);
+}
+
+TEST_P(BarringProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
+  pb::CreateDiskRequest request;
+  request.set_name("d");
+  request.set_size(record().size());
+  attach(1, /*force=*/true);
+  remove();
+  command(admin::kCreateDisk, request);
+  EXPECT_FALSE(try_open(1, "d", vm->name()));
+}
+
+TEST_P(BarringProcesses, OneThatTookItsDiskAlongMayOpenItAgain) {
+  ASSERT_EQ(migrate(1), "");
+  for (const size_t index : {1, 1, 2, 2}) {
+    if (index == 2 && record().owner() == host(1).name()) {
+      client = open(1, "d", vm->name());
+      host(1).kill();
+    }
+    client = open(index, "d", vm->name());
+    client->write(0, 3);
+    client->say_goodbye();
+    world.run_for(1s);
+  }
+}
+
 TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {
   // The long write is numbered piece by piece, and its last piece long after the break.
   constexpr uint32_t kBlocks = 512;
