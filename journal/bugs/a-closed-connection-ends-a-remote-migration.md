@@ -14,3 +14,5 @@ a second start with the VM's token on that host was let in, and took the disk fr
 a test of it had to be weakened. A wrong refusal costs a `--force`, and a wrong admission costs a disk, so the refusal stays.
 
 **Test.** `Tokens.ARemoteDestinationShouldOutlastItsConnection` is expected to fail.
+
+**No fix.** That test and `ARemoteVmRetriesAMigrationThatFailed` send the same requests and need opposite answers. Running `disk migrate` again lets the destination in, as both show.

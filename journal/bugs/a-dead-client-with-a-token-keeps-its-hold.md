@@ -18,3 +18,6 @@ whose processes end with their connections. The refusal names `disk detach --for
 
 **Rejected.** A time limit, or asking the client's machine: see
 [holds.md](../holds.md#remote-clients-that-vanish-while-their-host-restarts).
+
+**Tried, and taken out.** A remote client's hanging up ended its hold, as in 0.4.0. Eight tests failed, among them `AToolDoesNotWriteWithThatOfAVmThatIsAway`: a killed client and a restarted tunnel
+close a connection alike, so promises 3b and 3c cannot both hold there.

@@ -31,3 +31,6 @@ release since 0.3.0 already drop when their process exits.
 
 **What is left.** A reader that is remote or behind a proxy looks like a new one. An entry for its address could never be dropped, and would refuse
 tomorrow's backup for ever; so would refusing plain names there. `test_a_plain_snapshot_name_is_not_swapped_behind_a_proxy` is expected to fail.
+
+**Tried, and taken out.** Such an entry, for each address and for all proxies of a host together. The test above then passed. But a remote reader that had closed the snapshot was refused the next one
+of that name five minutes later, as a nightly backup would be. Dropping the entry at a goodbye was not built: it needs one for each connection, and a reader that is killed would still leave its own for ever.

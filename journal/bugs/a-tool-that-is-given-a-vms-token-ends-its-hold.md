@@ -21,3 +21,5 @@ to the first try: after a break, a token's goodbye counts only after a write or 
 A read-only drive of a disk behind a proxy then needs `--force` if its connection ever broke. A tool that opens the disk
 for writing flushes as it closes, and passes for the VM still. The test is Tokens.AVmThatHasNotWrittenKeepsItsHoldThroughAnyTools; it replaces
 AReaderThatCameBackBehindAProxyLetsGo, which asked for the opposite answer to the same requests.
+
+Once local tools had holds of their own, letting a proxy's goodbye count was tried again. The reader then let go, and that test failed: a tool can be behind the proxy too. It was taken out.

@@ -11,3 +11,7 @@ forgetting the QEMU: pardoning the entry would let its token in on other hosts.
 The old VM itself is refused in each case.
 
 **Test.** BarringTokens, in tests/unit/host/fencing_test.cc.
+
+**Tried, and taken out.** Every taken token barred its host until `disk attach` named that. `Tokens.ARemoteVmThatLostItsDiskShouldBarItsMachine` was met, and 100 seeds of the simulator passed. But it broke the
+usual recovery: after a remote client was killed and `disk detach --force` was run, a new VM was served once, and then refused for the dead client's sake. By reading, an older manager could not lift such a bar either.
+Barring only for a hold that was taken while it stood, once every manager is new, has not been tried.
