@@ -1,30 +1,31 @@
-# A failover took 3.6 s if the lost machine had a member of etcd
+# A failover takes 3.6 s if the lost machine had etcd's leader
 
 **Found by.** A model's runs of the failover drill: 4 of 36 took 3.0 to 3.7 s.
 
 **Cause.** A failover begins 1.5 s after the death, and an urgent call to etcd has 2 s. Two things let that call run out.
 
-- With etcd's defaults an election takes 1 to 2 s. A follower that has not yet missed its leader passes a commit on to it, and says nothing when that is lost.
 - A machine that has lost its power resets no connection. A manager stayed with its member until some call had timed out, and calls already sent waited out their own time.
+- An election takes 1 to 2 s. A follower that has not yet missed its leader passes a commit on to it, and says nothing when that is lost.
 
-**Fix.** Members run with an election timeout of 500 ms. And when a call has taken 200 ms, the manager asks that member for its status, which needs no leader and no sync. If 300 ms more pass, and
-the next member then answers first, it turns to that one and fails the calls that wait at the old. Their senders repeat them, as after a timeout.
+**Fix, of the first.** When a call has taken 200 ms, the manager pings that member. If 300 ms more pass, and the next member then answers first, it turns to that one and fails the calls that wait at
+the old. Their senders repeat them, as after a timeout. It costs at most five pings a second for each slow call, one at a time.
 
-**Measured.** Three real members on a loaded machine. The leader was killed, and 1.5 s later a commit was sent through a follower until it was answered.
+The ping is a gRPC method that does not exist, which a member refuses without its drive or a leader. It was `Maintenance/Status` at first, on the wrong guess that this needs no sync. An independent
+test, by a model, saw a live member left 14 times in 45 s while syncs took 300 ms. With one member at 500 ms, 3 or 4 of 6 commits were given up, and with the new ping none, in three runs each.
 
-| Election timeout | Answered within 1.6 s of the kill | At 3.6 s |
-|---|---|---|
-| 1,000 ms | 13 of 18 | 5 |
-| 500 ms | 18 of 18 | 0 |
+**Still open: the second.** An election timeout of 500 ms cured it, and was undone before any release had it. The leader of three real members was killed, and 1.5 s later a commit was sent through a
+follower until it was answered. The same independent test then made two members take 750 ms for each sync, and ran commands for 60 s.
 
-On a whole cluster with three managers, a host and each member in turn were frozen (10 runs) or killed (6) together. The new owner had read the tail after 1.4 to 1.8 s in all 16. With 0.5.0 two
-of 16 took 2.5 s and the rest up to 1.7, so those runs did not show the miss itself. The drill was not run again.
+| Election timeout | Answered within 1.6 s of the kill | At 3.6 s | Elections with slow syncs | Commands that failed |
+|---|---|---|---|---|
+| 1,000 ms | 13 of 18 | 5 | 1 in each of three runs | 0 of 99 |
+| 500 ms | 18 of 18 | 0 | 35 to 53 | 14 of 33 |
 
-**Cost.** Twice as many heartbeats between members. A leader that stalls for half a second may be replaced, where it had a second. A manager that asks
-its member's status does so at most five times a second for each slow call, one question at a time.
-
-**Still so.** A split vote needs a second round, which can end after the failover has begun. An etcd that the operator runs needs the [same flags](../../docs/etcd.md#flags).
+A voter syncs its vote before it answers, and by then the candidate had moved on. Tens of seconds without metadata are worse than a failover that is 0.7 s late.
 
 **Tried.** On paper: sending a slow read to a second member as well. That doubles the reads of an overloaded etcd, and does nothing for commits.
 
-**Test.** `Members.ElectALeaderBeforeAFailoverBegins` and `Store.LeavesAFrozenMemberBeforeItsCallsTimeOut`.
+**Not tried.** Giving up a commit as soon as its member names a new leader.
+
+**Test.** `Store.LeavesAFrozenMemberBeforeItsCallsTimeOut`, `Store.StaysWithAMemberWhoseDriveIsSlow` and `Members.ElectALeaderWhileSyncsTakeMostOfASecond`.
+`Members.ElectALeaderBeforeAFailoverBegins` is expected to fail. The last two check only the timeout with which a member starts.

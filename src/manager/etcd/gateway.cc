@@ -110,9 +110,10 @@ Task<Http::Response> Gateway::post(size_t member, std::string url, std::string r
   co_return unwrap(std::move(*response));
 }
 
-// A member that runs answers this by itself, however slow its commits are.
+// There is no such method, so a member says so without its drive or a leader. Even its status waits
+// for a sync.
 Task<Http::Response> Gateway::ping(size_t member) {
-  const std::string url = url_of(member, "Maintenance/Status");
+  const std::string url = url_of(member, "Maintenance/Ping");
   const std::string request = frame_for(0);
   co_return co_await http_.post(url, request, kPingTimeout);
 }

@@ -194,9 +194,6 @@ class Starter {
         "--experimental-peer-skip-client-san-verification",
         // A member that comes back from a partition does not depose the leader.
         "--pre-vote",
-        // A leader that dies with a host is replaced before that host's disks have to move.
-        "--heartbeat-interval=50",
-        "--election-timeout=500",
         // The strict check admits no learner while any voter is away, though it changes no quorum.
         "--strict-reconfig-check=false",
         fmt::format("--quota-backend-bytes={}", 8 * kGiB),

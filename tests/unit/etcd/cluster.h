@@ -122,6 +122,7 @@ class TestCluster {
   }
 
   bool is_running(size_t i) const { return pids_[i] != 0; }
+  pid_t pid(size_t i) const { return pids_[i]; }
   void signal(size_t i, int number) const { ::kill(pids_[i], number); }
 
   void kill(size_t i) {

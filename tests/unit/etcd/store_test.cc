@@ -262,5 +262,32 @@ Task<> freeze_the_member_in_use(Env& env) {
 }
 TEST(Store, LeavesAFrozenMemberBeforeItsCallsTimeOut) { os::run(freeze_the_member_in_use); }
 
+// Returns a tracer, which ends with the process.
+pid_t delay_syncs(pid_t process) {
+  const std::string pid = std::to_string(process);
+  const pid_t tracer = fork();
+  if (tracer != 0) return tracer;
+  execlp("strace", "strace", "-qqf", "-o/dev/null", "-etrace=fdatasync",
+         "-einject=fdatasync:delay_exit=500ms", "-p", pid.c_str(), nullptr);
+  _exit(127);
+}
+
+Task<> commit_to_a_slow_drive(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const pid_t tracer = delay_syncs(cluster.pid(0));
+  int desertions = 0;
+  for (int i = 0; i < 6; ++i) {
+    const auto store = open_store(env, cluster.options());
+    const auto done = co_await attempt(store->commit(change(std::to_string(i), 0, "")));
+    if (!done && std::string(done.error().what()).contains("fallen silent")) ++desertions;
+  }
+  EXPECT_LE(desertions, 1);  // a busy machine may really hold a member up
+  EXPECT_EQ(waitpid(tracer, nullptr, WNOHANG), 0);
+  kill(tracer, SIGKILL);
+  waitpid(tracer, nullptr, 0);
+}
+TEST(Store, StaysWithAMemberWhoseDriveIsSlow) { os::run(commit_to_a_slow_drive); }
+
 }  // namespace
 }  // namespace millpond::etcd
