@@ -72,8 +72,7 @@ TEST(LogDeal, TheHostsOfALogThatFailsGoToDifferentSpares) {
       for (const size_t i : {0, 1}) doubled += heirs.emplace(hand.at(i), hand.at(2)).second ? 0 : 1;
     }
   }
-  // Only the last hosts, which have little choice, may share one.
-  EXPECT_LT(doubled, 150);
+  EXPECT_EQ(doubled, 0U);
 }
 
 TEST(LogDeal, FirstChoicesAreAGroupAndStayEven) {
