@@ -11,3 +11,8 @@
 **Fix.** `rpc::decode` treats it as lost, for every method. A list of references, which has the same encoding, keeps the old error.
 
 **Test.** `Migrating.ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry`.
+
+**A command's answer.** An independent test of that fix, by a model, flipped a bit in the manager's answer. Four commands of four exited 1, and had taken effect: the answer was decoded after the loop that repeats a
+command. Its checksum is now looked at inside. The test is `Commands.OneWhoseAnswerIsDamagedIsRepeatedAndTakesEffectOnce`.
+
+**Left.** A damaged TLS handshake cannot be told from a wrong key, and is reported as one.

@@ -16,8 +16,11 @@ them refuses. The absent member is then a stranger, as after a restore of anothe
 - Counting the attempts in each folder, with no option. A member that missed one, or was reinstalled, would count otherwise than its partners, and repeating the command would never bring them together.
 - A random mark, committed at the first quorum and given in the roll call. A member that runs answers no roll call, and one that was just restored has no mark, so it needs two more rules in the code that decides who votes.
 
-**Cost.** A break: the second restore of one file needs an option.
+**That was too little.** The next tester pointed out that the manual's one reason to restore is that most members have lost their folders, and with them the evidence. So the day, in UTC,
+goes into the id as well, unless `--attempt` is given.
 
-**What is left.** The evidence is the old data in the members' folders. If all that take the second restore have lost theirs, nothing refuses. The manual says to give `--attempt` in any case.
+**Cost.** A break: a second restore of one file on one day needs the option. So does a restore on members of which no majority agrees on the date. They wait, and their logs say so.
 
-**Test.** `test_a_member_that_missed_a_second_restore_of_one_backup_does_not_lead`, in tests/cluster/test_etcd.py. The finder's script now stops at the refusal.
+**What is left.** A second restore on the same day, onto members that have all lost their folders since the first. It is an expected failure of the test.
+
+**Test.** `test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger`, in tests/cluster/test_etcd.py. The first finder's script now stops at the refusal. The second's runs within one day, and still shows.

@@ -13,6 +13,10 @@ import pytest
 from cluster import MIB, MILLPOND, Cluster, run, wait_until
 
 
+class Outranked(AssertionError):
+    """The history that was given up is the cluster's again."""
+
+
 def pose_as(version: str, folder: Path, cluster: Cluster) -> dict[str, str]:
     """An environment whose etcd gives that version, and in which only etcdutl restores."""
     folder.mkdir(exist_ok=True)
@@ -61,25 +65,45 @@ def test_a_member_with_a_disk_from_before_a_restore_rejoins(
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 
-def test_a_member_that_missed_a_second_restore_of_one_backup_does_not_lead(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+@pytest.mark.parametrize("wiped, day", [
+    pytest.param(False, 1, id="the same day"),
+    pytest.param(True, 2, id="on new drives"),
+    pytest.param(True, 1, id="both", marks=pytest.mark.xfail(
+        strict=True, raises=Outranked, reason="nothing tells it from the first restore"
+    )),
+])
+def test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, wiped: bool, day: int
 ) -> None:
+    def restore(name: str, day: int, *more: object, status: int = 0) -> str:
+        words = ("metadata", "restore", tmp_path / "backup", "--name", name, *more)
+        now = ("faketime", "--exclude-monotonic", f"2040-01-0{day} 12:00")
+        return run(*now, MILLPOND, *words, env=cluster.env, status=status).stderr
+
+    def cluster_id() -> int:
+        return int(json.loads(cluster.etcdctl("get", "any", "-wjson"))["header"]["cluster_id"])
+
     cluster = make_cluster(etcd=3)
     members = list(cluster.processes("etcd"))
-    restore = ("metadata", "restore", tmp_path / "backup", "--name")
     cluster.create("kept")
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.kill_all()
     for name in [*members, members[0]]:  # Until it has run, a member may be restored again.
-        cluster.cli(*restore, name)
+        restore(name, 1)
     cluster.up()
     cluster.create("given-up")
+    first = cluster_id()
     cluster.kill_all()
     for name in members[:2]:
-        assert "--attempt 2" in cluster.refused(*restore, name)
-        cluster.cli(*restore, name, "--attempt", 2)
-        assert "--attempt 2" in cluster.refused(*restore, name)
+        if wiped:
+            cluster.wipe(name)
+            restore(name, day)
+        else:
+            assert "--attempt 2" in restore(name, day, status=1)
+            restore(name, day, "--attempt", 2)
     cluster.up()
+    if cluster_id() == first:
+        raise Outranked
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 

@@ -165,7 +165,7 @@ void RollCall::require_kin(const std::vector<Other>& others) const {
   throw Error(Code::kUnavailable,
               "its data belongs to another cluster of etcd than that of {}, and it joins theirs "
               "once they have a quorum. If a backup is being restored, restore the same file on "
-              "every member",
+              "every member, on one day by their clocks or with one `--attempt`",
               absl::StrJoin(strangers, " and "));
 }
 

@@ -181,7 +181,9 @@ Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope 
   rpc::Caller& caller = network_.peer(manager);
   tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
   tasks.spawn(watch(network_, manager, ping, answer));
-  co_return co_await answer.get();
+  Bytes reply = co_await answer.get();
+  rpc::check_intact(reply);
+  co_return reply;
 }
 
 void require_success(const pb::Outcomes& outcomes) {

@@ -36,6 +36,8 @@ inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 // A protobuf message travels with a checksum.
 Rope encode(const google::protobuf::MessageLite& message);
 void parse(const Bytes& bytes, google::protobuf::MessageLite& message, Code if_damaged);
+// Throws as parse() would, for a caller that does not know the type.
+void check_intact(const Bytes& bytes);
 inline Rope encode(Rope rope) { return rope; }
 
 // A message that was damaged on its way is as one that was lost: it says nothing of stored data.

@@ -237,10 +237,11 @@ void add_backups(CLI::App& app, Context& context) {
   restore
       .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
       ->type_name("NAME");
-  auto& attempt = context.make<uint32_t>() = 1;
+  auto& attempt = context.make<uint32_t>();
   restore
-      .add_option("--attempt", attempt,
-                  "To go back to one backup again, give every member the same new number")
+      .add_option(
+          "--attempt", attempt,
+          "To go back to one backup again on one day, give every member the same new number")
       ->check(CLI::Range(1, 1'000'000));
   restore.callback([&] {
     const config::Config& config = context.config();

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -82,6 +83,9 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
   return {};
 }
 
+// The members of one restore agree on it without talking, and those of a later one do not.
+std::string today() { return absl::FormatTime("%Y-%m-%d", absl::Now(), absl::UTCTimeZone()); }
+
 // Two histories of one cluster cannot be told apart, and the one that was given up may outrank the
 // other. A restored log is in the first term until it has had a leader.
 bool has_run_in(const fs::path& directory, const etcd::Log& restored) {
@@ -154,15 +158,15 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file, uint32
       {"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
        "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
        "--initial-cluster=" + etcd::initial_cluster(member.members),
-       fmt::format("--initial-cluster-token={}-{:08x}{}", member.token, fingerprint(file),
-                   attempt > 1 ? fmt::format("-{}", attempt) : "")},
+       fmt::format("--initial-cluster-token={}-{:08x}-{}", member.token, fingerprint(file),
+                   attempt != 0 ? std::to_string(attempt) : today())},
       restorer);
   if (member.members.size() > 1 &&
       has_run_in(directory, etcd::read_log(unfinished / "member/wal"))) {
     throw Error(Code::kExists,
                 "{} has been restored here before, and etcd has run since. To go back to it again, "
                 "restore it with `--attempt {}` on every member, even those that took it without",
-                file.string(), attempt + 1);
+                file.string(), std::max(attempt, 1U) + 1);
   }
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);

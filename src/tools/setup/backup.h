@@ -20,7 +20,8 @@ void back_up(const etcd::Options& etcd, const std::filesystem::path& file);
 // Makes `file` the data of a stopped member. Members restored from one file form a new cluster,
 // which is how managers see that the metadata has gone back in time. Returns where the member's
 // former data now is, or nothing if it had none.
-// Each `attempt` makes another cluster. Throws kExists if the member has run in this one.
+// Each `attempt` makes another cluster, and with zero each day does. Throws kExists if the member
+// has run in this one.
 std::filesystem::path restore(const etcd::MemberOptions& member, const std::filesystem::path& file,
                               uint32_t attempt);
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/base/probe.h"
+#include "runtime/rpc/frame.h"
 #include "unit/manager/site.h"
 
 namespace millpond::manager {
@@ -49,6 +50,24 @@ class Commands : public Site {
     return request;
   }
 };
+
+TEST_F(Commands, OneWhoseAnswerIsDamagedIsRepeatedAndTakesEffectOnce) {
+  int flips = 0;
+  bool is_next = false;
+  process("operator").on_received = [&](Bytes bytes) {
+    if (std::exchange(is_next, false) && flips++ == 0) bytes.mutable_data()[0] ^= 1;
+    if (bytes.size() != sizeof(rpc::FrameHeader)) return;
+    const auto header = load<rpc::FrameHeader>(bytes);
+    is_next = header.kind == rpc::Kind::kReply && !records(meta::disks()).empty();
+  };
+  pb::CreateDiskRequest request;
+  request.set_name("flipped");
+  request.set_size(kMiB);
+  EXPECT_NO_THROW(ask(admin::kCreateDisk, request));
+  process("operator").on_received = nullptr;
+  EXPECT_GT(flips, 1);
+  EXPECT_EQ(records(meta::disks()).size(), 1U);
+}
 
 TEST_F(Commands, ClonesShareTheSnapshotsLayerAndListInOrder) {
   desktops(2000);
