@@ -301,11 +301,10 @@ Attachments::Edit Holds::tidying(Attachments::Edit edit) {
 Task<Arrival> Holds::greet(pb::Disk disk, Arrival arrival, bool without_metadata) {
   Env& env = context_.env;
   tell_from_witness(disk, arrival);
-  const pb::Client& client = arrival.who.client();
   // A client of its own needs a hold of its own, and so a commit.
-  if (const pb::Hold* tool = without_metadata ? nullptr : find_writing_tool(disk.id(), client)) {
-    tell_from_tool(disk, *tool, arrival);
-  }
+  const pb::Hold* tool = find_writing_tool(disk.id(), arrival.who.client());
+  if (tool != nullptr && !without_metadata) tell_from_tool(disk, *tool, arrival);
+  const pb::Client& client = arrival.who.client();
   if (client.has_process()) {
     const std::optional<Duration> age = env.age_of(meta::from_record(client.process()));
     arrival.is_young = age && *age < env.now() - started_;
