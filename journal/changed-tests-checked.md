@@ -1,4 +1,4 @@
-# The tests that changed for 0.5.0, checked
+# The tests that changed for 0.5.0 and 0.6.0, checked
 
 A reviewer, a model that wrote none of the changes, read every change since 0.4.0 to a test, a judge or a drill that already existed.
 "Run" marks what was run as well.
@@ -73,7 +73,7 @@ has, and a snapshot gives EPERM too. Elsewhere the manual now gives less in thes
 
 ## Later changes
 
-An independent tester, a model, read these. Nobody else has read the [four changes of staging](bugs/cluster-tests-that-raced-with-their-staging.md).
+An independent tester, a model, read these.
 
 | Test | Verdict |
 |---|---|
@@ -81,3 +81,52 @@ An independent tester, a model, read these. Nobody else has read the [four chang
 | `StraightWrites.AFrozenNodeCostsAStreamLittle` | As strict |
 | `LargerLogTest.OwnersAreAskedEvenly...` | About as strict: the floor of an interval fell from 200 to 180, its ceiling from 300 to 240, and the mean must be 200 |
 | `CleaningRoom.APoolThatWasFull...`, which is new in 0.5.0 | Loosened in part: up to 4 MiB may pass before the refusal, where the first write had to fail. It now kills the fullest node |
+
+Another reviewer, a model, read the [four changes of staging](bugs/cluster-tests-that-raced-with-their-staging.md) and [a fifth](bugs/unsettled-data-eats-the-spare-space.md).
+
+| Test | Verdict |
+|---|---|
+| `test_a_node_makes_no_log_where_a_mount_would_hide_it` | As strict. It waits for its own unmounting |
+| `test_a_drive_that_hangs_holds_up_no_reload_or_start` | Stricter: the drive now surely hangs |
+| `test_flipped_bytes_are_never_read_and_check_mends_them` | Stricter: more is damaged |
+| `test_logs_are_quiet_while_all_is_well` | Looser: any lines could come before its quiet second. That wait has gone since |
+| `OwingLogs`, three minutes for 10 s | Needed to show the open bug, but the plain case lost its 10 s. It has both waits now |
+
+## Since 0.5.0
+
+That reviewer wrote none of these changes either, and read every one to an existing test, judge or drill. None was put back.
+
+### Looser, with cause
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's judge of EPERM | A migration's destination is a rival before it writes | Sound: the manual gives it the disk once its source exits. It is wider than that, since the source need not have exited. It excuses only an EPERM on that host, and a planted test holds the rest |
+| The judge of proxied holds | A plain detach within 3 s of a fault need not end one | Sound by promise 3c. Any fault counts, since the history does not say whom one struck. Planted likewise |
+| `Nemesis::give_up_too_soon` | Hosts stay off until the removed nodes are back | Sound: it took two nodes' storage. The silent loss that it showed had no test, and is now `BothCopies.ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported`. Not run against the bug that it was written for |
+| `Nemesis::wipe` | It also wipes the log of a node that has never registered | The wait keeps data safe, but promise 8 has no such exception. It is back as an expected failure: `KnownFaults.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided` |
+| `test_logs_are_quiet_while_all_is_well` | Two named lines may come, up to a bound | About as strict: it watches 4 s for 3, and no longer skips what comes first |
+| `Members.ElectALeaderBeforeAFailoverBegins`, new since 0.5.0 | Expected to fail | Its fix was taken out, so the bug is open again |
+
+### As strict, or stricter
+
+| Test | Note |
+|---|---|
+| `CleaningRoom.ADiskDestagesThough...` | Its check of the staging comes before the writes. Limit and seed are the same. Run: the old text passes too, on six seeds |
+| `LateOrders.NorDoesItEvictTheHostLate` | The host with the late order still reads it. Run: the old text passes on its three seeds, and on a fourth the silent host loses its disk to a failover |
+| `Holding.AWriterIsKnownThough...` | The write is now surely lost. Same assertions |
+| `Tokens.AToolWaitsOutTheWrites...`, `ARemoteConnectionDeliversNothingOnceAToolHasWritten` | The tool no longer wins against a VM. The same late write is staged behind a dead tool and a closed VM |
+| `Tokens.AToolThatIsWritingWithOneKeepsOtherWritersOut`, `AToolLeavesAVm...`, `OneThatAProxyLeft...` | More programs, and both clients' writes are checked. Refusing a proxy at its opening is no weaker than at its write |
+| Expected failures made plain: `OwingLogs`, `Wedged`, `Failover`, the drive that hangs | Each keeps its staging and bounds, and checks more |
+| Three tests of commands with several names; `RpcTest.RefusesBadCallsAndCarriesOn` | They follow fixes: status 3 for 1, and a damaged message counts as lost |
+| `Images.ARemovedSnapshotIsAnImage...` | It follows a fix, and is stricter about the file |
+| Drills on small logs | Half of all drills are still of nodes, on 32 MiB. Half of the hosts' now have small logs |
+| `CleaningRoom.APoolThatWasFull...`, `test_flipped_bytes...`, `test_two_tars_in_a_row`, `test_a_refused_backup...`, `tests/promises` | Tighter bounds, or more cases |
+| The etcd harness, the libvirt machines, `tests/rules/breaks` | No assertion changed, and no rule is gone |
+
+### The promises
+
+`docs/guarantees.md` has not changed since 0.5.0, but for one row that it gains: a takeover scans no log. No bug behind a promise that is still narrowed has been fixed. Other pages give less in these places, each the cost of a fix:
+
+- A removed snapshot's image is kept in memory only, so it no longer outlasts a host's restart.
+- A command of which only some names take effect exits 3.
+- After a remote or proxied client is killed, a local tool needs `disk detach --force` to write.

@@ -19,7 +19,10 @@ manager of 0.3.0, such writes wait until the node returns or is removed.
 **Left open.** The first version of the second test wrote 15 MiB before any view had shown the node as down. The small pool could
 not hold that, so the logs stayed full, and the next write waited there with no ENOSPC. What was admitted before a node stopped can
 exceed what the others hold. It ends when the node returns or room is made. Preventing it would limit the logs to the room that the
-worst stop leaves, at all times.
+worst stop leaves, at all times. `TrueRoom.AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold` is expected to fail.
+
+So is `...ThoughOneOfTheOtherPoolsHasNoRoomAtAll`, which a reviewer, a model, found in the simulator as that test's control. One of three nodes is down, and another's pool has a capacity of zero. A write
+had no answer a minute after the repair delay, and `status` was `degraded` without saying that writes wait. It ends when the node returns. The cause was not traced.
 
 **Health.** That wait was first called `unavailable`. `test_a_full_pool_stays_degraded_says_why_and_serves` then failed whenever it looked within the
 repair delay. It is `degraded`, as every other lack of room is: disks still serve reads and trims, and the problem says that writes are waiting.

@@ -12,6 +12,7 @@ if it cannot after a refusal, the status is 3. `rm`, `reset` and `rollback` alre
 **Cost.** Such commands exit 3 and not 1. An import into an attached disk attaches and detaches it once more.
 
 **What remains.** The target stays detached if its host fails to take it back after the trial, and the import then fails for another reason.
+`KnownFaults.TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails` is expected to fail.
 While a host too old for detours is in the cluster, `rm`, `reset` and `rollback` detach first, and can lose a race after that.
 
 **Tests.** `test_one_bad_name_does_not_stop_the_others`, `test_a_refused_backup_changes_nothing`.

@@ -14,7 +14,7 @@ anything, and the next claim replaces the entry, so nothing is left to clear awa
 **Cost.** One commit for each hold, and none in an ordinary failover. Older managers ignore the two new fields.
 
 **Still so.** A death is counted by the manager that gave the order. If that one restarts between its order and the verdict on the host, which is at most about 12 s, it misses that death,
-and the count starts again if the host had claimed the disk.
+and the count starts again if the host had claimed the disk. `Failover.ManagersThatRestartInTheMiddleShouldKeepTheCount` is expected to fail.
 
 **Tried.** On paper: a count in the takeover's own commit, which the host may not live to make; and a commit before every order, which would slow each failover.
 

@@ -25,7 +25,7 @@ holds whatever took the records, also rot, or a log that was put back before a r
 *What remains.* The writes of a host's last half second, or of 50 ms for each host if there are more than ten, and those made while the metadata was away
 or by a host of 0.4.0. After a restore, likewise those just before the backup. If only they are lost with both logs, every drive and the metadata are just as if they had never been sent, so no
 judgement could tell. Only a third durable copy before each answer would, which is `copies = 3`.
-`LogsThatArePutBackToBeforeALastWriteAreReported` shows it, and is expected to fail.
+`LogsThatArePutBackToBeforeALastWriteAreReported` shows it, and is expected to fail. So is `ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported`, in which one log is put back and the other lost.
 
 *Rejected.* A log's position, kept by its pool: a machine that is put back takes its pool along. The same in the metadata: an old copy that runs on
 passes the position, and the real log then looks old, so it needs a history of boots; and it would alarm for disks that lost nothing. Marks in the renewals to the

@@ -9,5 +9,6 @@
 | `test_flipped_bytes_are_never_read_and_check_mends_them` | It damaged only the file's first run of data, which spare space has made short | It damages each mebibyte that holds data |
 | `test_logs_are_quiet_while_all_is_well` | A new cluster's second round of groups changed a host's logs 0.4 s after the test had seen the groups | It waits for a quiet second before its three |
 
-One seed in about a thousand of the simulator (805, when this was written) also fails through its staging, and is not mended. The fault `give_up_too_soon` puts one log back and removes its partner by force, which
-takes both copies of a write. The disk rightly stays down until the partner returns, and an operator's `attach` meanwhile counts as a failure.
+The last two have changed again since. [A reviewer has checked](../changed-tests-checked.md#later-changes) both forms.
+
+Seed 805 of the simulator also failed through its staging: see [a-simulated-fault-took-both-copies.md](a-simulated-fault-took-both-copies.md).

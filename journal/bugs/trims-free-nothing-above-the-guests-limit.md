@@ -33,6 +33,6 @@ tail, so reads are unchanged, and are applied again in their turn. No format cha
 
 **Cost.** If every log that has the tail is lost just then, `accept-loss` gives a disk that has those trims and lacks the writes before them.
 
-**What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's.
+**What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's. `OwingLogs.ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog` is expected to fail.
 
 **Tests.** `OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit`, which was expected to fail. `ATrimThatWentAheadKeepsItsPlaceAmongTheWrites` and `ATrimDoesNotGoAheadIntoASnapshot` hold what the fix could break.

@@ -14,5 +14,5 @@ capacity fell below what it had promised, and it refused even a map's page.
 **Test.** `UnsettledRoom.IsFreedAfterAnotherFileHasFilledTheFileSystems`. Its first form, with data that compresses and a trim of everything, passed without the fix.
 
 **Another test's staging.** `OwingLogs` filled the file systems 10 s after its writes. The pools then still had the room that they had taken ahead, so the next writes fitted, and its open bug
-did not show. It showed after two minutes and not after one, so the test now waits three. Its assertions are unchanged, and nobody else has read the change.
+did not show. It showed after two minutes and not after one, so the test now waits three. Its assertions are unchanged, and [a reviewer has checked it](../changed-tests-checked.md#later-changes).
 The trim that has no write before it is tested after both waits again.

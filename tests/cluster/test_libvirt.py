@@ -320,6 +320,30 @@ def test_a_plain_save_is_not_restored_on_other_contents(
         pytest.fail("it was restored")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the note of the save does not show it"
+)
+@pytest.mark.parametrize("change", ["write", "reset with no note"])
+def test_a_managed_save_is_not_resumed_after_any_change(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, change: str
+) -> None:
+    a = machines[0]
+    if change == "write":
+        a.virsh("managedsave", "vm")
+        shared_cluster.write(f"{vm}-idle", 0, b"x" * 4096)
+    else:
+        managers = list(shared_cluster.processes("manager"))
+        shared_cluster.freeze(*managers)
+        try:
+            a.virsh("managedsave", "vm")
+        finally:
+            shared_cluster.thaw(*managers)
+        shared_cluster.cli("disk", "reset", f"{vm}-idle")
+    a.virsh("start", "vm", status=None)
+    if a.virsh("domstate", "--reason", "vm") == "running (restored)":
+        pytest.fail("it was restored")
+
+
 def test_a_save_is_restored_with_the_snapshot_that_was_taken_of_it(
     shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
 ) -> None:

@@ -272,7 +272,8 @@ Task<> put_an_old_disk_between_cut_followers(Env& env, bool beats_the_laggard) {
   } else {
     EXPECT_EQ(co_await error_of(with_timeout(env, 15s, cluster.launch_as(0, between))),
               Code::kUnavailable);
-    EXPECT_FALSE(cluster.is_running(0));
+    // A fix must not let it vote for the laggard: the last line checks that.
+    expect_to_fail("it starts, and makes a quorum", cluster.is_running(0));
     for (size_t i = 1; i < 3; ++i) cluster.kill(i);
     co_await cluster.restart({0, 1, 2});
   }

@@ -189,8 +189,15 @@ TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
   EXPECT_EQ(open(1)->read(0), 1) << "the mark has ended with its epoch";
 }
 
-// No fix is possible for the last two: the drives and the metadata are just as they would be if the
-// write had never been acknowledged.
+TEST_P(BothCopies, WritesThatAMountHidAreServedUnaided) {
+  write_before_the_mount(3);
+  world.run_for(2min);
+  client = try_open(1);
+  expect_to_fail("the disk serves its last write", client && client->read(0) == 2);
+}
+
+// No fix is possible for the last three: the drives and the metadata are just as they would be if
+// the write had never been acknowledged.
 
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);
@@ -202,6 +209,19 @@ TEST_P(BothCopies, LogsThatArePutBackToBeforeALastWriteAreReported) {
   Logs old{first->log().save(), second->log().save()};
   client->write(0, 2);
   swap_logs(old);
+  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+}
+
+TEST_P(BothCopies, ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported) {
+  client->write(0, 1);
+  const sim::Drive::Image old = first->log().save();
+  client->write(0, 2);
+  second->damaged = true;
+  crash([&] {
+    first->log().restore(old);
+    second->log().wipe();
+    second->pool().wipe();
+  });
   expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
 }
 

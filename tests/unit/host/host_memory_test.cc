@@ -1,5 +1,6 @@
 // What a host does with the buffers that it has received: which it keeps, and when it checks them.
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -122,6 +123,18 @@ TEST_P(HostBuffers, AReplyThatIsNotTakenDoesNotKeepTheWriteThatItCameFrom) {
   EXPECT_FALSE(buffer.is_shared());
   stage.process.resume();
   EXPECT_TRUE(client->succeeds(read));
+}
+
+// Each connection may have one request of 256 KiB, whatever the others hold.
+TEST_P(HostBuffers, TheWritesOfManyConnectionsStayWithinTheHostsMemory) {
+  constexpr uint32_t kBlocks = 64;
+  std::vector<std::unique_ptr<Client>> clients(plan.host_bytes / (kBlocks * kBlockBytes) + 16);
+  for (auto& each : clients) each = open(0);
+  for (sim::Member* node : nodes()) node->process.kill();
+  const Bytes data = Bytes::copy(std::string(kBlocks * kBlockBytes, 'x'));
+  for (auto& each : clients) each->send_bytes(0, data);
+  world.run_for(1s);
+  expect_to_fail("it holds no more than its setting", most_kept <= plan.host_bytes);
 }
 
 TEST_P(HostBuffers, AWriteThatNoLogCanReadBackForAMomentIsNotCalledLost) {

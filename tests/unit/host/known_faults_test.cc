@@ -1,4 +1,6 @@
 // Open bugs. The last line of each test states what should hold, and is expected to fail.
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -27,6 +29,119 @@ TEST_P(KnownFaultsOfLargeLogs, SmallWritesGoOnWithoutTheMetadataUntilALogFills) 
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   ASSERT_TRUE(client->succeeds(last, 2min));
   expect_to_fail("all is written", is_written);
+}
+
+class KnownFaults : public Site {
+ protected:
+  Task<> once_detached(std::function<void()> fault) {
+    while (!record().owner().empty()) co_await stage.env.sleep(50us);
+    fault();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
+
+TEST_P(KnownFaults, AHostWhoseClockStoodStillGivesNoStaleRead) {
+  client->write(0, 1);
+  host(0).pause();
+  host(0).set_drift(-0.999);
+  wires.isolate(host(0));
+  attach(1, /*force=*/true);
+  open(1)->write(0, 2);
+  host(0).set_drift(0);
+  host(0).resume();
+  const bool is_answered = client->succeeds(client->send_read(0), 100ms);
+  expect_to_fail("no older bytes are read", !is_answered || client->read(0) == 2);
+}
+
+TEST_P(KnownFaults, ABitThatFlipsBeforeTheWholeWriteHasArrivedIsNotStored) {
+  const Bytes sent = Bytes::copy(std::string(kBlockBytes, 'x'));
+  bool flipped = false;
+  host(0).on_received = [&](Bytes bytes) {
+    const size_t at = bytes.text().find(sent.text().substr(0, kSectorBytes));
+    if (at != std::string::npos && !std::exchange(flipped, true)) bytes.mutable_data()[at] ^= 8;
+  };
+  const bool is_written = client->succeeds(client->send_bytes(0, Bytes::copy(sent)));
+  host(0).on_received = nullptr;
+  ASSERT_TRUE(flipped);
+  expect_to_fail("it fails, or is stored as sent", !is_written || client->read_bytes(0) == sent);
+}
+
+TEST_P(KnownFaults, APoolWhoseDriveFailedForAMomentRecoversUnaided) {
+  const auto is_failed = [&] {
+    return command(admin::kStatus, {}).DebugString().contains("its drive has failed");
+  };
+  first->pool().write_error_rate = 1;
+  ASSERT_TRUE(eventually(is_failed));
+  first->pool().write_error_rate = 0;
+  world.run_for(5min);
+  expect_to_fail("the pool takes data again", !is_failed());
+}
+
+TEST_P(KnownFaults, ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided) {
+  sim::Member& late = cluster.add(sim::Role::kNode);
+  wires.isolate(late.process);
+  world.run_for(5s);
+  restart(late, [&] { late.pool().wipe(); });
+  wires.rejoin(late.process);
+  world.run_for(2min);
+  const auto has_joined = [&] { return cluster.store().records(meta::nodes()).size() == 4; };
+  const bool joined_unaided = has_joined();
+  wipe(late);
+  ASSERT_TRUE(eventually(has_joined));
+  expect_to_fail("it joins", joined_unaided);
+}
+
+// The trial succeeds, and the import then fails for a cause of its own, with status 1.
+TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails) {
+  client->write(0, 1);
+  snapshot("d@base");
+  client->say_goodbye();
+  pb::AdoptRequest trial;
+  trial.set_snapshot("d@imported");
+  trial.set_base("d@base");
+  trial.set_base_identity(
+      meta::identity_of(cluster.store().records(meta::snapshots(record().id())).at(0)));
+  TaskGroup fault(stage.env);
+  fault.spawn(once_detached([&] { host(0).kill(); }));
+  const bool has_passed = try_command(admin::kAdopt, trial).has_value();
+  ASSERT_TRUE(fault.empty());
+  cluster.start(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(30s);
+  expect_to_fail("it is attached, or the trial fails", !has_passed || !record().owner().empty());
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
+  create("e");
+  const auto other = open(2, "e");
+  world.run_for(2s);
+  wires.block_new(manager(), host(1));
+  host(0).kill();
+  const auto has_moved = [&] { return record().owner() == host(2).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
+  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
+    wires.cut(host(0), *other);
+  }
+  const auto has_moved = [&] { return record().owner() != host(0).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+}
+
+// With no leader, etcd loses commits and says nothing. An election can take 2 s.
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughEtcdHoldsAnElection) {
+  host(0).kill();
+  cluster.store().lost_request_rate = 1;
+  world.run_for(2s);
+  cluster.store().lost_request_rate = 0;
+  const auto has_moved = [&] { return record().owner() != host(0).name(); };
+  const bool is_in_time = eventually(has_moved, 1s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
 }
 
 }  // namespace

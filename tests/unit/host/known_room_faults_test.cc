@@ -118,5 +118,17 @@ TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoASnapshot) {
   EXPECT_EQ(open(1, "big@before")->read(0), 1);
 }
 
+// The snapshot is removed, so nothing needs the trimmed blocks.
+TEST_P(OwingLogs, ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog) {
+  fill_file_systems_after(3min);
+  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+  world.run_for(1min);
+  snapshot("big@stuck");
+  pb::RemoveRequest removal;
+  removal.add_names("big@stuck");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  expect_to_fail("room is freed", a_trim_frees_room());
+}
+
 }  // namespace
 }  // namespace millpond::host

@@ -38,6 +38,26 @@ TEST_P(LongTails, ALongReadThatDestageKeepsOvertakingGetsItsData) {
   EXPECT_GT(overtaken(), 0);
 }
 
+TEST_P(LongTails, ATakeoverScansNoLogAndNoPool) {
+  for (int i = 0; i < 128; ++i) {
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kRecordBlocks)));
+  }
+  const auto bytes_read = [&] {
+    uint64_t sum = 0;
+    for (const sim::Member* node : nodes()) {
+      for (const sim::Drive* drive : node->files()) sum += drive->counts().bytes_read;
+    }
+    return sum;
+  };
+  snapshot("d@destaged");
+  world.run_for(1min);
+  client->write(0, 2);
+  const uint64_t before = bytes_read();
+  host(0).kill();
+  EXPECT_EQ(open(1)->read(0), 2);
+  EXPECT_LT(bytes_read() - before, kMiB);
+}
+
 TEST_P(LongTails, WritesPassTheUsualBoundWhileNoManagerAnswers) {
   manager().kill();
   const Bytes ones = Bytes::copy(std::vector<uint8_t>(kRecordBlocks * kBlockBytes, 1));

@@ -4,6 +4,7 @@
 #include "protocol/meta/keys.h"
 #include "storage/pool/peers.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -96,6 +97,15 @@ TEST_P(MissingSegments, HealthIsNotOkOnceACheckHasFoundThem) {
   EXPECT_EQ(run(admin::kRemoveDisks, "d"), "");
   world.run_for(10s);
   EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+}
+
+TEST_P(MissingSegments, WhatACheckHasFoundShouldOutlastItsManager) {
+  erase(/*with_map=*/false);
+  ASSERT_GT(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
+  ASSERT_TRUE(status_names_the_loss());
+  restart(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(1min);
+  expect_to_fail("health is not ok", command(admin::kStatus, {}).health() != "ok");
 }
 
 TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {

@@ -3,6 +3,7 @@
 
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -239,6 +240,28 @@ TEST_P(RestoredMetadata, KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged) {
   ASSERT_TRUE(command(admin::kStatus, {}).deletion_stopped());
   EXPECT_GE(logged_bytes(), tail);
   EXPECT_LT(logged_bytes(), tail + 2 * kMiB);
+}
+
+TEST_P(RestoredMetadata, ShouldTakeWritesThoughALaterDiskHadFilledTheLogs) {
+  Copy backup = copy_when_detached();
+  create("later");
+  client = open(0, "later");
+  delay_destage(10min);
+  for (int i = 0; i < 200 && logged_bytes() < 23 * kMiB + 256 * kKiB; ++i) {
+    client->succeeds(client->send_write(0, 1, 64));
+  }
+  delay_destage(1ms);
+  restore_after_a_power_cut(std::move(backup));
+  client = open(0);
+  Client::Ticket last = 0;
+  uint64_t written = 0;
+  do {
+    last = client->send_write(0, 2, 64);
+  } while (client->succeeds(last, 10s) && (written += 64 * kBlockBytes) < plan.log_bytes);
+  const bool is_written = client->has_succeeded(last);
+  command(admin::kResumeDeletion, {});
+  ASSERT_TRUE(client->succeeds(last));
+  expect_to_fail("no write waits for the operator", is_written);
 }
 
 }  // namespace

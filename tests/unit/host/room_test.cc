@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -37,6 +38,12 @@ class TrueRoom : public Site {
   bool says(const std::string& what) {
     return testing::Value(status().problems(), Contains(Property(&pb::Problem::what, what)));
   }
+  bool is_answered_while_first_is_away(Client::Ticket write) {
+    if (big->succeeds(write, plan.repair_delay + 1min) || refused() > 0) return true;
+    restart(*first);
+    EXPECT_TRUE(big->succeeds(write, 1min));
+    return false;
+  }
   // It returns only once the disk's whole log is in the pool.
   void expect_detaches(const std::string& disk) {
     pb::DetachRequest request;
@@ -68,6 +75,20 @@ TEST_P(TrueRoom, AWriteIsRefusedOnceThatNodeIsGivenUp) {
   EXPECT_FALSE(big->succeeds(fill(), plan.repair_delay + 10s));
   EXPECT_EQ(refused(), 1);
   EXPECT_TRUE(says("writes are refused"));
+}
+
+// The logs fill with what was admitted before the node was known to be down.
+TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
+  leave_room(*spare, 20 * kMiB);
+  first->process.kill();
+  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
+}
+
+TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {
+  leave_room(*spare, 4 * kMiB);
+  first->process.kill();
+  world.run_for(3s);
+  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
 }
 
 TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {

@@ -625,6 +625,17 @@ TEST_P(Tokens, OfTwoVmsThatShareOneBehindAProxyOnlyOneShouldWrite) {
   expect_to_fail("the second is refused", !twin->succeeds(twin->send_write(0, 4)));
 }
 
+// It looks like the VM, which has come back and then shut down.
+TEST_P(Tokens, AToolThatIsNotKnownShouldLeaveARemoteVmItsDisk) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  const auto tool = open(0, name, newcomer({.program = "python3"}));
+  tool->flush();
+  tool->say_goodbye();
+  expect_to_fail("the VM keeps its connection", client->succeeds(client->send_read(0)));
+  expect_to_fail("the disk is in use", !reset().empty());
+}
+
 TEST_P(Tokens, AProcessThatIsHiddenOrMadeToBeSharedNeedsOne) {
   for (const char* program : {"", "qemu-storage-da"}) {
     const ProcessName& process = newcomer({.program = program});

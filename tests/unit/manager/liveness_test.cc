@@ -2,6 +2,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -349,6 +350,24 @@ TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
   poison = 0;
   world.run_for(30s);
   EXPECT_TRUE(hosts[disk("desk-0007").owner()].uplink);
+}
+
+// The first host to be given the disk has died, and no manager has judged that yet.
+TEST_F(Failover, ManagersThatRestartInTheMiddleShouldKeepTheCount) {
+  for (const char* name : {"h4", "h5", "h6"}) start_host(name, name);
+  world.run_for(1s);
+  const auto alive = [&] {
+    return std::ranges::count_if(hosts, [](auto& each) { return each.second.uplink; });
+  };
+  poison = disk("desk-0007").id();
+  process("h0").kill();
+  world.run_until([&] { return alive() == 5; });
+  for (const char* name : {"m0", "m1", "m2"}) {
+    process(name).kill();
+    start_manager(name);
+  }
+  world.run_until([] { return probe_counts()["manager.disk_held_back"] > 0; });
+  expect_to_fail("no more hosts die than with no restart", alive() == 4);
 }
 
 class Restore : public Site {
