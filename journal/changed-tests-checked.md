@@ -94,7 +94,7 @@ Another reviewer, a model, read the [four changes of staging](bugs/cluster-tests
 
 ## Since 0.5.0
 
-That reviewer wrote none of these changes either, and read every one to an existing test, judge or drill. None was put back.
+That reviewer wrote none of these changes either, and read every one to an existing test, judge or drill. One assertion was put back.
 
 ### Looser, with cause
 
@@ -106,6 +106,7 @@ That reviewer wrote none of these changes either, and read every one to an exist
 | `Nemesis::wipe` | It also wipes the log of a node that has never registered | The wait keeps data safe, but promise 8 has no such exception. It is back as an expected failure: `KnownFaults.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided` |
 | `test_logs_are_quiet_while_all_is_well` | Two named lines may come, up to a bound | About as strict: it watches 4 s for 3, and no longer skips what comes first |
 | `Members.ElectALeaderBeforeAFailoverBegins`, new since 0.5.0 | Expected to fail | Its fix was taken out, so the bug is open again |
+| `test_a_member_that_missed_a_second_restore...`, likewise new | It gained two cases, and lost the refusal of a plain restore after `--attempt 2` | The cases are sound, but the loss had no cause. It is put back. Run: it passes |
 
 ### As strict, or stricter
 
@@ -120,7 +121,7 @@ That reviewer wrote none of these changes either, and read every one to an exist
 | Three tests of commands with several names; `RpcTest.RefusesBadCallsAndCarriesOn` | They follow fixes: status 3 for 1, and a damaged message counts as lost |
 | `Images.ARemovedSnapshotIsAnImage...` | It follows a fix, and is stricter about the file |
 | Drills on small logs | Half of all drills are still of nodes, on 32 MiB. Half of the hosts' now have small logs |
-| `CleaningRoom.APoolThatWasFull...`, `test_flipped_bytes...`, `test_two_tars_in_a_row`, `test_a_refused_backup...`, `tests/promises` | Tighter bounds, or more cases |
+| `CleaningRoom.APoolThatWasFull...`, `test_flipped_bytes...`, `test_two_tars_in_a_row`, `test_a_refused_backup...`, `LogDeal.TheHostsOfALogThatFails...`, `tests/promises` | Tighter bounds, or more cases |
 | The etcd harness, the libvirt machines, `tests/rules/breaks` | No assertion changed, and no rule is gone |
 
 ### The promises

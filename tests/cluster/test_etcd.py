@@ -101,6 +101,7 @@ def test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger(
         else:
             assert "--attempt 2" in restore(name, day, status=1)
             restore(name, day, "--attempt", 2)
+            assert "--attempt 2" in restore(name, day, status=1)
     cluster.up()
     if cluster_id() == first:
         raise Outranked
