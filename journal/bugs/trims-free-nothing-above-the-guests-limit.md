@@ -36,3 +36,16 @@ tail, so reads are unchanged, and are applied again in their turn. No format cha
 **What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's. `OwingLogs.ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog` is expected to fail.
 
 **Tests.** `OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit`, which was expected to fail. `ATrimThatWentAheadKeepsItsPlaceAmongTheWrites` and `ATrimDoesNotGoAheadIntoASnapshot` hold what the fix could break.
+
+## Trimmed writes took the room back, and a full tail took no trim
+
+Both were found by an independent test of that fix on real processes, by a model, with 120 to 180 MiB in a log and the file systems filled by another file.
+
+**Causes.** A batch looks only at its own records, so it stored writes that a later trim had killed, in the room that the trim had just freed. The trim did not go ahead a second time.
+The only disk was all zeros, and the pool stayed full. And a tail at its bound made a trim wait like any write, for a destage that only the trim could allow.
+
+**Fix.** Trims go ahead again after each ordinary batch, which deletes the running maximum. While destage lacks room, zeroings may pass the tail's bounds by 8,192 records.
+
+**Considered.** Leaving killed writes out of a batch would drain faster than one round every 5 s, but it changes every destage for a case that needs another file to fill the drives.
+
+**Tests.** `DeadTails.WritesThatWereTrimmedDoNotKeepThePoolFull` and `ATailThatIsFullTakesATrim`.

@@ -84,8 +84,17 @@ void Destager::on_record() {
   }
 }
 
-bool Destager::tail_is_full() const {
-  return is_full(tail_, context_.metadata_calls.are_stuck(context_.env.now()));
+bool Destager::tail_is_full(log::Kind next) const {
+  if (!is_full(tail_, context_.metadata_calls.are_stuck(context_.env.now()))) return false;
+  // Only a trim can make the room that would shorten the tail.
+  return next != log::Kind::kZero || !lacks_room() ||
+         tail_.has_too_many_records(/*spare=*/kBatchRecords) ||
+         tail_.size() >= kMostRecordsWithoutMetadata + kBatchRecords;
+}
+
+bool Destager::lacks_room() const {
+  const std::optional<Error> why = obstacle();
+  return why && why->code() == Code::kNoSpace;
 }
 
 double Destager::tail_fill() const { return fill_of(tail_); }
@@ -237,7 +246,8 @@ Task<> Destager::destage(Flight& flight) {
   holder.spawn(give_back_when_late(context_.env, std::move(memory)));
   co_await publish(flight, std::move(changes), writer);
 
-  trimmed_ = std::max(trimmed_, flight.trimmed);
+  // An ordinary batch may have stored writes that later trims cover, so those go ahead again.
+  trimmed_ = flight.trimmed;
   most_share_ = std::min(2 * std::max(most_share_, kProbeBytes / 2), budget.batch);
   context_.totals.destaged_bytes += blocks * kBlockBytes;
   oldest_due_ = kNever;
@@ -301,8 +311,7 @@ Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
 
 // With a cut, the layer that is filling is a snapshot's. Any later cut will lie after these trims.
 std::optional<Batch> Destager::trims_ahead(Flight& flight) {
-  const std::optional<Error> why = obstacle();
-  if (!why || why->code() != Code::kNoSpace || !tenure_.record().cuts().empty()) return {};
+  if (!lacks_room() || !tenure_.record().cuts().empty()) return {};
   Overlay blocks;
   Survivors trims;
   Seq seq = std::max(trimmed_, flight.after);

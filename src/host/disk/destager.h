@@ -37,7 +37,7 @@ class Destager {
   void hurry();
   void on_record();
   void on_cut() { wake_.notify_all(); }
-  bool tail_is_full() const;
+  bool tail_is_full(log::Kind next) const;
   double tail_fill() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
@@ -64,6 +64,7 @@ class Destager {
     bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
 
+  bool lacks_room() const;
   bool is_pressing() const;
   Time due_at() const;
   bool has_batch_to_follow() const;

@@ -92,21 +92,22 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
     co_await turnstile_.admit_write(record.header, position, need);
     request.note_admitted();
   }
-  if (!can_number()) co_await await_number(request);
+  if (!can_number(record.header.kind)) co_await await_number(request, record.header.kind);
   check_staying(position.before);
   co_return appender_->append(std::move(record));
 }
 
-bool Disk::can_number() const {
-  return tenure_.has_ended() || (!paused_ && appender_->has_room() && !destager_.tail_is_full());
+bool Disk::can_number(log::Kind kind) const {
+  return tenure_.has_ended() ||
+         (!paused_ && appender_->has_room() && !destager_.tail_is_full(kind));
 }
 
-Task<> Disk::await_number(Meter::Request& request) {
+Task<> Disk::await_number(Meter::Request& request, log::Kind kind) {
   const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
-  while (!can_number()) {
+  while (!can_number(kind)) {
     if (tail_.has_too_many_records()) destager_.hurry();
-    const bool backpressure = destager_.tail_is_full();
-    // The tail may grow once the metadata is found to be away.
+    const bool backpressure = destager_.tail_is_full(kind);
+    // The tail may grow once the metadata is found to be away, or the pool to lack room.
     co_await progress_.wait_until(backpressure ? context_.env.now() + 1s : kNever);
     if (backpressure) request.note_admitted();
   }

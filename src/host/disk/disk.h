@@ -89,8 +89,8 @@ class Disk {
                         admission::Need need);
   Task<Seq> append_straight(const Arrival& write, Meter::Request& request,
                             admission::Position position);
-  bool can_number() const;
-  Task<> await_number(Meter::Request& request);
+  bool can_number(log::Kind kind) const;
+  Task<> await_number(Meter::Request& request, log::Kind kind);
   void check_staying(uint64_t bytes_numbered) const;
   Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
   Task<Tenure::Lock> lock_for_cut();

@@ -40,7 +40,7 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
       if (!taken) co_await appender_->wait_for(numbered());
       unwrap(taken);
       request.note_admitted();
-      if (!can_number()) co_await await_number(request);
+      if (!can_number(log::Kind::kPointer)) co_await await_number(request, log::Kind::kPointer);
       check_staying(position.before + done);
       log_part(done);
     }
@@ -50,7 +50,8 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
   // A client may say goodbye and close its socket with writes unanswered. In the log this one would
   // have its numbers by now.
   absl::Cleanup if_cancelled = [&] {
-    for (uint64_t at = 0; at < data.size() && !has_ended() && !leaving_ && can_number();
+    for (uint64_t at = 0;
+         at < data.size() && !has_ended() && !leaving_ && can_number(log::Kind::kPointer);
          at += log::kMaxRecordBytes) {
       log_part(at);
     }
@@ -59,7 +60,7 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
   std::move(if_cancelled).Cancel();
   for (const std::shared_ptr<Straight::Draft>& draft : drafts) {
     for (uint64_t done = 0; done < draft->data.size(); done += log::kMaxRecordBytes) {
-      if (!can_number()) co_await await_number(request);
+      if (!can_number(log::Kind::kPointer)) co_await await_number(request, log::Kind::kPointer);
       check_staying(position.before + (draft->offset - offset) + done);
       // Its seals were made after some waits. The appender deals with a write that has changed.
       const bool may_point =

@@ -16,8 +16,8 @@ bool Tail::crowds_memory() const {
   return memory_.used > memory_.limit / 4 * 3 && held_bytes_ * memory_.holders >= memory_.used;
 }
 
-bool Tail::has_too_many_records() const {
-  return memory_.records > std::max(kLeastRecords, memory_.limit / 4 / kRecordBytes) &&
+bool Tail::has_too_many_records(size_t spare) const {
+  return memory_.records > std::max(kLeastRecords, memory_.limit / 4 / kRecordBytes) + spare &&
          size() * memory_.holders >= memory_.records;
 }
 

@@ -42,7 +42,8 @@ class Tail {
   // The host is short of memory, and this disk holds at least its share.
   bool crowds_memory() const;
   // Data can be left to the log, but not the records' entries: this disk must make no more of them.
-  bool has_too_many_records() const;
+  // `spare` raises the whole host's bound.
+  bool has_too_many_records(size_t spare = 0) const;
 
   const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
   Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
