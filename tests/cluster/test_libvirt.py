@@ -246,6 +246,25 @@ def test_migration_there_and_back(
     shared_cluster.start("host1")
 
 
+def test_a_migration_that_copies_storage_leaves_the_disks_alone(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    shared_cluster.cli("snapshot", "create", f"{vm}-idle@start")
+
+    def size_of_changes(name: str) -> int:
+        snapshot = f"{vm}-idle@{name}"
+        shared_cluster.cli("snapshot", "create", snapshot)
+        shared_cluster.cli("disk", "export-diff", snapshot, tmp_path / name, "--from", "start")
+        return (tmp_path / name).stat().st_size
+
+    unchanged = size_of_changes("early")
+    words = ["migrate", "--live", "--copy-storage-all", "vm", b.uri, "tcp://127.0.0.1"]
+    a.virsh(*words, "--listen-address", "127.0.0.1")
+    b.wait_for_work()
+    assert size_of_changes("later") == unchanged
+
+
 def test_a_start_after_a_crash_and_a_second_start(
     machines: tuple[Machine, Machine], vm: str
 ) -> None:
