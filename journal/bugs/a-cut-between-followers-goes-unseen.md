@@ -18,6 +18,8 @@ That case is real: a leader that is told to stop hands over first, and its succe
 **Cost.** About 10 s without a quorum, and a restart of the member in the second case. It depends on the format of etcd's stream between peers; if that is not understood, the member waits as before.
 
 **Still so.** It waits if the laggard's log is at least as good as its own and another's is better, as when its own disk is old or the cut came as it stopped. Its vote could then lose a commit.
+Starting it all the same, with the long election timeout, was built and taken out. With the old disk of `OneThatWouldElectTheWorseOfTwoWaits`, etcd had a quorum in 8 of 8 runs, and had lost a confirmed commit in 4.
+etcd gives its vote to whichever asks first, and has no setting by which a member refuses one candidate.
 
 **Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`, `OneThatAloneReachesBothOthersMakesAQuorum`,
 `OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatWouldElectTheWorseOfTwoWaits` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.

@@ -13,6 +13,22 @@ Fixed for `virsh managedsave`. Open for `virsh save`.
 **Why not for `virsh save`.** The hook is not told that a VM stopped for a save, cannot add to the saved XML, and at a restore is not told the file. So it cannot know which of a VM's saves this is, or on which machine it was made.
 And a save, a snapshot, and later a rollback and a restore are the right way to return to a checkpoint. A rule by incarnation would refuse that.
 
+**Tried for `virsh save`.** The hook made its note whenever a VM stopped, and checked it at every restore. One run each, under libvirt 9.0:
+
+| After the save | The restore should be | It was |
+|---|---|---|
+| A reset | Refused | Refused |
+| A snapshot, and a rollback to it | Allowed | Refused |
+| A reset, and a boot | Refused | Allowed |
+| A reset, with the restore on another machine | Refused | Allowed |
+| Another client's write | Refused | Allowed |
+
+It was taken out, since it refuses the right way to use a checkpoint and misses most wrong ones. No rule in the hook alone can be right: for two saves of one VM, of which only the later fitted the disk,
+the hook's arguments, environment and XML were the same, byte for byte.
+
+What `virsh metadata --live` sets does reach the hook through a save. So the service could mark each run of a VM, and the cluster could keep, for each mark, the last write of each disk and which snapshots equal that state. That needs
+new records in the metadata, with no event at which to drop them, and was not built.
+
 **Also not noticed.** Another client's writes while the VM is saved. And nothing is noted if the manager is older, or silent for 2 s: libvirt ignores a failure at that event, and to refuse every save without a note would refuse those from before the upgrade.
 
 **Cost.** One question to a manager for each disk at a managed save. After a rollback to a snapshot of the saved state, the operator must remove the note.

@@ -27,6 +27,10 @@ or by a host of 0.4.0. After a restore, likewise those just before the backup. I
 judgement could tell. Only a third durable copy before each answer would, which is `copies = 3`.
 `LogsThatArePutBackToBeforeALastWriteAreReported` shows it, and is expected to fail. So is `ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported`, in which one log is put back and the other lost.
 
+*Tried, and taken out.* Making the metadata that third place: a host stored its marks without a pause, and answered a write only once its mark was there. Those two tests and
+`RotInALastWriteIsReportedAfterACrashAtOnce` then held. But a lone write took 5.7 ms in the simulator, not 0.6 ms, and none was answered while the manager was down, against the promise that attached disks go on.
+The two cannot both be had: a write that is answered without the metadata leaves no trace in it. A shorter pause only narrows the gap.
+
 *Rejected.* A log's position, kept by its pool: a machine that is put back takes its pool along. The same in the metadata: an old copy that runs on
 passes the position, and the real log then looks old, so it needs a history of boots; and it would alarm for disks that lost nothing. Marks in the renewals to the
 third log: that one may be put back too, or not exist. Marks in each disk's record: a commit for each disk, under the lock that destage needs.

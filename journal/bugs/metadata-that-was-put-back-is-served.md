@@ -24,6 +24,10 @@ etcd by its manager, and a 4 KiB write on two of three nodes. No guest's request
 would be to refuse every command while the nodes are down, `node remove` included. No guest can have written then.
 In a large cluster only three nodes know of the last second, so the alarm waits for one of those to start.
 
+That remedy was built and taken out. A commit to a disk's record was answered only once some node had noted it. With every node frozen, `disk create` then never succeeded (it was stopped after 120 s),
+so nothing confirmed was lost. But it also stopped for a manager that was only cut from the nodes: `HoldsUpOnlyOneCommandWhileNoNodeAnswers` failed. Destage and takeovers make the same
+commits, and need no more than a manager and etcd today. Exit status 3 in place of the wait would fail a storm's clones outside an outage, against promise 9, and lose the same change.
+
 **Test.** `tests/unit/host/put_back_metadata_test.cc`, `tests/unit/meta/lineage_test.cc`, and `tests/cluster/test_restore.py`:
 `test_a_folder_that_was_put_back_serves_no_disk_unasked` and `test_a_folder_that_lacks_only_the_last_moment_is_noticed`, whose case with
 every node frozen is expected to fail.

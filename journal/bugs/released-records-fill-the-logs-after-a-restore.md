@@ -18,7 +18,10 @@ which it has released everything. Of a disk that the metadata lacks it keeps onl
 **Still so.** What such disks had not destaged is kept until `resume-deletion`, with whatever was released among it or in the last second. If the log was nearly full of
 that at the power cut, writes wait. That is data which a later backup would need, so it is not given up unasked.
 
+Releasing such disks whole was built and taken out. The wait ended, and the other disk's writes then overwrote those records. When the later backup was restored after all, its disk stayed down, and
+after `accept-loss` it lacked an acknowledged write (3 of 3 seeds). Without the change that write is there. The room can come only from those records, and only the operator knows whether a later backup exists.
+
 **Test.** `tests/cluster/test_restore.py`: `test_the_logs_are_empty_after_a_restore`, and `RestoredMetadata.KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged`.
 
-**Tried.** On paper: releasing such disks whole once guests wait. It ends every wait, and destroys writes while deletion is said to be stopped. Not indexing
+**Tried.** On paper: not indexing
 what lies before the note at all: a disk that the backup has may need those records. A batch's header has no room for a second floor.

@@ -33,7 +33,17 @@ would lose less. The second stops writes in an ordinary restart, and still does 
 ## A forced detach leaves the disk with its owner
 
 Records that are not destaged need an owner, who reads and repairs them, and the pool has no room for them. The clients are cut off, the command warns, and any host can then open the disk.
-Nothing was built. `Wedged.AfterAForcedDetachAnotherHostServesTheDiskThoughItHasAnOwner` shows both, and expects the lack of an owner to fail.
+`Wedged.AfterAForcedDetachAnotherHostServesTheDiskThoughItHasAnOwner` shows both, and expects the lack of an owner to fail.
+
+**Tried.** When destage is obstructed, the host gave the disk up and left its epochs in the record, for the next claim to recover. That test then held. It was taken out, since the rest of the system takes
+a disk with no owner to have nothing in the logs:
+
+| What went wrong | Test that fails with it |
+|---|---|
+| A snapshot, which the manager then makes by itself, lacked acknowledged writes | `Wedged.ASnapshotAfterAForcedDetachHasWhatIsStillInTheLog` |
+| Five minutes after room had returned, nothing was destaged. Destage is also the only repair that a log has | `Wedged.AfterAForcedDetachTheLogIsDestagedOnceThereIsRoom` |
+
+Both are mended by giving such a disk to a host again, which is today's state. And a manager of 0.5.0 would still make that snapshot during an upgrade.
 
 ## Without a manager, writes stop at a host's part of the pool's room
 

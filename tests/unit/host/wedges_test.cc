@@ -80,6 +80,21 @@ TEST_P(Wedged, AfterAForcedDetachAnotherHostServesTheDiskThoughItHasAnOwner) {
   EXPECT_EQ(open(1)->read(0), 2);
 }
 
+TEST_P(Wedged, ASnapshotAfterAForcedDetachHasWhatIsStillInTheLog) {
+  detach(/*force=*/true);
+  snapshot("d@after");
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }, 1min));
+  EXPECT_EQ(open(1, "d@after")->read(0), 2);
+}
+
+TEST_P(Wedged, AfterAForcedDetachTheLogIsDestagedOnceThereIsRoom) {
+  detach(/*force=*/true);
+  const Seq before = record().destaged();
+  set_room(true);
+  EXPECT_TRUE(eventually([&] { return record().destaged() > before; }, 1min));
+}
+
 TEST_P(Wedged, ARemovalFreesTheLog) {
   take_stuck_snapshot();
   client.reset();
