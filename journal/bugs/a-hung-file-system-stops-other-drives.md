@@ -19,3 +19,7 @@ One that has not answered in 3 s is left out, or keeps the options that it had, 
 A node no longer looks at other nodes' paths. Taking up a late drive also starts failed ones again, as a reload does.
 
 **Rejected.** Guessing what a path is once a time limit is over: a node would start a drive that is merely slow under a wrong path.
+
+**That change bred two bugs,** which an independent test of it found, by a model. A node whose drives all hung spun on SIGHUP, and ignored SIGTERM: only the loop that runs after the start took note
+of a reload. Now the start does too. And a node with one failed drive and one that was late exited, since it took the drives that it had been given for all. It is now told while more are awaited.
+The test of both is `test_a_node_with_no_drive_but_one_that_hangs_goes_on`.

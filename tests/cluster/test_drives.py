@@ -13,6 +13,7 @@ import pytest
 
 from cluster import MIB, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests
+from test_setup import free_ports
 from watching import fetch, setting
 
 
@@ -20,6 +21,10 @@ def name_drive(cluster: Cluster, node: str, drive: str, path: object) -> None:
     with cluster.config.open("a") as config:
         config.write(f'\n[node.{node}.drive.{drive}]\npath = "{path}"\n')
     cluster.signal(signal.SIGHUP, node)
+
+
+def is_up(cluster: Cluster, name: str) -> bool:
+    return any(node["name"] == name and node["up"] for node in cluster.status()["nodes"])
 
 
 def problems(cluster: Cluster) -> str:
@@ -142,6 +147,12 @@ def file_on_fuse(path: Path) -> Iterator["subprocess.Popen[bytes]"]:
         run("fusermount3", "-uz", path, status=None)
 
 
+def hang(server: "subprocess.Popen[bytes]", path: Path) -> None:
+    server.send_signal(signal.SIGSTOP)
+    look = ["timeout", "--signal=KILL", "1", "stat", path]
+    wait_until(lambda: run(*look, status=None).returncode, "the end of its cached attributes")
+
+
 def test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -162,9 +173,6 @@ def test_a_drive_on_a_file_system_that_hangs_holds_up_nothing_else(
 def test_a_drive_that_hangs_holds_up_no_reload_or_start(
     cluster: Cluster, tmp_path: Path, step: str
 ) -> None:
-    def is_up(name: str) -> bool:
-        return any(node["name"] == name and node["up"] for node in cluster.status()["nodes"])
-
     with contextlib.ExitStack() as stack, file_on_fuse(tmp_path / "drive") as server:
         name_drive(cluster, "node0", "1", tmp_path / "drive")
         cluster.wait_for_member("node0.1", up=True)
@@ -172,9 +180,7 @@ def test_a_drive_that_hangs_holds_up_no_reload_or_start(
         if step == "start":
             cluster.kill("node0")
             cluster.wait_for_member("node0", up=False)
-        server.send_signal(signal.SIGSTOP)
-        look = ["timeout", "--signal=KILL", "1", "stat", tmp_path / "drive"]
-        wait_until(lambda: run(*look, status=None).returncode, "the end of its cached attributes")
+        hang(server, tmp_path / "drive")
         with cluster.config.open("a") as config:
             config.write(f'\n[node.node0.drive.2]\npath = "{tmp_path / "sound"}"\n')
         if step == "start":
@@ -183,9 +189,40 @@ def test_a_drive_that_hangs_holds_up_no_reload_or_start(
             stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
         else:
             os.kill(pid, signal.SIGHUP)
-        wait_until(lambda: is_up("node0.2"), "the sound drive", timeout=15)
+        wait_until(lambda: is_up(cluster, "node0.2"), "the sound drive", timeout=15)
         server.send_signal(signal.SIGCONT)
         cluster.wait_for_member("node0.1", up=True)
+
+
+@pytest.mark.parametrize("other", ["named later", "failed"])
+def test_a_node_with_no_drive_but_one_that_hangs_goes_on(
+    cluster: Cluster, tmp_path: Path, other: str
+) -> None:
+    def name(**drives: str) -> None:
+        lines = ["[node.x]", f'address = "127.0.0.1:{port + 1}"', 'pool_size = "256M"',
+                 f'metrics_address = "127.0.0.1:{port}"', 'log_size = "16M"', "shards = 1"]
+        for drive, path in drives.items():
+            lines += [f"[node.x.drive.{drive}]", f'path = "{tmp_path}/{path}"']
+        config.write_text("\n".join([cluster.config.read_text(), *lines]))
+
+    port = free_ports(8)
+    config, log = cluster.dir / "x.toml", tmp_path / "log"
+    words = [cluster.program, "node", "--name=x", f"--config={config}"]
+    (tmp_path / "failed").write_bytes(b"damage" * MIB)
+    name(a="late", **({"b": "failed"} if other == "failed" else {}))
+    with contextlib.ExitStack() as stack, file_on_fuse(tmp_path / "late") as server:
+        hang(server, tmp_path / "late")
+        node = subprocess.Popen(words, stderr=stack.enter_context(log.open("w")))
+        stack.callback(stack.enter_context(node).kill)
+        if other == "failed":
+            wait_until(lambda: "drive x.b has stopped" in log.read_text(), "the failure")
+            server.send_signal(signal.SIGCONT)
+        else:
+            wait_until(lambda: "waits for its file system" in log.read_text(), "the wait")
+            name(a="sound/")
+            node.send_signal(signal.SIGHUP)
+        wait_until(lambda: node.poll() is not None or is_up(cluster, "x.a"), "the sound drive")
+        assert node.poll() is None
 
 
 def test_a_raw_device_holds_a_log_and_a_pool(

@@ -63,6 +63,8 @@ class Process final : public Controls {
     }
   }
 
+  void await_more_drives(bool awaits) override { options_.awaits_more_drives = awaits; }
+
   Task<> prepare_to_stop() override {
     std::vector<Task<>> drives;
     drives.reserve(bays_.size());
@@ -121,7 +123,9 @@ class Process final : public Controls {
     set_drives(options_.drives);
     const Remote<Controls>::Home home(controls, env_, *this);
     const auto has_stopped = [](const auto& each) { return each.second.stopped_by() != nullptr; };
-    while (!std::ranges::all_of(bays_, has_stopped)) co_await drive_stopped_.wait();
+    while (options_.awaits_more_drives || !std::ranges::all_of(bays_, has_stopped)) {
+      co_await drive_stopped_.wait();
+    }
     if (bays_.empty()) throw Error(Code::kInvalid, "node {} has no drive", options_.name);
     throw Error(*bays_.begin()->second.stopped_by());
   }

@@ -41,6 +41,7 @@ struct Options {
   std::string domain;
   std::string address;  // the first of the process's ports; with port 0, the system chooses each
   std::vector<DriveOptions> drives;
+  bool awaits_more_drives = false;  // whose file systems have yet to answer
   uint32_t shards = 1;
   uint32_t thread_pairs = 1;  // further drives share the threads of these
   uint64_t cache_bytes = kGiB;
@@ -57,6 +58,7 @@ class Controls {
 
   // Starts the drives that are new, changed or failed, and stops those that are no longer listed.
   virtual void set_drives(const std::vector<DriveOptions>& drives) = 0;
+  virtual void await_more_drives(bool awaits) = 0;
   // Copies the pools' data out of the logs, for a minute at most. A busy log is left as it is.
   virtual Task<> prepare_to_stop() = 0;
   // Of the drives that are open.
@@ -65,8 +67,8 @@ class Controls {
   virtual std::optional<Error> stopped_by(const std::string& drive) const = 0;
 };
 
-// Runs until cancelled, or until every drive has stopped with an error. While any other runs, one
-// that has stopped is tried again every few seconds.
+// Runs until cancelled, or until every drive has stopped with an error and no more are awaited.
+// Until then, one that has stopped is tried again every few seconds.
 Task<> serve(rpc::Network& network, Options options, Remote<Controls> controls = {});
 
 }  // namespace millpond::node

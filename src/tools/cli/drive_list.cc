@@ -71,6 +71,12 @@ std::vector<node::DriveOptions> examined_drives(const config::Config& listed,
   return drives;
 }
 
+Task<bool> try_to_take(Task<> change) {
+  const Result<> taken = co_await attempt(std::move(change));
+  if (!taken) spdlog::error("the drives stay as they are: {}", taken.error().what());
+  co_return taken.has_value();
+}
+
 }  // namespace
 
 DriveList::DriveList(Env& env, config::Config config, std::string name)
@@ -80,20 +86,24 @@ DriveList::DriveList(Env& env, config::Config config, std::string name)
 
 Task<> DriveList::read() {
   co_await examine(config_);
-  while (drives_.empty() && !late_.empty()) co_await take_late();
+  while (drives_.empty() && !late_.empty()) {
+    if (std::exchange(is_told_, false)) {
+      co_await try_to_take(reload());
+    } else {
+      co_await take_late();
+    }
+  }
 }
 
 Task<> DriveList::follow(Remote<node::Controls> controls) {
   for (;;) {
     while (!is_told_ && late_.empty()) co_await told_.wait();
-    const Result<> taken =
-        co_await attempt(std::exchange(is_told_, false) ? reload() : take_late());
-    if (!taken) {
-      spdlog::error("the drives stay as they are: {}", taken.error().what());
-    } else {
-      co_await controls.call_once_served(
-          env_, [drives = drives_](node::Controls& node) { node.set_drives(drives); });
-    }
+    if (!co_await try_to_take(std::exchange(is_told_, false) ? reload() : take_late())) continue;
+    co_await controls.call_once_served(
+        env_, [drives = drives_, more = awaits_more()](node::Controls& node) {
+          node.await_more_drives(more);
+          node.set_drives(drives);
+        });
   }
 }
 

@@ -19,6 +19,7 @@ class DriveList {
   DriveList(Env& env, config::Config config, std::string name);
 
   const std::vector<node::DriveOptions>& drives() const { return drives_; }
+  bool awaits_more() const { return !late_.empty(); }
 
   // Returns once there is a drive to start with.
   Task<> read();

@@ -39,6 +39,7 @@ Task<> serve_node(rpc::Network& network, config::Config config, node::Options op
   DriveList list(network.env(), std::move(config), options.name);
   co_await list.read();
   options.drives = list.drives();
+  options.awaits_more_drives = list.awaits_more();
   TaskGroup reloads(network.env());
   reloads.spawn(list.follow(controls));
   co_await node::serve(network, std::move(options), controls);
