@@ -16,3 +16,15 @@
 command. Its checksum is now looked at inside. The test is `Commands.OneWhoseAnswerIsDamagedIsRepeatedAndTakesEffectOnce`.
 
 **Left.** A damaged TLS handshake cannot be told from a wrong key, and is reported as one.
+
+## A damaged TLS greeting gave it EPERM
+
+**Found by** an independent test of that fix, by a model, which changed two bytes of one greeting between two hosts. Three reads of a migrating VM failed. A starting node exited, and a command failed.
+
+**Cause.** A damaged greeting fails just as a wrong key does, and callers believed the first such failure.
+
+**Fix.** A connection is refused only after three handshakes in a row have failed. A destination that is refused even then waits and asks again, since no owner denies a read.
+
+**Cost.** A process with a wrong key makes three handshakes for one, within the same 2 s.
+
+**Tests.** `RpcTest.TellsADamagedGreetingFromAWrongKey` and `Migrating.DamagedGreetingsCostAReadThatIsPassedOnOnlyTime`.

@@ -87,7 +87,9 @@ Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t
     if (!owner_.empty()) {
       Result<Reply> reply = co_await call_while_owner(method, order);
       const Code code = reply ? Code{} : reply.error().code();
-      if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided) {
+      // No owner denies a read: that is a failed handshake.
+      if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided &&
+          code != Code::kDenied) {
         co_return unwrap(std::move(reply));
       }
       probe("host.visitor_lost_owner");

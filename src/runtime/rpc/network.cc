@@ -13,15 +13,23 @@ namespace millpond::rpc {
 namespace {
 
 constexpr Duration kConnectTimeout = 2s;
+constexpr int kHandshakeTries = 3;
 
 // Until it has proved itself, a stranger gets a place for a short time only.
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr uint64_t kMaxHandshakes = 512;
 constexpr Duration kWarningInterval = 10s;
 
+// A greeting that is damaged on its way fails just as a wrong key does, but not each time.
 Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
-  co_return co_await network.handshake().as_client(
-      co_await network.env().connect(std::move(address)));
+  for (int tries = 1;; ++tries) {
+    std::unique_ptr<Stream> wire = co_await network.env().connect(address);
+    Result<std::unique_ptr<Stream>> stream =
+        co_await attempt(network.handshake().as_client(std::move(wire)));
+    if (stream || stream.error().code() != Code::kDenied || tries == kHandshakeTries) {
+      co_return unwrap(std::move(stream));
+    }
+  }
 }
 
 // Calls share one attempt to connect. After it has failed they fail at once with its reason, until

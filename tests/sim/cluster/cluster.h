@@ -53,7 +53,7 @@ class Cluster {
   static std::string host_name(size_t index);
   static std::string socket_of(const std::string& host);
   std::vector<std::string> manager_addresses() const;
-  const rpc::Handshake& handshake() const { return handshake_; }
+  const OpenHandshake& handshake() const { return handshake_; }
 
   MemoryStore& store() { return store_; }
   // Stands for etcd in cuts.

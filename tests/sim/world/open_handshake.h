@@ -7,7 +7,14 @@ namespace millpond::sim {
 
 class OpenHandshake final : public rpc::Handshake {
  public:
+  // So many of the next greetings fail, as if they were damaged.
+  mutable int failures = 0;
+
   Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+    if (failures > 0) {
+      --failures;
+      throw Error(Code::kDenied, "the two ends do not have the same key");
+    }
     co_return stream;
   }
   Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override {

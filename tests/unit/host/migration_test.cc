@@ -34,6 +34,15 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
   EXPECT_EQ(flips, 2);
 }
 
+TEST_P(Migrating, DamagedGreetingsCostAReadThatIsPassedOnOnlyTime) {
+  const Bytes right = client->read_bytes(0);
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  cluster.handshake().failures = 10;
+  EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
+  EXPECT_EQ(cluster.handshake().failures, 0);
+}
+
 TEST_P(Migrating, ARepeatedCommandLeavesADestinationAlone) {
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, "d", newcomer());

@@ -260,6 +260,13 @@ TEST_F(RpcTest, ClosesOnAFrameThatCannotBeTrusted) {
   }
 }
 
+TEST_F(RpcTest, TellsADamagedGreetingFromAWrongKey) {
+  handshake.failures = 2;
+  EXPECT_TRUE(echo("hello"));
+  handshake.failures = 1000;
+  EXPECT_EQ(run(network.connect(kAddress)).error().code(), Code::kDenied);
+}
+
 // Waits for a byte that never comes.
 class StalledHandshake final : public Handshake {
  public:
