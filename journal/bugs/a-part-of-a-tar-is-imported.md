@@ -10,3 +10,7 @@ In the pax format the rest of a file is an ordinary member, marked only by its n
 **Fix.** All zeros are skipped, and that one test of a header is used. A member in a folder `GNUFileParts` is refused.
 
 **Tests.** `test_two_tars_in_a_row` and `test_the_last_volume_of_a_tar`, in tests/cluster/test_image_files.py.
+
+**Again, in the gnu format,** as a model reported. There the rest of a file has a type of its own, which was passed over like a link. A last volume with only that was refused as holding no disk. One that also
+held a whole second disk gave that one as the archive's only disk, and exited 0. The type is now read from the header, and refused. The first guess was that the rest itself was imported, which
+none of six forms showed. A volume that begins exactly between two files has no mark, and passes.

@@ -325,11 +325,12 @@ def test_two_tars_in_a_row(bench: Bench, padding: int, form: str) -> None:
     bench.refuses(bench.file("vm.tar", both), "several archives")
 
 
-def test_the_last_volume_of_a_tar(bench: Bench) -> None:
+@pytest.mark.parametrize("form", ["pax", "gnu"])
+def test_the_last_volume_of_a_tar(bench: Bench, form: str) -> None:
     disk = bench.file("disk.raw", NOISE[:512] * 300)
     volumes = [disk.with_name(f"{number}.tar") for number in (1, 2)]
-    run("tar", "-H", "pax", "-M", "-L", 100, "-C", disk.parent, "-c", "-f", volumes[0],
-        "-f", volumes[1], disk.name)
+    run("tar", "-H", form, "-M", "-L", 100, "-C", disk.parent, "-c", "-f", volumes[0],
+        "-f", volumes[1], disk.name, bench.file("other.raw", NOISE[:512]).name)
     bench.refuses(volumes[1], "one volume")
 
 

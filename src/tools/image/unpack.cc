@@ -206,11 +206,15 @@ void require_one_whole_tar(const File& file, const Kind& kind, uint64_t end,
     throw Error(Code::kInvalid, "{} is several archives in a row: unpack it with `tar -i`",
                 file.name());
   }
-  // GNU tar names the rest of a file so, in the pax format.
-  const auto is_a_rest = [](const FilePtr& member) {
-    return member->path().parent_path().filename().string().starts_with("GNUFileParts");
-  };
-  if (std::ranges::any_of(members, is_a_rest)) {
+}
+
+// GNU tar marks the rest of a file by its type, or in the pax format by its name. libarchive heeds
+// neither. The member's data begins at `start`.
+void require_no_later_volume(const File& file, const std::filesystem::path& path, uint64_t start) {
+  constexpr size_t kTypeOffset = 156;
+  const std::string header = file.peek(start - kSectorBytes, kSectorBytes);
+  if ((is_tar_header(header) && header[kTypeOffset] == 'M') ||
+      path.parent_path().filename().string().starts_with("GNUFileParts")) {
     throw Error(Code::kInvalid, "{} is one volume of several: unpack them with `tar -M`",
                 file.name());
   }
@@ -244,9 +248,10 @@ std::vector<FilePtr> extract(const File& file, const Kind& kind, const OnProgres
   Unpacker unpacker(file, kind, on_progress);
   std::vector<FilePtr> members;
   while (archive_entry* entry = unpacker.next()) {
-    if (archive_entry_filetype(entry) != AE_IFREG) continue;
     const char* name = archive_entry_pathname(entry);
     const auto path = std::filesystem::path(name != nullptr ? name : "?").lexically_normal();
+    if (kind.name == "tar") require_no_later_volume(file, path, unpacker.used());
+    if (archive_entry_filetype(entry) != AE_IFREG) continue;
     if (path.filename().string().starts_with("._")) continue;  // macOS keeps attributes in these
     if (archive_entry_is_encrypted(entry) != 0) {
       throw Error(Code::kInvalid, "{} needs a password: unpack it first", file.name());
