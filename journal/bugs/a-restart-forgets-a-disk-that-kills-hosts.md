@@ -19,3 +19,6 @@ and the count starts again if the host had claimed the disk. `Failover.ManagersT
 **Tried.** On paper: a count in the takeover's own commit, which the host may not live to make; and a commit before every order, which would slow each failover.
 
 **Test.** `Failover.ManagersThatRestartGoOnHoldingBackSuchADisk`.
+
+**What it bred.** Every manager now knows of a hold, and `status` added up their lists: an independent test, by a model, was told of 3 disks in a cluster of one. It now counts each disk once, which
+`Failover.HoldsBackADiskThatKillsItsHosts` checks.

@@ -401,9 +401,10 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
 
 void Status::add_managers(pb::ClusterStatus& status) const {
   status.set_cleaned_bytes(status.cleaned_bytes() + context_.cleaner.cleaned_bytes());
-  size_t suspects = failover_.held_back().size();
+  const std::vector<DiskId> own = failover_.held_back();
+  std::set<DiskId> suspects(own.begin(), own.end());
   for (const Peers::Peer& peer : peers_.all()) {
-    suspects += peer.held_back.size();
+    suspects.insert(peer.held_back.begin(), peer.held_back.end());
     if (!peer.repair_trouble.empty()) {
       add(status, Problem::WARNING, "copying between nodes makes no progress", peer.repair_trouble,
           "mend that; nodes must reach each other's pools");
@@ -417,8 +418,9 @@ void Status::add_managers(pb::ClusterStatus& status) const {
           "it does not answer", "start it with `millpond manager`");
     }
   }
-  if (suspects != 0) {
-    add(status, Problem::DEGRADED, fmt::format("the takeover of {} disks is held back", suspects),
+  if (!suspects.empty()) {
+    add(status, Problem::DEGRADED,
+        fmt::format("the takeover of {} is held back", count_text(suspects.size(), "disk")),
         "hosts died soon after taking them", "read those hosts' logs; `disk attach` overrides");
   }
 }

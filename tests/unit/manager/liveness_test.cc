@@ -318,6 +318,11 @@ TEST_F(Failover, HoldsBackADiskThatKillsItsHosts) {
   const auto alive = std::ranges::count_if(hosts, [](auto& each) { return each.second.uplink; });
   EXPECT_EQ(alive, 4);
   EXPECT_GT(probe_counts()["manager.disk_held_back"], 0U);
+  const pb::ClusterStatus status = ask(admin::kStatus);
+  size_t held = 0;
+  for (const auto& [name, host] : hosts) held += host.uplink != nullptr ? 0 : owned(name);
+  EXPECT_TRUE(status.DebugString().contains(fmt::format("the takeover of {} disk", held)))
+      << status.DebugString();
 
   poison = 0;
   world.run_for(30s);
