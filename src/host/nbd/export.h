@@ -86,8 +86,10 @@ class Bitmap {
 // An Error's message reaches the client.
 class Exports {
  public:
+  using Names = std::shared_ptr<const std::vector<std::string>>;
+
   virtual ~Exports() = default;
-  virtual Task<std::vector<std::string>> list() = 0;
+  virtual Task<Names> list() = 0;
   // Attaches nothing.
   virtual Task<ExportInfo> describe(std::string name) = 0;
   virtual Task<std::unique_ptr<Export>> open(std::string name, Peer peer) = 0;

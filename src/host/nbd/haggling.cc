@@ -9,7 +9,6 @@ namespace {
 
 // Room for an export's name and a few context names, each of the greatest length.
 constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
-constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 

@@ -3,9 +3,12 @@
 
 #include <optional>
 
+#include "runtime/base/units.h"
 #include "runtime/io/env.h"
 
 namespace millpond::nbd {
+
+inline constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 // Its calls throw if the client breaks the protocol, or is silent for `patience`.
 class Haggling {

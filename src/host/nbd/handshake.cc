@@ -135,8 +135,10 @@ class Handshake {
   }
 
   Task<> list() {
-    for (const std::string& name : co_await or_reject(exports_.list())) {
+    const Exports::Names names = co_await or_reject(exports_.list());
+    for (const std::string& name : *names) {
       haggling_.reply(kRepServer, bytes_of(Big32(name.size())), name);
+      co_await haggling_.drain(kMaxUnsentBytes);
     }
   }
 

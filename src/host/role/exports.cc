@@ -38,20 +38,32 @@ void check_same_snapshot(const meta::Path& path, const pb::Snapshot& snapshot, L
 
 }  // namespace
 
-Task<std::vector<std::string>> Exports::list() {
+// One list is made at a time, for all who asked before it was begun.
+Task<Exports::Names> Exports::list() {
+  if (!next_list_) next_list_ = std::make_shared<std::optional<Result<Names>>>();
+  const auto list = next_list_;
+  const Semaphore::Permit turn = co_await listing_.acquire();
+  if (list == next_list_) next_list_.reset();
+  if (!*list) list->emplace(co_await attempt(read_names()));
+  co_return unwrap(Result<Names>(**list));
+}
+
+Task<Exports::Names> Exports::read_names() {
+  probe("host.exports_listed");
   meta::Reader reader(context_.meta);
   std::map<DiskId, std::string> disks;
   std::vector<std::string> names;
-  for (const auto& disk :
-       co_await from_metadata(context_.env, kLongPatience, reader.list(meta::disks()))) {
-    if (!disk.record.removed()) names.push_back(disks[disk.record.id()] = disk.record.name());
-  }
-  for (const auto& snapshot :
-       co_await from_metadata(context_.env, kLongPatience, reader.list(meta::all_snapshots()))) {
-    names.push_back(disks[snapshot.record.disk()] + "@" + snapshot.record.name());
-  }
+  const std::function add_disk = [&](const pb::Disk& disk) {
+    if (!disk.removed()) names.push_back(disks[disk.id()] = disk.name());
+  };
+  const std::function add_snapshot = [&](const pb::Snapshot& snapshot) {
+    names.push_back(disks[snapshot.disk()] + "@" + snapshot.name());
+  };
+  co_await from_metadata(context_.env, kLongPatience, reader.scan(meta::disks(), add_disk));
+  co_await from_metadata(context_.env, kLongPatience,
+                         reader.scan(meta::all_snapshots(), add_snapshot));
   std::ranges::sort(names);
-  co_return names;
+  co_return std::make_shared<const std::vector<std::string>>(std::move(names));
 }
 
 Task<nbd::ExportInfo> Exports::describe(std::string name) {

@@ -17,7 +17,7 @@ class Exports : public nbd::Exports {
         attachments_(attachments),
         holds_(holds) {}
 
-  Task<std::vector<std::string>> list() override;
+  Task<Names> list() override;
   Task<nbd::ExportInfo> describe(std::string name) override;
   Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer peer) override;
   // A snapshot can be compared with any other: SNAPSHOT of the same disk, or DISK@SNAPSHOT.
@@ -34,6 +34,7 @@ class Exports : public nbd::Exports {
     bool from_memory = false;  // the metadata is out of reach
   };
 
+  Task<Names> read_names();
   Task<Found> find_disk(std::string name, bool or_from_memory = true);
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
   Task<pb::Snapshot> find_snapshot_though_renamed(meta::ExportName name);
@@ -53,6 +54,8 @@ class Exports : public nbd::Exports {
   Attachments& attachments_;
   Holds& holds_;
   Condition snapshots_changed_;
+  Semaphore listing_;
+  std::shared_ptr<std::optional<Result<Names>>> next_list_;  // which has not been begun
 };
 
 }  // namespace millpond::host

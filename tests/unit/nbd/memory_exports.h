@@ -108,11 +108,11 @@ class MemoryExport final : public Export {
 
 class MemoryExports final : public Exports {
  public:
-  Task<std::vector<std::string>> list() override {
+  Task<Names> list() override {
     std::vector<std::string> names;
     names.reserve(disks.size());
     for (const auto& [name, disk] : disks) names.push_back(name);
-    co_return names;
+    co_return std::make_shared<const std::vector<std::string>>(std::move(names));
   }
 
   Task<ExportInfo> describe(std::string name) override { co_return find(name).info; }
