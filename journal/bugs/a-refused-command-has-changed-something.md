@@ -18,3 +18,6 @@ While a host too old for detours is in the cluster, `rm`, `reset` and `rollback`
 **Tests.** `test_one_bad_name_does_not_stop_the_others`, `test_a_refused_backup_changes_nothing`.
 
 **Rejected.** All names or none: the manual promises that each is tried. A trial that does not detach: a changed disk would be refused only after the whole import.
+
+**Two more ways,** reported by a model. `clone` and `image warm` exited 1 if their output was full or closed, and now exit 3 (`test_a_change_whose_result_cannot_be_printed_is_no_refusal`).
+And an import's target was given back to its owner even if that was dead, and so stayed detached. It now goes to a live host (`Adopting.ADiskWhoseOwnerIsDeadStaysAttached`).

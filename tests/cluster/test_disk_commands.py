@@ -74,6 +74,19 @@ def test_one_bad_name_does_not_stop_the_others(shared_cluster: Cluster) -> None:
     assert "carried out" not in shared_cluster.refused("disk", "rm", "some-1", "some-2")
 
 
+def test_a_change_whose_result_cannot_be_printed_is_no_refusal(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("mute")
+    cluster.cli("snapshot", "create", "mute@s")
+    for words, status in [("clone mute@s mute-few --count 2 >/dev/full", 3),
+                          ("clone mute@s mute-one >&-", 3),
+                          ("image warm mute@s >/dev/full", 3),
+                          ("disk attach mute >/dev/full", 3),
+                          ("disk ls >/dev/full", 1)]:
+        run("sh", "-c", f'"$0" {words}', cluster.program, env=cluster.env, status=status)
+    assert len(cluster.json("disk", "ls", "mute-")) == 3
+
+
 def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
     cluster = shared_cluster
     cluster.create("vm-1")

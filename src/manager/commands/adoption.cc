@@ -88,7 +88,10 @@ Task<> give_back(Context& context, pb::Disk seen) {
   if (!present || present->record.removed() || !present->record.owner().empty()) co_return;
   pb::AttachOrder order;
   order.set_disk(seen.id());
-  co_await give_order(context, seen.owner(), control::kAttach, order, Effect::kPreparatory);
+  const pb::Host* owner = context.roster.host(seen.owner());
+  const bool is_gone = owner == nullptr || context.hosts.is_silent(owner->session());
+  const std::string host = is_gone ? context.hosts.place({&seen, 1}).front() : seen.owner();
+  co_await give_order(context, host, control::kAttach, order, Effect::kPreparatory);
 }
 
 }  // namespace

@@ -83,7 +83,8 @@ void Context::report_failures(const pb::Outcomes& outcomes) {
 
 int Context::conclude(int status) const {
   if (status != 1 || !had_effect_) return status;
-  const Error partial = left_open(Error(Code::kInvalid, "some of its names have taken effect"));
+  const Error partial =
+      left_open(Error(Code::kInvalid, "it failed after it had changed something"));
   complain(partial.what());
   return exit_status_for(partial.what());
 }

@@ -46,7 +46,7 @@ class Context {
   // Both also fail the command. The second reports each failure and warning among `outcomes`.
   void report_failure(const std::string& name, const std::string& error);
   void report_failures(const pb::Outcomes& outcomes);
-  // One of the command's names has taken effect, so a failure of another is no plain refusal.
+  // Something has changed, so a failure of another name, or of the output, is no plain refusal.
   void note_effect() { had_effect_ = true; }
   // The exit status of a command that would end with `status`. Says why, if that is another.
   int conclude(int status) const;

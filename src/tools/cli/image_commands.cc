@@ -127,6 +127,7 @@ void warm(Context& context, const WarmArguments& arguments) {
                outcome_of(warming)});
     if (!warming.failure.empty()) context.exit_status = 1;
   }
+  if (context.exit_status == 0) context.note_effect();
   context.json ? print_json(json) : table.print();
 }
 

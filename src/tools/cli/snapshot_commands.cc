@@ -61,6 +61,7 @@ void add_clone(CLI::App& app, Context& context) {
   command.callback([&] {
     request.set_count(count.value_or(0));
     const pb::CloneReply reply = context.call(admin::kClone, request, "Cloning");
+    context.note_effect();
     if (context.json) return print_json(std::vector(reply.names().begin(), reply.names().end()));
     for (const std::string& name : reply.names()) fmt::print("{}\n", name);
   });

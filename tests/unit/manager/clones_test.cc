@@ -290,6 +290,15 @@ TEST_F(Adopting, ADiskThatWasOnlySnapshottedHasNotChanged) {
   EXPECT_EQ(refusal_of_a_backup_since_v1(), std::nullopt);
 }
 
+TEST_F(Adopting, ADiskWhoseOwnerIsDeadStaysAttached) {
+  attach({"golden"}, "h0");
+  start_host("h1", "h1");
+  world.run_for(1s);
+  process("h0").kill();
+  EXPECT_EQ(refusal_of_a_backup_since_v1(), std::nullopt);
+  EXPECT_EQ(disk("golden").owner(), "h1");
+}
+
 TEST_F(Adopting, ADiskHasChangedIfALaterSnapshotHoldsAWrite) {
   const auto key = meta::layers() / disk("golden").layer();
   snapshot("golden@v2");
