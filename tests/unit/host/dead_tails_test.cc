@@ -56,6 +56,12 @@ TEST_P(DeadTails, WritesThatWereTrimmedDoNotKeepThePoolFull) {
 
 TEST_P(DeadTails, ATailThatIsFullTakesATrim) {
   strand(45056, 1, false);
+  // These free nothing, and take the places of the few writes that did fit.
+  for (int i = 0; i < 4096; i += 64) {
+    Client::Ticket last = 0;
+    for (int k = 0; k < 64; ++k) last = guest->send_trim(kBlocks * kBlockBytes - kMiB, kMiB);
+    ASSERT_TRUE(guest->succeeds(last)) << i;
+  }
   expect_a_trim_to_drain_it();
 }
 
