@@ -11,6 +11,7 @@ from typing import Callable
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, run, wait_until
+from test_health import volume  # noqa: F401
 
 
 class Outranked(AssertionError):
@@ -156,6 +157,24 @@ def test_a_leader_on_a_slow_disk_hands_over(make_cluster: Callable[..., Cluster]
         finally:
             tracer.terminate()
     assert "ms to sync" in cluster.log("manager0")
+
+
+def test_health_is_not_ok_while_a_members_file_system_is_full(
+    make_cluster: Callable[..., Cluster], volume: Path  # noqa: F811
+) -> None:
+    def is_named() -> bool:
+        status = cluster.status()
+        return status["health"] == "degraded" and "has no room" in str(status["problems"])
+
+    cluster = make_cluster(hosts=1)
+    # The volume is too small for the member's files, so it gets only their folder.
+    (volume / "member").symlink_to(cluster.dir / "moved" / "member")
+    (cluster.dir / "etcd0").rename(cluster.dir / "moved")
+    (cluster.dir / "etcd0").symlink_to(volume)
+    run("fallocate", "--length=64M", volume / "filler")
+    wait_until(is_named, "status naming it")
+    (volume / "filler").unlink()
+    cluster.wait_for_health("ok")
 
 
 class CalledOk(Exception):

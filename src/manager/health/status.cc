@@ -172,6 +172,17 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
 }
 
 // Machines are restarted one after another on the word "ok", each with its member.
+void judge_etcd_room(pb::ClusterStatus& status, const Peers& peers) {
+  std::set<std::string> full;
+  for (const Peers::Peer& peer : peers.all()) {
+    full.insert(peer.full_etcd_members.begin(), peer.full_etcd_members.end());
+  }
+  for (const std::string& address : full) {
+    add(status, Problem::DEGRADED, fmt::format("the member of etcd at {} has no room", address),
+        "its file system is full, or nearly, and it exits when it cannot grow", "make room there");
+  }
+}
+
 void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members) {
   const size_t up = std::ranges::count(members, true, &meta::Store::Member::up);
   const bool one_to_spare = up > members.size() / 2 + 1;
@@ -289,6 +300,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   add_nodes(status, context_, view, diagnoses, count);
   add_hosts(status);
   add_managers(status);
+  judge_etcd_room(status, peers_);
   if (view.copies() != 0) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());

@@ -91,11 +91,14 @@ Task<> Peers::watch(Peer& peer) {
         hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;
     peer.repair_trouble = reply ? reply->repair_trouble() : "";
     peer.held_back.clear();
+    peer.full_etcd_members.clear();
     if (reply) {
       peer.answered = network_.env().now();
       peer.level = reply->level();
       peer.cleaned_bytes = reply->cleaned_bytes();
       peer.held_back.insert(reply->held_back().begin(), reply->held_back().end());
+      peer.full_etcd_members.assign(reply->full_etcd_members().begin(),
+                                    reply->full_etcd_members().end());
     }
     if (!reply || pulse.changed() == announced_) co_await news_.wait_until(next);
   }

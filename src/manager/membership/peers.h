@@ -28,7 +28,8 @@ class Peers {
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
     std::string repair_trouble;
-    Time hears_more_since = kNever;  // nodes than this manager does
+    std::vector<std::string> full_etcd_members;  // on its machine
+    Time hears_more_since = kNever;              // nodes than this manager does
   };
 
   Peers(rpc::Network& network, const std::string& self, std::vector<std::string> all,

@@ -104,6 +104,7 @@ class Manager {
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
   Task<> sweep(std::string prefix, Duration life);
   Task<> erase_old(std::string prefix, Revision through);
+  Task<> watch_etcd_room(std::function<std::vector<std::string>()> full_members);
 
   Env& env_;
   WatchedStore store_;
@@ -171,6 +172,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
+  if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(
@@ -181,6 +183,10 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
        .promise = std::bind_front(&Overview::promise, &overview_),
        .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));
+}
+
+Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_members) {
+  for (;; co_await env_.sleep(1s)) peers_.self().full_etcd_members = full_members();
 }
 
 void Manager::add_routes() {
@@ -243,6 +249,9 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
     reply.set_informed(reply.informed() && !peers_.outheard());
     reply.set_level(cluster::kOwnLevel);
     reply.set_repair_trouble(peers_.self().repair_trouble);
+    for (const std::string& member : peers_.self().full_etcd_members) {
+      reply.add_full_etcd_members(member);
+    }
     reply.set_cleaned_bytes(cleaner_.cleaned_bytes());
     for (const DiskId disk : failover_.held_back()) reply.add_held_back(disk);
   }

@@ -1,6 +1,7 @@
 // The manager role: the only client of etcd. It keeps no state of its own.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct Options {
   std::vector<std::string> managers;  // all of them, with this one
   uint32_t copies = 2;                // used when the cluster is first set up
   Duration repair_delay = 75s;        // how long a node may be away before its copies are rebuilt
+  // The addresses of those members of etcd on this machine that have no room. Called each second.
+  std::function<std::vector<std::string>()> full_etcd_members{};
 };
 
 // Runs until cancelled.

@@ -1,4 +1,5 @@
 #include "tools/config/config.h"
+#include "tools/config/etcd_room.h"
 #include "tools/config/host_sizes.h"
 
 #include <sys/un.h>
@@ -136,6 +137,7 @@ class Loader {
       section.allow({"address", "metrics_address", "page_address"});
       read_metrics_address(section, "manager", kManagerMetricsPort);
       shared.address = own_address(section, "address");
+      shared.full_etcd_members = full_members_beside(shared.address, config_.etcd_members);
       config_.managers.push_back(
           {.name = section.name(),
            .options = shared,
