@@ -1,6 +1,7 @@
 // Destage by reference: a clone's blocks stay in the logs, and are there whatever befalls them.
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -96,6 +97,28 @@ TEST_P(Scattered, TheBlocksAreWrittenOnceAndSettledWhenTheLogIsQuiet) {
   load.spawn(keep_logs_busy());
   wrap_logs();
   expect_written(2);
+}
+
+class ScatteredInALargerLog : public Site {
+ protected:
+  ScatteredInALargerLog() : Site(256 * kMiB, 16 * kMiB) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ScatteredInALargerLog, kSeeds);
+
+TEST_P(ScatteredInALargerLog, AQuietLogSettlesInTimeToGoOnLending) {
+  create("e", 16 * kDiskBlocks);
+  snapshot("e@gold");
+  make_clone("e@gold", "c");
+  const std::unique_ptr<Client> clone = open(0, "c");
+  const ProbeCount scattered("poolstore.scattered");
+  const ProbeCount refused("log.loan_refused");
+  // 3.6 MiB/s, for longer than the log holds.
+  for (uint64_t i = 0; i < 400; ++i) {
+    clone->send_write(32 * i, 1, 32);
+    world.run_for(35ms);
+  }
+  EXPECT_GT(scattered(), 0U);
+  expect_to_fail("hosts need not send their blocks again", refused() == 0);
 }
 
 TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
