@@ -29,6 +29,9 @@ constexpr Duration kLeastAge = 60s;
 constexpr Duration kIdleTime = 5s;
 constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
 
+// A log that wants records back this soon would be full before the managers call a pool slow.
+constexpr Duration kShortLogLasts = 5s;
+
 // A small batch spends its time waiting for syncs and its commit, so it takes many to fill a pool.
 // A migrating VM's first write on its new host waits for the whole tail to be destaged.
 constexpr uint64_t kMostMigratingBytes = kMiB;
@@ -71,6 +74,12 @@ Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, S
 void Destager::hurry() {
   wanted_ = tail_.last();
   wake_.notify_all();
+}
+
+void Destager::on_log_asks() {
+  const Time now = context_.env.now();
+  if (now < oldest_record_ + kShortLogLasts) log_is_short_until_ = now + kShortLogLasts;
+  hurry();
 }
 
 void Destager::on_record() {
@@ -236,6 +245,7 @@ Task<> Destager::destage(Flight& flight) {
   Batch batch = co_await build_in_time(flight, share);
   pool::Writer writer(context_.pool, stack_.next_segment(),
                       batch.blocks.empty() ? pool::Purpose::kPage : pool::Purpose::kDestage);
+  writer.hurry_while([this] { return context_.env.now() < log_is_short_until_; });
   const std::vector<pool::Address> segments = co_await write(batch, writer);
   co_await remember(batch, segments);
   map::Extents changes = extents_of(batch, segments);

@@ -35,6 +35,7 @@ class Destager {
 
   // Everything acknowledged so far is to be destaged without delay.
   void hurry();
+  void on_log_asks();
   void on_record();
   void on_cut() { wake_.notify_all(); }
   bool tail_is_full(log::Kind next) const;
@@ -102,6 +103,7 @@ class Destager {
   Time oldest_due_ = kNever;
   Time oldest_record_;
   Time last_record_;
+  Time log_is_short_until_ = Time::min();
   Condition wake_;
 };
 

@@ -43,7 +43,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era) {
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
                                  .fenced = [this] { tenure_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Tenure::end, &tenure_),
-                                 .destage_wanted = [this] { destager_.hurry(); }});
+                                 .destage_wanted = [this] { destager_.on_log_asks(); }});
   // Recovered records may have lost a copy along with their host.
   destager_.hurry();
   tasks_.spawn(keep_epoch_current());

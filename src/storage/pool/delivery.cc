@@ -15,6 +15,7 @@ constexpr size_t kOffloadBlocks = 256;
 constexpr Duration kPingAfter = 250ms;
 constexpr Duration kPingTimeout = 750ms;
 constexpr Duration kByValueFor = 1s;
+constexpr int kOverdueAtTimesTheFirst = 8;
 
 using WriteMethod = rpc::Method<rpc::Raw, pb::PoolDone>;
 
@@ -22,6 +23,8 @@ struct Parcel {
   const std::vector<Block>& blocks;
   SealedBlocks sealed;
   const Origin* origin;
+  const MayLeave& may_leave;
+  Time overdue_at = kNever;  // known once one copy is stored
 };
 
 SealedBlocks seal(Address address, const std::vector<Block>& blocks) {
@@ -52,7 +55,7 @@ bool is_slow_itself(Peers& peers, NodeId id) {
 
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
-                                        const Rope& body) {
+                                        const Rope& body, const Parcel& parcel) {
   Rope message{encode_transfer(transfer)};
   message.insert(message.end(), body.begin(), body.end());
   const bool is_awaited = transfer.purpose == Purpose::kGuest;
@@ -65,6 +68,11 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
   while (!result) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
+      if (!result && peers.env().now() >= parcel.overdue_at && parcel.may_leave(transfer.node)) {
+        probe("pool.overdue_write_given_up");
+        peers.extras().spend();
+        throw Error(Code::kUnavailable, "the node is far slower than another");
+      }
       co_await is_backlogged(peers, transfer.node);
       // It could hold the disk's records in every log for minutes. One that was known to be slow
       // has been chosen for want of a better, and is waited for.
@@ -77,9 +85,10 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   co_return std::move(*result);
 }
 
-Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rope body) {
+Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rope body,
+                        const Parcel& parcel) {
   while (true) {
-    Result<pb::PoolDone> result = co_await send_watched(peers, method, transfer, body);
+    Result<pb::PoolDone> result = co_await send_watched(peers, method, transfer, body, parcel);
     if (result || result.error().code() != Code::kBusy) co_return unwrap(std::move(result));
     probe("pool.write_backlogged");
     do {
@@ -123,8 +132,8 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parc
   }
   while (peers.env().now() >= health.by_value_until &&
          std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences)) {
-    Result<pb::PoolDone> answer =
-        co_await attempt(send(peers, kWriteByReference, transfer, name_blocks(parcel, named)));
+    Result<pb::PoolDone> answer = co_await attempt(
+        send(peers, kWriteByReference, transfer, name_blocks(parcel, named), parcel));
     // A node that has yet to be upgraded does not know the method.
     const bool unknown = !answer && answer.error().code() == Code::kInvalid;
     if (unknown || unwrap(answer).log_is_full()) {
@@ -142,19 +151,22 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parc
   co_return false;
 }
 
-Task<> send_copy(Peers& peers, Transfer transfer, const Parcel& parcel,
+Task<> send_copy(Peers& peers, Transfer transfer, Parcel& parcel,
                  std::optional<WriteQueue::Entry>& entry) {
   Env& env = peers.env();
   Health& health = peers.health(transfer.node);
   const absl::Cleanup ended = [&] { entry.reset(); };
+  const Time began = env.now();
   try {
     if (!co_await send_by_reference(peers, transfer, parcel)) {
       Rope body;
       append_blocks(body, parcel.sealed);
       const WriteMethod method = transfer.address.segment.is_straight() ? kWriteStraight : kWrite;
-      co_await send(peers, method, transfer, std::move(body));
+      co_await send(peers, method, transfer, std::move(body), parcel);
     }
     health.writes.succeeded(env.now());
+    parcel.overdue_at =
+        std::min(parcel.overdue_at, began + kOverdueAtTimesTheFirst * (env.now() - began));
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) {
       health.full_until = env.now() + 250ms;
@@ -173,15 +185,15 @@ bool has_changed(const Block& block) {
 
 // A failure does not cancel the other copies, or deleting them could overtake them.
 Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks,
-                          const Origin* origin) {
+                          const Origin* origin, MayLeave may_leave) {
   std::vector<std::optional<WriteQueue::Entry>> entries(nodes.size());
   for (size_t i = 0; i < nodes.size(); ++i) {
     entries[i].emplace(peers.health(nodes[i]).writing, peers.env(), transfer.count);
   }
   const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
   const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;
-  const Parcel parcel{*blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all),
-                      origin};
+  Parcel parcel{*blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all), origin,
+                may_leave};
   std::vector<Task<Result<>>> copies;
   for (const NodeId node : nodes) {
     transfer.node = node;

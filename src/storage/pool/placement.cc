@@ -15,6 +15,8 @@ constexpr size_t kMaxCandidates = 128;
 constexpr double kQueueAversion = 4;
 // Differences in nodes' times well below this say nothing about their speed.
 constexpr Duration kNoticeableWait = 200ms;
+// In an overload no pool is usually this quick, though any may be for one segment.
+constexpr Duration kQuickWait = 50ms;
 constexpr Duration kLongestWaitIfPreferred = 2s;
 // A slow pool looks sound once it has been spared. For this long it gets one segment at a time.
 constexpr Duration kTrialLasts = 10s;
@@ -153,6 +155,18 @@ std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, 
   if (best <= Fitness::kInReserve) probe("pool.reserve_borrowed");
   return placement_in(
       draw(peers, candidates, best <= Fitness::kInReserve ? Purpose::kUpkeep : purpose), best);
+}
+
+bool has_quick_group_without(Peers& peers, const GroupRecords& groups, NodeId node, uint64_t bytes,
+                             Purpose purpose) {
+  const auto is_other_and_quick = [&](NodeId member) {
+    return member != node && peers.health(member).writing.expected(peers.env().now()) < kQuickWait;
+  };
+  return std::ranges::any_of(peers.directory().view().groups(), [&](const pb::GroupView& listed) {
+    const pb::Group& group = groups.find(listed.group().id())->group();
+    return std::ranges::all_of(group.nodes(), is_other_and_quick) &&
+           fitness_of(peers, group, bytes, purpose) == Fitness::kGood;
+  });
 }
 
 }  // namespace millpond::pool

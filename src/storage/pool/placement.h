@@ -22,4 +22,8 @@ struct Placement {
 std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
                                       uint64_t bytes, Purpose purpose);
 
+// Whether some group that `node` is not in is open and healthy, has room, and has been quick.
+bool has_quick_group_without(Peers& peers, const GroupRecords& groups, NodeId node, uint64_t bytes,
+                             Purpose purpose);
+
 }  // namespace millpond::pool

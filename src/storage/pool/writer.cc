@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kBlocksPerGroup = kMaxSegmentBlocks;
 constexpr uint32_t kMaxRotations = 16;
 constexpr uint64_t kMostWeight = 64;
+// A larger segment may be late for its size alone, and costs too much to send twice.
+constexpr uint32_t kMostBlocksSentAgain = 256;
 
 Task<> erase_twice(Env& env, Client& client, std::vector<StoredSegment> segments) {
   co_await client.erase(segments);
@@ -60,6 +62,13 @@ Task<Placement> Writer::place(uint32_t blocks, const Origin* origin) {
   }
 }
 
+bool Writer::may_leave(NodeId node, uint32_t blocks) const {
+  Client::State& state = *client_.state_;
+  return is_urgent_ && is_urgent_() && blocks <= kMostBlocksSentAgain &&
+         state.peers.extras().has_credit() &&
+         has_quick_group_without(state.peers, state.groups, node, blocks * kBlockBytes, purpose_);
+}
+
 Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
   CHECK(!blocks.empty() && blocks.size() <= kMaxSegmentBlocks);
   Client::State& state = *client_.state_;
@@ -70,7 +79,7 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
       kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
   const Semaphore::Permit permit =
       co_await state.write_window.acquire(count * kBlockBytes * weight);
-  while (true) {
+  for (bool is_first_try = true;; is_first_try = false) {
     Result<Placement> placed = co_await attempt(place(count, origin));
     ran_out_ |= !placed;
     const Placement placement = unwrap(std::move(placed));
@@ -81,8 +90,9 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
                             .count = count,
                             .group_version = placement.version,
                             .purpose = purpose_};
+    const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, count); };
     const bool stored =
-        co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin);
+        co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves);
     state.reach.note_write(stored);
     if (stored) {
       Revision& oldest = groups_.try_emplace(placement.group, placement.revision).first->second;

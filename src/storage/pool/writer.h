@@ -2,6 +2,7 @@
 // a time.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "storage/pool/client.h"
@@ -19,6 +20,9 @@ class Writer : public SegmentSink {
   // Discards, if the pool filled up before a commit was prepared.
   ~Writer() override;
 
+  // While `is_urgent` holds, a small segment that one node is slow to store goes to another group.
+  void hurry_while(std::function<bool()> is_urgent) { is_urgent_ = std::move(is_urgent); }
+
   Task<Address> write(std::vector<Block> blocks) override {
     return write(std::move(blocks), nullptr);
   }
@@ -35,10 +39,12 @@ class Writer : public SegmentSink {
 
  private:
   Task<Placement> place(uint32_t blocks, const Origin* origin);
+  bool may_leave(NodeId node, uint32_t blocks) const;
 
   Client& client_;
   SegmentId& next_;
   Purpose purpose_;
+  std::function<bool()> is_urgent_;
   GroupId current_ = 0;
   uint64_t blocks_in_current_ = 0;
   uint32_t rotations_ = 0;

@@ -1,6 +1,5 @@
 // When a write goes to the spare log, and when it must not.
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -41,8 +40,15 @@ class SlowPool : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowPool, kSeeds);
 
-TEST_P(SlowPool, HoldsUpNoWriteToASmallLog) {
-  expect_to_fail("no write waits more than 100 ms", holds_up_no_write());
+TEST_P(SlowPool, HoldsUpNoWriteToASmallLog) { EXPECT_TRUE(holds_up_no_write()); }
+
+TEST_P(SlowPool, IsWaitedForIfNoOtherGroupIsOpen) {
+  spare->process.kill();
+  world.run_for(5s);
+  delay_writes(first->pool(), 400ms);
+  const ProbeCount given_up("pool.overdue_write_given_up");
+  for (uint64_t i = 0; i < 2 * kDiskBlocks; ++i) client->write(i % kDiskBlocks, 1);
+  EXPECT_EQ(given_up(), 0U);
 }
 
 class SlowPoolAndRoomyLog : public SlowPool {
