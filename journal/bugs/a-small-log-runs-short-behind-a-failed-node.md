@@ -1,6 +1,6 @@
 # A small log runs short behind a failed node
 
-**Open.** Promise 10.
+**Fixed for a slow pool, and rare for a slow link.** Promise 10.
 
 **Found by.** A review of the judges' excuses, by a model. The simulator gave every drill logs of 32 MiB, since smaller ones had failed it.
 
@@ -10,6 +10,20 @@ With slow pools left to the larger logs, and half the seeds on those, 3 of 3,000
 **Cause.** Destage waits for the slow node. In the replays the managers called it slow only after 4 to 5 s. A log that holds a few seconds of writes has no credit left by then,
 and admission slows the disks. A log of a minute's writes, as the design asks, rides it out.
 
-**No fix was tried,** for want of time. Destage would have to give a slow copy up by itself, well before the managers do.
+**Fix.** Destage gives a slow copy up by itself, and stores the segment in another group. It does so once for a segment of up to 1 MiB, and only if all of these hold:
 
-**Tests.** `SlowPool.HoldsUpNoWriteToASmallLog` is expected to fail, beside `SlowPoolAndRoomyLog.HoldsUpNoWrite`. The simulator's drills of hosts now run on small logs too.
+- a log has asked for records that were under 5 s old;
+- the copy has taken 250 ms, and eight times as long as another;
+- the host has credit for a hedge;
+- a healthy group without that node has room, and its pools have lately taken under 50 ms.
+
+With every seed made to drill a node on small logs, 39 of 600 failed before, and 1 of 1,500 after.
+
+**What failed.** Without the 50 ms, `overload-3` gave up 109 copies and fell from 95.3% to 92.9%: in an overload, any pool may be quick once. With them it gives up none.
+
+**What remains.** That one seed has three copies, logs of 4 MiB and a node with a slow network, and a write waited 124 ms. No copy was given up. I could not stage it
+with two copies, at six delays from 30 to 500 ms, so it has no test. The simulator still drills nodes on roomy logs only.
+
+**Cost.** Such a segment is sent twice, and its node is asked last for up to 4 s.
+
+**Tests.** `SlowPool.HoldsUpNoWriteToASmallLog`, which failed before, and `SlowPool.IsWaitedForIfNoOtherGroupIsOpen`.

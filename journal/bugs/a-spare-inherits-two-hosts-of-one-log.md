@@ -10,13 +10,14 @@
 | 6622173 | 288 to 400 ms | 634 | 904 | 457 |
 | With the fix | 301 to 382 ms | 327 | 324 | 359 |
 
-Seeds 1 and 19 carried only 94% of the writes at both commits, so seed 1 had been passing by luck. Seed 16 had another cause.
+Seeds 1 and 19 carried only 94% of the writes at both commits, so seed 1 had been passing by luck. Seed 16 had [another cause](a-quiet-log-stops-lending.md).
 
 **Cause.** [An earlier fix](drills-on-full-links-miss-by-chance.md) preferred a spare that stands in for none of a host's logs yet. But the last hosts of a deal have little choice. In
 seeds 1 and 19, two hosts of the killed node had the same spare. It then had six hosts, which asked 105% of its link, and both sent it their disks' missing copies, at 0.3 s each.
 
 **Fix.** After the deal, a host whose spare would inherit two hosts of one log swaps spares with another, if that lowers the number and spoils no group. Each node
-stays the spare of as many hosts as before. Seeds 1 and 19 now carry 99% and more.
+stays the spare of as many hosts as before. Seeds 1 and 19 now carry 99% and more. Of 40 seeds, 38 meet every target.
+One has that other cause, and in one 57 disks changed their logs, against 56, which I did not trace.
 
 **Cost.** A few hosts change their spare once when the managers are upgraded, which costs their disks a destage.
 
