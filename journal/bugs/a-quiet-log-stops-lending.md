@@ -12,7 +12,7 @@ inherited a dead node's host can reach two thirds meanwhile. Its hosts then send
 | Once half the log is in use | Result |
 |---|---|
 | Settle up to twice the usual intake | No change. My guess was wrong: these logs were quiet, and settling all along |
-| Settle without waiting for 3 s | None of the four seeds refused, and the bad one read 378 ms. But `overload-packed` fell from 95.1% to 93.6%, and its light disks' p99 rose from 2 to 169 ms. A busy node also settled just after its start |
+| Settle without waiting for 3 s | None of the four seeds refused, and the bad one read 378 ms. But `overload-packed` fell from 95.1% to 93.6%, and its light disks' p99 rose from 2 to 169 ms. `Scattered.TheirChunksOutlastWrapsAndRestarts` failed too |
 | The same, only while the log still lends | The same harm |
 
 I took them out. Settling sooner would have to know that the pool has time to spare.
