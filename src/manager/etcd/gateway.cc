@@ -135,12 +135,14 @@ Task<> Gateway::leave_if_silent(size_t member) {
   news_.notify_all();
 }
 
-Task<std::string> Gateway::call(std::string path, std::string request, Duration timeout) {
+Task<std::string> Gateway::call(std::string path, std::string request, Duration timeout,
+                                size_t* answerer) {
   const bool grpc = dialect_ == Dialect::kGrpc;
   if (grpc) request.insert(0, frame_for(request.size()));
   const Time deadline = env_.now() + timeout;
   for (size_t tries = 1;; ++tries) {
     const size_t tried = current_;
+    if (answerer != nullptr) *answerer = tried;
     const std::string& endpoint = endpoints_[tried];
     Http::Response response = co_await post(tried, url_of(tried, path), request, timeout);
     Result<std::string> reply = grpc ? message_in(response, endpoint) : json_in(response, endpoint);

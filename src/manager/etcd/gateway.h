@@ -19,8 +19,9 @@ class Gateway {
   // and returns the reply. It moves on to the next member after a failure, but sends the request at
   // most once. Throws kStale for a revision that etcd does not have, kInvalid for a request that it
   // refuses, and otherwise kUnavailable. With gRPC it does not wait out `timeout` for a member that
-  // has fallen silent while the next one answers.
-  Task<std::string> call(std::string path, std::string request, Duration timeout);
+  // has fallen silent while the next one answers. Sets `answerer` to the place of the one that did.
+  Task<std::string> call(std::string path, std::string request, Duration timeout,
+                         size_t* answerer = nullptr);
 
   // The place among the endpoints of the member that gets the next call.
   size_t current() const { return current_; }

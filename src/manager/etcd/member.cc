@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "manager/etcd/comparison.h"
 #include "manager/etcd/membership.h"
 #include "manager/etcd/roll_call.h"
 #include "manager/etcd/shelf.h"
@@ -21,6 +22,8 @@ using Members = std::vector<Membership::Member>;
 constexpr Duration kRetryPause = 100ms;
 // How long another member gets to start, once it has been admitted as a learner.
 constexpr Duration kLearnerPatience = 5s;
+// How long a member tries to have two others' copies compared, before it rejoins all the same.
+constexpr Duration kComparisonPatience = 10s;
 
 // etcd binds only to numeric addresses.
 std::string listening_url(const std::string& address) {
@@ -126,6 +129,60 @@ class Starter {
     co_await view.source->remove(learner->id);
   }
 
+  // How the others' copies differ, if they do. If that cannot be found out, its own is kept.
+  Task<std::optional<std::string>> find_dispute(const View& view) {
+    const auto is_other_voter = [&](const Membership::Member& member) {
+      return !member.is_learner && member.peer != self_.peer;
+    };
+    if (others_.size() < 2 || std::ranges::count_if(view.members, is_other_voter) < 2) {
+      co_return std::nullopt;
+    }
+    Options others{.credentials = options_.credentials};
+    for (const MemberAddress& member : options_.members) {
+      if (member.name != self_.name) others.endpoints.push_back(member.client);
+    }
+    Comparison comparison(env_, std::move(others));
+    const Result<Comparison::Finding> finding = co_await attempt(comparison.run());
+    if (finding && finding->compared.size() > 1) {
+      uncompared_since_ = kNever;
+      co_return finding->dispute.empty() ? std::nullopt : std::optional(finding->dispute);
+    }
+    uncompared_since_ = std::min(uncompared_since_, env_.now());
+    if (env_.now() - uncompared_since_ < kComparisonPatience) {
+      throw Error(Code::kUnavailable, "it compares two other members' copies before it takes one");
+    }
+    shelf_.hold();
+    co_return std::nullopt;
+  }
+
+  Task<> leave(const View& view) {
+    if (const Membership::Member* listed = find_self(view.members)) {
+      was_listed_ = true;
+      co_await view.source->remove(listed->id);
+    } else if (!was_listed_ && shelf_.has_own_log()) {
+      shelf_.hold();  // it was outvoted
+    }
+  }
+
+  // This disk may be old too, but then most of the members would be unsound.
+  Task<Start> start_as_witness(const View& view, std::string dispute) {
+    const Membership::Member* listed = find_self(view.members);
+    const std::optional<Log> log = shelf_.log();
+    // So that the leader has something to send.
+    co_await view.source->make_durable();
+    if (listed == nullptr || listed->is_learner || !log || log->cluster != view.cluster ||
+        std::to_string(log->member) != listed->id || !shelf_.begin_trial()) {
+      // Or else the one that the operator leaves would need this member's vote.
+      co_await leave(view);
+      throw Error(Code::kUnavailable,
+                  "{}, and this member has no recent copy to tell which. Remove the damaged one "
+                  "with `etcdctl member remove`, or restore a backup of the metadata",
+                  dispute);
+    }
+    spdlog::warn("{}: {} starts from its own disk, to tell which", dispute, self_.name);
+    co_return Start{.arguments = arguments("new", options_.members), .on_trial = true};
+  }
+
   RollCall& roll_call(rpc::Network& network) {
     return roll_call_ ? *roll_call_ : roll_call_.emplace(network, options_, shelf_.log());
   }
@@ -149,7 +206,10 @@ class Starter {
     }
     roll_call_.reset();
     co_await claim_learners_place(*view);
-    if (const auto* listed = find_self(view->members)) co_await view->source->remove(listed->id);
+    if (auto dispute = co_await find_dispute(*view)) {
+      co_return co_await start_as_witness(*view, std::move(*dispute));
+    }
+    co_await leave(*view);
     shelf_.set_aside();
     const uint64_t id = co_await view->source->add_learner(self_.peer);
     co_await ask_others();
@@ -210,6 +270,8 @@ class Starter {
   MemberAddress self_;
   Shelf shelf_;
   uint64_t known_cluster_ = 0;
+  bool was_listed_ = false;
+  Time uncompared_since_ = kNever;
   std::deque<Membership> others_;
   std::optional<RollCall> roll_call_;
 };

@@ -4,6 +4,8 @@
 // that the disk is an old copy. So whenever the other members have a quorum without it, a member
 // starts afresh as a learner, and gets its vote back only once it has caught up. When they have
 // none, as after a power cut, the members compare their disks first: see roll_call.h.
+//
+// A member gives up its own copy only for one that two others have: see comparison.h.
 #pragma once
 
 #include <string>
@@ -44,10 +46,15 @@ struct Start {
   // It must not stand for election before it has caught up. So run it first with kFollowingFlags,
   // until await_member returns. If that takes kLongestFollowing, stop it and prepare it again.
   bool must_follow = false;
+  // The others' copies differ, so it starts from its own disk, to show which is sound. First run it
+  // with kFollowingFlags and kTrialFlag until its log grows, and then ask Shelf::end_trial.
+  bool on_trial = false;
 };
 
 inline const std::vector<std::string> kFollowingFlags{"--election-timeout=50000",
                                                       "--initial-election-tick-advance=false"};
+// No manager finds it there.
+inline constexpr const char* kTrialFlag = "--listen-client-urls=https://127.0.0.1:0";
 inline constexpr Duration kLongestFollowing = 20s;
 
 // Call before each start of a member.

@@ -1,8 +1,13 @@
 #include "manager/etcd/shelf.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "runtime/base/error.h"
+#include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 
 namespace millpond::etcd {
@@ -20,12 +25,23 @@ Log log_in(const fs::path& data) {
   }
 }
 
+constexpr const char* kHeldMark = "held";
+constexpr const char* kOwnDatabase = "own-db";
+
 void move(const fs::path& from, const fs::path& to) {
   std::error_code error;
   fs::remove_all(to, error);
   if (!error) fs::rename(from, to, error);
   if (error) throw Error(Code::kIo, "cannot move {}: {}", from.native(), error.message());
   os::sync_parent(from);
+}
+
+// In two steps, so that a crash leaves no half of it to start from.
+void discard(const fs::path& data) {
+  const fs::path spent = data.parent_path() / "spent-member";
+  move(data, spent);
+  std::error_code ignored;
+  fs::remove_all(spent, ignored);
 }
 
 }  // namespace
@@ -43,15 +59,11 @@ void Shelf::set_aside() const {
   if (!fs::exists(data_)) return;
   const Log present = log_in(data_);
   const Log former = log_in(former_);
-  if (present.cluster != 0 && former.cluster != 0 && present.cluster != former.cluster) {
+  if ((present.cluster != 0 && former.cluster != 0 && present.cluster != former.cluster) ||
+      fs::exists(former_ / kHeldMark)) {
     keep(former);
   } else if (present.last < former.last) {
-    // In two steps, so that a crash leaves no half of it to start from.
-    const fs::path spent = data_.parent_path() / "spent-member";
-    move(data_, spent);
-    std::error_code ignored;
-    fs::remove_all(spent, ignored);
-    return;
+    return discard(data_);
   }
   move(data_, former_);
 }
@@ -60,11 +72,46 @@ void Shelf::clear() const {
   if (!fs::exists(former_)) return;
   const Log present = log_in(data_);
   const Log former = log_in(former_);
+  if (fs::exists(former_ / kHeldMark)) return keep(former);
   if (former.cluster != 0 && (former.cluster != present.cluster || former.last > present.last)) {
     return keep(former);
   }
   std::error_code ignored;
   fs::remove_all(former_, ignored);
+}
+
+void Shelf::hold() const {
+  if (!fs::exists(former_) && !has_log()) return;
+  // With both, the present data is a learner's that never caught up.
+  const fs::path mark = (fs::exists(former_) ? former_ : data_) / kHeldMark;
+  if (!fs::exists(mark)) os::write_private_file(mark, "");
+}
+
+bool Shelf::begin_trial() const {
+  if (fs::exists(data_ / kOwnDatabase) && fs::exists(former_)) end_trial();  // it was cut short
+  if (!has_own_log()) return false;
+  const fs::path copy = data_.parent_path() / "copied-member";
+  std::error_code error;
+  fs::remove_all(copy, error);
+  fs::remove(data_ / kOwnDatabase, error);
+  fs::copy(data_, copy, fs::copy_options::recursive, error);
+  if (!error) fs::create_hard_link(data_ / "snap/db", data_ / kOwnDatabase, error);
+  if (error) throw Error(Code::kIo, "cannot copy {}: {}", data_.native(), error.message());
+  const os::Descriptor folder(open(copy.c_str(), O_RDONLY | O_CLOEXEC));
+  os::must(syncfs(folder.get()), "sync", copy.string());
+  move(copy, former_);
+  return true;
+}
+
+// etcd stores a database that it is sent as INDEX.snap.db, and then renames that over its own.
+bool Shelf::end_trial() const {
+  const auto was_sent = [](const fs::path& file) { return file.native().ends_with(".snap.db"); };
+  const bool is_own = fs::equivalent(data_ / "snap/db", data_ / kOwnDatabase) &&
+                      std::ranges::none_of(fs::directory_iterator(data_ / "snap"), was_sent);
+  if (!is_own) hold();
+  discard(is_own ? former_ : data_);
+  fs::remove(data_ / kOwnDatabase);
+  return is_own;
 }
 
 void Shelf::keep(const Log& former) const {
@@ -74,7 +121,7 @@ void Shelf::keep(const Log& former) const {
   std::error_code error;
   fs::rename(former_, kept, error);
   if (error) return;
-  spdlog::warn("the other members lack what this one had, which is kept in {}", kept.native());
+  spdlog::warn("the other members may lack what this one had, which is kept in {}", kept.native());
 }
 
 }  // namespace millpond::etcd

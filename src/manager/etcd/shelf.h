@@ -13,7 +13,12 @@ class Shelf {
   explicit Shelf(const std::filesystem::path& directory)
       : data_(directory / "member"), former_(directory / "former-member") {}
 
-  bool has_log() const { return std::filesystem::exists(data_ / "wal"); }
+  // A log is of no use without its database: etcd might replay it onto an empty one.
+  bool has_log() const {
+    return std::filesystem::exists(data_ / "wal") && std::filesystem::exists(data_ / "snap/db");
+  }
+  // And no learner's, which has not caught up yet.
+  bool has_own_log() const { return has_log() && !std::filesystem::exists(former_); }
   // Throws if it cannot be read.
   std::optional<Log> log() const;
   // That the member was last in. Zero if nothing that can be read says so.
@@ -25,6 +30,16 @@ class Shelf {
   // Once the member has caught up, deletes what was set aside. If its new log cannot be a
   // continuation of that one, it is kept for an operator under a name of its own.
   void clear() const;
+  // Has clear() keep the present data in any case, since it may be sounder than what replaces it.
+  void hold() const;
+
+  // For a start from the member's own disk, beside others that differ. The leader sends its
+  // database to a member that is too far behind, which would then seem to be a second voice for
+  // that copy. So a trial comes first. This sets a copy aside, unless there is no data that is
+  // surely its own.
+  bool begin_trial() const;
+  // Whether the data is still its own. If not, the member is left with the copy that was set aside.
+  bool end_trial() const;
 
  private:
   void keep(const Log& former) const;

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "manager/etcd/attendance.h"
+#include "manager/etcd/cross_check.h"
 #include "manager/etcd/gateway.h"
 #include "manager/etcd/kv.pb.h"
 #include "manager/etcd/succession.h"
@@ -21,8 +22,6 @@ namespace {
 constexpr int kBatchesInFlight = 3;
 // How far past the head of a queue a batch looks for requests that do not conflict.
 constexpr int kLookAhead = 256;
-// A message larger than this, about 100 us of work, is left to another thread.
-constexpr size_t kInlineBytes = 64 * kKiB;
 
 // A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
 // guest waits for an ordinary commit, so a few of those wait this long for company.
@@ -71,6 +70,7 @@ struct Shared {
   std::string prefix;
   Gateway gateway;
   Succession succession;
+  CrossCheck cross_check;
   Witness witness;
 };
 
@@ -170,25 +170,9 @@ class Lane {
   }
 
   Task<std::vector<Reply>> exchange(std::shared_ptr<const Batch> batch) {
-    const std::string& prefix = shared_.prefix;
-    std::string text =
-        co_await run(batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
+    shared_.cross_check.require_agreement();
     const Revision floor = shared_.witness.highest();
-    const Time sent = shared_.env.now();
-    Result<std::string> reply =
-        co_await attempt(shared_.gateway.call("KV/Txn", std::move(text), timeout_));
-    if constexpr (std::same_as<Batch, CommitBatch>)
-      shared_.succession.note_commit(shared_.env.now() - sent);
-    text = unwrap(std::move(reply));
-    const size_t size = text.size();
-    Answer<Reply> answer = co_await run(
-        size, [batch, prefix, text = std::move(text)] { return batch->decode(prefix, text); });
-    // Only what has been through etcd's log can show that it has gone back.
-    if (std::same_as<Batch, ReadBatch> && answer.revision < floor &&
-        co_await commit_nothing(shared_.gateway, timeout_) >= floor) {
-      probe("etcd.stale_read");
-      throw Error(Code::kUnavailable, "etcd answered from an old revision");
-    }
+    Answer<Reply> answer = co_await ask(std::move(batch), floor);
     shared_.witness.saw(answer.cluster, answer.revision, floor);
     if constexpr (std::same_as<Reply, pb::ReadReply>) {
       for (Reply& each : answer.replies) {
@@ -199,10 +183,23 @@ class Lane {
     co_return std::move(answer.replies);
   }
 
-  template <class Work>
-  Task<std::invoke_result_t<Work>> run(size_t bytes, Work work) {
-    if (bytes <= kInlineBytes) co_return work();
-    co_return co_await compute(shared_.env, std::move(work));
+  Task<Answer<pb::ReadReply>> ask(std::shared_ptr<const ReadBatch> batch, Revision floor) {
+    Answer<pb::ReadReply> answer = co_await shared_.cross_check.read(std::move(batch), timeout_);
+    // Only what has been through etcd's log can show that it has gone back.
+    if (answer.revision < floor && co_await commit_nothing(shared_.gateway, timeout_) >= floor) {
+      probe("etcd.stale_read");
+      throw Error(Code::kUnavailable, "etcd answered from an old revision");
+    }
+    co_return answer;
+  }
+
+  Task<Answer<pb::CommitReply>> ask(std::shared_ptr<const CommitBatch> batch, Revision floor) {
+    const Time sent = shared_.env.now();
+    Result<Answer<pb::CommitReply>> answer =
+        co_await attempt(send(shared_.env, shared_.gateway, shared_.prefix, batch, timeout_));
+    shared_.succession.note_commit(shared_.env.now() - sent);
+    if (answer) co_await shared_.cross_check.confirm_commit(batch, *answer, floor, timeout_);
+    co_return unwrap(std::move(answer));
   }
 
   Shared& shared_;
@@ -216,11 +213,12 @@ class Lane {
 
 class EtcdStore final : public meta::Store {
  public:
-  EtcdStore(Env& env, Options options)
+  EtcdStore(Env& env, const Options& options)
       : shared_{.env = env,
-                .prefix = std::move(options.prefix),
+                .prefix = options.prefix,
                 .gateway = {env, options.endpoints, options.credentials, Gateway::Dialect::kGrpc},
-                .succession = {env, options, shared_.gateway}},
+                .succession = {env, options, shared_.gateway},
+                .cross_check = {env, options, shared_.gateway}},
         attendance_(env, options),
         compactor_(env) {
     if (shared_.prefix.empty()) throw Error(Code::kInvalid, "the prefix of etcd's keys is empty");
@@ -270,8 +268,8 @@ class EtcdStore final : public meta::Store {
 
 }  // namespace
 
-std::unique_ptr<meta::Store> open_store(Env& env, Options options) {
-  return std::make_unique<EtcdStore>(env, std::move(options));
+std::unique_ptr<meta::Store> open_store(Env& env, const Options& options) {
+  return std::make_unique<EtcdStore>(env, options);
 }
 
 }  // namespace millpond::etcd

@@ -13,6 +13,6 @@
 namespace millpond::etcd {
 
 // Connects on first use. Throws if the credentials cannot be read.
-std::unique_ptr<meta::Store> open_store(Env& env, Options options);
+std::unique_ptr<meta::Store> open_store(Env& env, const Options& options);
 
 }  // namespace millpond::etcd

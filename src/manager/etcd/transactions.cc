@@ -15,6 +15,14 @@ static_assert(meta::kMaxOperations < kEtcdOperations);
 // etcd refuses a request of 1.5 MiB. A batch stays well below, so that it is answered quickly.
 constexpr size_t kMaxRequestBytes = kMiB;
 constexpr size_t kBatchBytes = 256 * kKiB;
+// A message larger than this, about 100 us of work, is left to another thread.
+constexpr size_t kInlineBytes = 64 * kKiB;
+
+template <class Work>
+Task<std::invoke_result_t<Work>> work_on(Env& env, size_t bytes, Work work) {
+  if (bytes <= kInlineBytes) co_return work();
+  co_return co_await compute(env, std::move(work));
+}
 
 void check_size(const google::protobuf::MessageLite& request, int operations) {
   if (operations > meta::kMaxOperations || request.ByteSizeLong() > kMaxRequestBytes) {
@@ -42,6 +50,8 @@ Answer<Reply> decode_answer(const std::string& bytes, size_t operations, Fill fi
     throw Error(Code::kUnavailable, "etcd's answer is malformed");
   }
   Answer<Reply> answer{.cluster = verdict.header().cluster(),
+                       .member = verdict.header().member(),
+                       .term = verdict.header().term(),
                        .revision = verdict.header().revision()};
   fill(verdict, answer);
   return answer;
@@ -97,6 +107,18 @@ bool ReadBatch::try_add(Request& request) {
   bytes_ = bytes;
   requests_.push_back(std::move(request));
   return true;
+}
+
+bool ReadBatch::reads_latest() const {
+  return std::ranges::count(requests_, 0, &Request::revision) != 0;
+}
+
+ReadBatch ReadBatch::at(Revision revision) const {
+  ReadBatch batch = *this;
+  for (Request& request : batch.requests_) {
+    if (request.revision() == 0) request.set_revision(revision);
+  }
+  return batch;
 }
 
 std::string ReadBatch::encode(const std::string& prefix) const {
@@ -161,6 +183,22 @@ bool CommitBatch::try_add(Request& request) {
   return true;
 }
 
+ReadBatch CommitBatch::effects() const {
+  ReadBatch reads;
+  for (const Request& request : requests_) {
+    pb::ReadRequest read;
+    if (!request.puts().empty()) {
+      read.add_ranges()->set_begin(request.puts(0).key());
+    } else if (!request.erases().empty()) {
+      read.add_ranges()->set_begin(request.erases(0));
+    } else if (!request.compares().empty()) {
+      read.add_ranges()->set_begin(request.compares(0).key());
+    }
+    reads.try_add(read);
+  }
+  return reads;
+}
+
 std::string CommitBatch::encode(const std::string& prefix) const {
   wire::Transaction transaction;
   for (const Request& request : requests_) {
@@ -184,11 +222,33 @@ Answer<pb::CommitReply> CommitBatch::decode(const std::string& /*prefix*/,
   return decode_answer<Reply>(bytes, requests_.size(), fill);
 }
 
-Task<Revision> commit_nothing(Gateway& gateway, Duration timeout) {
+template <class Batch>
+Task<Answer<typename Batch::Reply>> send(Env& env, Gateway& gateway, std::string prefix,
+                                         std::shared_ptr<const Batch> batch, Duration timeout) {
+  std::string text =
+      co_await work_on(env, batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
+  size_t place = 0;
+  text = co_await gateway.call("KV/Txn", std::move(text), timeout, &place);
+  const size_t size = text.size();
+  Answer<typename Batch::Reply> answer = co_await work_on(
+      env, size, [batch, prefix, text = std::move(text)] { return batch->decode(prefix, text); });
+  answer.place = place;
+  co_return answer;
+}
+template Task<Answer<pb::ReadReply>> send(Env&, Gateway&, std::string,
+                                          std::shared_ptr<const ReadBatch>, Duration);
+template Task<Answer<pb::CommitReply>> send(Env&, Gateway&, std::string,
+                                            std::shared_ptr<const CommitBatch>, Duration);
+
+Task<Answer<pb::CommitReply>> send_nothing(Gateway& gateway, Duration timeout) {
   CommitBatch batch;
   pb::CommitRequest nothing;
   batch.try_add(nothing);
-  co_return batch.decode({}, co_await gateway.call("KV/Txn", batch.encode({}), timeout)).revision;
+  co_return batch.decode({}, co_await gateway.call("KV/Txn", batch.encode({}), timeout));
+}
+
+Task<Revision> commit_nothing(Gateway& gateway, Duration timeout) {
+  co_return (co_await send_nothing(gateway, timeout)).revision;
 }
 
 }  // namespace millpond::etcd

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,9 @@ namespace millpond::etcd {
 template <class Reply>
 struct Answer {
   uint64_t cluster = 0;
+  uint64_t member = 0;
+  size_t place = 0;  // of that member among the gateway's endpoints
+  uint64_t term = 0;
   Revision revision = 0;
   std::vector<Reply> replies;  // one for each request
 };
@@ -32,7 +36,13 @@ class ReadBatch {
   // Takes the request's contents if it fits, as the first always does.
   bool try_add(Request& request);
   std::vector<Request>& requests() { return requests_; }
+  const std::vector<Request>& requests() const { return requests_; }
   size_t bytes() const { return bytes_; }
+
+  // Whether any request is for the latest revision.
+  bool reads_latest() const;
+  // The same, with those made at `revision`.
+  ReadBatch at(Revision revision) const;
 
   std::string encode(const std::string& prefix) const;
   // Throws kUnavailable if `bytes` is not the answer to this batch.
@@ -58,6 +68,9 @@ class CommitBatch {
   std::vector<Request>& requests() { return requests_; }
   size_t bytes() const { return bytes_; }
 
+  // For each commit, a read of a key that differs between members if only one applied it.
+  ReadBatch effects() const;
+
   std::string encode(const std::string& prefix) const;
   Answer<Reply> decode(const std::string& prefix, const std::string& bytes) const;
 
@@ -69,7 +82,13 @@ class CommitBatch {
   size_t bytes_ = 0;
 };
 
-// An empty commit by itself, through a Gateway that speaks gRPC. Gives the latest revision.
+// Through a Gateway that speaks gRPC. Throws as that does.
+template <class Batch>
+Task<Answer<typename Batch::Reply>> send(Env& env, Gateway& gateway, std::string prefix,
+                                         std::shared_ptr<const Batch> batch, Duration timeout);
+
+// An empty commit by itself, which gives the latest revision.
+Task<Answer<pb::CommitReply>> send_nothing(Gateway& gateway, Duration timeout);
 Task<Revision> commit_nothing(Gateway& gateway, Duration timeout);
 
 }  // namespace millpond::etcd

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <thread>
+#include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
@@ -97,6 +98,23 @@ bool catch_up_as_follower(etcd::Start start, const etcd::MemberOptions& member) 
   return has_caught_up;
 }
 
+bool pass_trial(etcd::Start start, const etcd::MemberOptions& member) {
+  if (!start.on_trial) return true;
+  const fs::path log = fs::path(member.directory) / "member" / "wal";
+  const etcd::Position before = etcd::read_log(log).last;
+  std::ranges::copy(etcd::kFollowingFlags, std::back_inserter(start.arguments));
+  start.arguments.emplace_back(etcd::kTrialFlag);
+  const pid_t child = run_as_child(start.arguments);
+  const auto deadline = std::chrono::steady_clock::now() + etcd::kLongestFollowing;
+  bool has_grown = false;
+  while (waitpid(child, nullptr, WNOHANG) == 0) {
+    has_grown = has_grown || etcd::read_log(log).last > before;
+    if (has_grown || std::chrono::steady_clock::now() > deadline) kill(child, SIGKILL);
+    std::this_thread::sleep_for(50ms);
+  }
+  return etcd::Shelf(member.directory).end_trial() && has_grown;
+}
+
 // An etcd that joins with no log asks its peers for the list of members, once, and exits if they do
 // not answer. So that step is left to a child, which is stopped as soon as there is a log. It
 // takes its id from the first peer that answers, and one that is behind gives the id that was
@@ -125,7 +143,9 @@ void run_etcd(Context& context, const std::string& name) {
   etcd::Start start;
   for (;; std::this_thread::sleep_for(2s)) {
     context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });
-    if (get_first_log(start, member) && catch_up_as_follower(start, member)) break;
+    if (get_first_log(start, member) && catch_up_as_follower(start, member) &&
+        pass_trial(start, member))
+      break;
     spdlog::warn("{} could not join etcd, and tries again", member.name);
   }
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.

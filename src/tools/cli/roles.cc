@@ -102,7 +102,7 @@ Task<> serve_host(rpc::Network& network, host::Options options) {
 
 Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Options options) {
   Env& env = network.env();
-  const std::unique_ptr<meta::Store> store = etcd::open_store(env, std::move(access));
+  const std::unique_ptr<meta::Store> store = etcd::open_store(env, access);
   co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
 }
 

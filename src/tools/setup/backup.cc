@@ -10,6 +10,7 @@
 #include <array>
 #include <fstream>
 
+#include "manager/etcd/comparison.h"
 #include "manager/etcd/wal.h"
 #include "runtime/base/checksum.h"
 #include "runtime/os/descriptor.h"
@@ -86,6 +87,21 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
 // The members of one restore agree on it without talking, and those of a later one do not.
 std::string today() { return absl::FormatTime("%Y-%m-%d", absl::Now(), absl::UTCTimeZone()); }
 
+// Leaves out a member that most others contradict.
+Task<> keep_sound_members(Env& env, etcd::Options& etcd) {
+  etcd::Comparison comparison(env, etcd);
+  const Result<etcd::Comparison::Finding> finding = co_await attempt(comparison.run());
+  if (!finding || finding->dispute.empty()) co_return;
+  if (finding->majority.empty()) {
+    throw Error(Code::kDamaged, "{}. Start every member, so that most can tell which",
+                finding->dispute);
+  }
+  spdlog::warn("{}", finding->dispute);
+  std::vector<std::string> sound;
+  for (const auto& member : finding->majority) sound.push_back(etcd.endpoints[member.place]);
+  etcd.endpoints = std::move(sound);
+}
+
 // Two histories of one cluster cannot be told apart, and the one that was given up may outrank the
 // other. A restored log is in the first term until it has had a leader.
 bool has_run_in(const fs::path& directory, const etcd::Log& restored) {
@@ -119,14 +135,17 @@ void check_etcd() {
   }
 }
 
-void back_up(const etcd::Options& etcd, const fs::path& file) {
+void back_up(etcd::Options etcd, const fs::path& file) {
   // etcdctl writes to the second, whatever is there, and keeps its mode.
   for (const std::string& name : {file.string(), file.string() + ".part"}) {
     if (fs::exists(fs::symlink_status(name))) {
       throw Error(Code::kExists, "{} exists: choose another name", name);
     }
   }
-  if (fs::exists(etcd.credentials.key)) os::read_private_file(etcd.credentials.key);
+  if (fs::exists(etcd.credentials.key)) {
+    os::read_private_file(etcd.credentials.key);
+    if (etcd.endpoints.size() > 1) os::run([&](Env& env) { return keep_sound_members(env, etcd); });
+  }
   // A member gives its status and a backup from its own state, however far behind that is. Its
   // health is a linearizable read.
   for (const std::string& endpoint : etcd.endpoints) {

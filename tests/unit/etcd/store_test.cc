@@ -241,7 +241,10 @@ Task<> lose_an_answer(Env& env) {
   Relay relay(env, options.endpoints[0]);
   options.endpoints.insert(options.endpoints.begin(), relay.address());
   const auto store = open_store(env, options);
+  const auto comparisons = probe_counts()["etcd.copies_agree"];
   co_await store->read({});
+  // Or the answer that is lost would be one of the comparison's.
+  while (probe_counts()["etcd.copies_agree"] == comparisons) co_await env.sleep(10ms);
 
   relay.lose_next_answer();
   EXPECT_EQ(co_await error_of(store->commit(change("a", 0, "applied"))), Code::kUnavailable);

@@ -1,0 +1,188 @@
+#include "manager/etcd/comparison.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <functional>
+
+namespace millpond::etcd {
+namespace {
+
+constexpr Duration kRollCallTimeout = 5s;
+constexpr Duration kPageTimeout = 20s;
+constexpr int kComparedAtOnce = 4000;
+
+// Each joins the first side with whose first member it agrees.
+std::vector<Comparison::Members> sides_of(const Comparison::Members& members,
+                                          const std::function<bool(size_t, size_t)>& agree) {
+  std::vector<size_t> firsts;
+  std::vector<Comparison::Members> sides;
+  for (size_t i = 0; i < members.size(); ++i) {
+    const size_t side =
+        std::ranges::find_if(firsts, [&](size_t first) { return agree(first, i); }) -
+        firsts.begin();
+    if (side == sides.size()) {
+      firsts.push_back(i);
+      sides.emplace_back();
+    }
+    sides[side].push_back(members[i]);
+  }
+  return sides;
+}
+
+bool is_same_entry(const pb::Entry& a, const pb::Entry& b) {
+  return a.key() == b.key() && a.revision() == b.revision() && a.value() == b.value();
+}
+
+}  // namespace
+
+std::optional<std::string> first_difference(const pb::ReadRequest& request, const pb::ReadReply& a,
+                                            const pb::ReadReply& b) {
+  for (int i = 0; i < request.ranges_size(); ++i) {
+    const pb::RangeResult& left = a.results(i);
+    const pb::RangeResult& right = b.results(i);
+    const auto [x, y] = std::ranges::mismatch(left.entries(), right.entries(), is_same_entry);
+    const bool left_ends = x == left.entries().end();
+    const bool right_ends = y == right.entries().end();
+    if (!left_ends && !right_ends) return std::min(x->key(), y->key());
+    if (!left_ends || !right_ends) return (left_ends ? y : x)->key();
+    // Releases of etcd count differently beyond a limit.
+    if (left.more() != right.more() || (!left.more() && left.count() != right.count())) {
+      return request.ranges(i).begin();
+    }
+  }
+  return std::nullopt;
+}
+
+Comparison::Comparison(Env& env, Options options, int rest)
+    : env_(env), options_(std::move(options)), rest_(rest) {
+  for (const std::string& endpoint : options_.endpoints) {
+    gateways_.emplace_back(env, std::vector{endpoint}, options_.credentials,
+                           Gateway::Dialect::kGrpc);
+  }
+}
+
+// Of the cluster that most of those that answer belong to.
+Task<Comparison::Members> Comparison::find_members() {
+  std::vector<Task<Result<Answer<pb::CommitReply>>>> calls;
+  calls.reserve(gateways_.size());
+  for (Gateway& gateway : gateways_)
+    calls.push_back(attempt(send_nothing(gateway, kRollCallTimeout)));
+  const auto answers = co_await gather(env_, std::move(calls));
+  Members members;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i]) members.push_back({i, answers[i]->member});
+  }
+  if (members.empty()) co_return members;
+  const auto clusters = sides_of(members, [&](size_t a, size_t b) {
+    return answers[members[a].place]->cluster == answers[members[b].place]->cluster;
+  });
+  co_return *std::ranges::max_element(clusters, {}, &Members::size);
+}
+
+Task<std::vector<Revision>> Comparison::revisions_of(const Members& members) {
+  std::vector<Task<Revision>> calls;
+  calls.reserve(members.size());
+  for (const Member& member : members) {
+    calls.push_back(commit_nothing(gateways_[member.place], kRollCallTimeout));
+  }
+  return gather(env_, std::move(calls));
+}
+
+// A member answers a commit only once it has applied all earlier ones, however slow it is. So no
+// sound one gives a lower revision than another gave before.
+Task<std::optional<Comparison::Split>> Comparison::split_by_revision(Members members) {
+  const std::vector<Revision> before = co_await revisions_of(members);
+  const std::vector<Revision> after = co_await revisions_of(members);
+  Split found{
+      sides_of(members,
+               [&](size_t a, size_t b) { return after[a] >= before[b] && after[b] >= before[a]; }),
+      "their revisions"};
+  if (found.sides.size() == 1) co_return std::nullopt;
+  co_return found;
+}
+
+Task<pb::ReadReply> Comparison::read(Member member, pb::ReadRequest request) {
+  const auto batch = std::make_shared<ReadBatch>();
+  batch->try_add(request);
+  Result<Answer<pb::ReadReply>> answer = co_await attempt(
+      send<ReadBatch>(env_, gateways_[member.place], options_.prefix, batch, kPageTimeout));
+  if (answer && answer->member == member.id) co_return std::move(answer->replies.front());
+  throw Error(Code::kUnavailable, "the copy at {} could not be compared: {}",
+              options_.endpoints[member.place], answer ? "it has rejoined" : answer.error().what());
+}
+
+// Each page has a revision of its own, so that no compaction outruns a long comparison.
+Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members members) {
+  for (std::string begin; true;) {
+    const Time began = env_.now();
+    pb::ReadRequest request;
+    pb::KeyRange& range = *request.add_ranges();
+    range.set_begin(begin);
+    range.set_end("\xff");
+    range.set_limit(kComparedAtOnce);
+    std::vector<pb::ReadReply> pages;
+    pages.push_back(co_await read(members.front(), request));
+    pb::RangeResult& first = *pages.front().mutable_results(0);
+    const bool more = first.more() && !first.entries().empty();
+    if (more) {
+      // etcd walks its index to the end of the range, whatever the limit.
+      begin = first.entries().rbegin()->key() + '\0';
+      range.set_end(begin);
+      first.set_more(false);
+      first.set_count(first.entries_size());
+    }
+    request.set_revision(pages.front().revision());
+    for (size_t i = 1; i < members.size(); ++i) pages.push_back(co_await read(members[i], request));
+
+    Split found;
+    found.sides = sides_of(members, [&](size_t a, size_t b) {
+      const std::optional<std::string> key = first_difference(request, pages[a], pages[b]);
+      if (key) found.subject = fmt::format("the record {:.120}", absl::CHexEscape(*key));
+      return !key;
+    });
+    if (found.sides.size() > 1) co_return found;
+    if (!more) co_return std::nullopt;
+    co_await env_.sleep(rest_ * (env_.now() - began));
+  }
+}
+
+Task<std::optional<Comparison::Split>> Comparison::split(Members members) {
+  if (members.size() < 2) co_return std::nullopt;
+  if (std::optional<Split> found = co_await split_by_revision(members)) co_return found;
+  co_return co_await split_by_contents(members);
+}
+
+std::string Comparison::addresses_of(const Members& members) const {
+  return absl::StrJoin(members, " and ", [&](std::string* to, const Member& member) {
+    *to += options_.endpoints[member.place];
+  });
+}
+
+Task<Comparison::Finding> Comparison::judge(Members members) {
+  Finding finding{.compared = members};
+  const std::optional<Split> found = co_await split(members);
+  if (!found) co_return finding;
+  const auto describe = [&](std::string* to, const Members& side) { *to += addresses_of(side); };
+  finding.dispute =
+      fmt::format("etcd at {} in {}, so one copy is damaged",
+                  absl::StrJoin(found->sides, " differs from etcd at ", describe), found->subject);
+  const Members& most = *std::ranges::max_element(found->sides, {}, &Members::size);
+  if (2 * most.size() <= gateways_.size()) co_return finding;
+  if (co_await split(most)) co_return finding;
+  finding.majority = most;
+  for (const Members& side : found->sides) {
+    if (&side != &most) finding.outvoted.insert(finding.outvoted.end(), side.begin(), side.end());
+  }
+  co_return finding;
+}
+
+// Damage lasts. What all members being put back in the middle of a comparison shows does not.
+Task<Comparison::Finding> Comparison::run() {
+  const Finding first = co_await judge(co_await find_members());
+  if (first.dispute.empty()) co_return first;
+  co_return co_await judge(first.compared);
+}
+
+}  // namespace millpond::etcd

@@ -1,0 +1,60 @@
+// Compares the members' copies of the metadata. For one thread.
+//
+// etcd checks its log, but not its database, and copies that from member to member as it is. Sound
+// members give the same answer at the same revision, so a difference means that one is damaged.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "manager/etcd/transactions.h"
+
+namespace millpond::etcd {
+
+// The first key for which two replies to one read differ, if there is one.
+std::optional<std::string> first_difference(const pb::ReadRequest& request, const pb::ReadReply& a,
+                                            const pb::ReadReply& b);
+
+class Comparison {
+ public:
+  struct Member {
+    size_t place = 0;  // among the endpoints
+    uint64_t id = 0;
+  };
+  using Members = std::vector<Member>;
+
+  struct Finding {
+    Members compared;     // those that answered
+    std::string dispute;  // who differs from whom, and in what; empty if none does
+    Members majority;     // in a dispute, those that agree throughout, if they are most of all
+    Members outvoted;     // the rest, if there is a majority
+  };
+
+  // After each page it rests for `rest` times as long as that took.
+  Comparison(Env& env, Options options, int rest = 0);
+
+  // Leaves out members that do not answer. Throws kUnavailable if one stops meanwhile.
+  Task<Finding> run();
+
+ private:
+  struct Split {
+    std::vector<Members> sides;
+    std::string subject;
+  };
+
+  Task<Members> find_members();
+  Task<std::vector<Revision>> revisions_of(const Members& members);
+  Task<std::optional<Split>> split_by_revision(Members members);
+  Task<pb::ReadReply> read(Member member, pb::ReadRequest request);
+  Task<std::optional<Split>> split_by_contents(Members members);
+  Task<std::optional<Split>> split(Members members);
+  Task<Finding> judge(Members members);
+  std::string addresses_of(const Members& members) const;
+
+  Env& env_;
+  Options options_;
+  int rest_;
+  std::deque<Gateway> gateways_;
+};
+
+}  // namespace millpond::etcd

@@ -1,0 +1,186 @@
+#include "manager/etcd/cross_check.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "manager/etcd/membership.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::etcd {
+namespace {
+
+// How much longer than the first member the second may take, before a third is asked.
+constexpr Duration kSlowSecond = 25ms;
+constexpr Duration kComparisonInterval = 10min;
+constexpr Duration kComparisonPause = 1s;
+constexpr Duration kLongestComparisonPause = 1min;
+constexpr int kRestPerPage = 3;
+
+}  // namespace
+
+CrossCheck::CrossCheck(Env& env, Options options, Gateway& gateway)
+    : env_(env),
+      options_(std::move(options)),
+      gateway_(gateway),
+      compared_in_(options_.endpoints.size()),
+      comparison_(env, options_, kRestPerPage),
+      comparer_(env) {
+  if (options_.endpoints.size() == 1) return;
+  for (const std::string& endpoint : options_.endpoints) {
+    members_.emplace_back(env, std::vector{endpoint}, options_.credentials,
+                          Gateway::Dialect::kGrpc);
+  }
+  comparer_.spawn(keep_comparing());
+}
+
+void CrossCheck::require_agreement() const {
+  if (!dispute_.empty()) throw Error(Code::kUnavailable, "{}", dispute_);
+}
+
+Task<CrossCheck::Read> CrossCheck::ask(Hearing& hearing, Gateway& gateway, Revision revision) {
+  std::shared_ptr<const ReadBatch> batch = hearing.batch;
+  if (revision != 0) batch = std::make_shared<ReadBatch>(batch->at(revision));
+  return send<ReadBatch>(env_, gateway, options_.prefix, std::move(batch), hearing.timeout);
+}
+
+// Both are asked for their latest revision. If a commit comes between the two answers, the earlier
+// is asked again at the later one's revision: a copy that has lost commits would agree at its own.
+Task<CrossCheck::Read> CrossCheck::confirm(Hearing& hearing, size_t place) {
+  const std::string& address = options_.endpoints[place];
+  Read second = co_await ask(hearing, members_[place]);
+  while (!hearing.first) co_await hearing.news.wait();
+  std::optional<Read> again;
+  const Revision revision = std::max(hearing.first->revision, second.revision);
+  if (hearing.batch->reads_latest() && second.revision < revision) {
+    second = co_await ask(hearing, members_[place], revision);
+  } else if (hearing.batch->reads_latest() && hearing.first->revision < revision) {
+    again = co_await ask(hearing, gateway_, revision);
+  }
+  const Read& first = again ? *again : *hearing.first;
+  if (first.place == place) throw Error(Code::kUnavailable, "only etcd at {} answers", address);
+  if (first.cluster != second.cluster) {
+    throw Error(Code::kUnavailable, "etcd at {} is of another cluster", address);
+  }
+  for (size_t i = 0; i < first.replies.size(); ++i) {
+    const pb::ReadRequest& request = hearing.batch->requests()[i];
+    if (const auto key = first_difference(request, first.replies[i], second.replies[i])) {
+      throw Error(Code::kDamaged, "etcd at {} differs from etcd at {} in the record {:.120}",
+                  options_.endpoints[first.place], address, absl::CHexEscape(*key));
+    }
+  }
+  second.revision = revision;
+  second.place = first.place;
+  co_return second;
+}
+
+Task<> CrossCheck::try_to_confirm(Hearing& hearing, size_t place) {
+  Result<Read> read = co_await attempt(confirm(hearing, place));
+  if (read && !hearing.confirmed) {
+    hearing.confirmed = std::move(*read);
+    second_ = place;
+  } else if (!read) {
+    ++hearing.failures;
+    hearing.reason = read.error().what();
+    // kStale: it lacks a revision that the other has, though perhaps only by a compaction.
+    if (read.error().code() == Code::kDamaged || read.error().code() == Code::kStale) suspect();
+  }
+  hearing.news.notify_all();
+}
+
+Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, Duration timeout) {
+  Hearing hearing{std::move(batch), timeout};
+  if (members_.empty()) co_return co_await ask(hearing, gateway_);
+  // The gateway's own comes last, in case the gateway has to leave it.
+  std::vector<size_t> order(members_.size());
+  for (size_t i = 0; i < order.size(); ++i) order[i] = (second_ + i) % order.size();
+  std::ranges::stable_partition(order, [&](size_t place) { return place != gateway_.current(); });
+  TaskGroup seconds(env_);
+  seconds.spawn(try_to_confirm(hearing, order.front()));
+  hearing.first = co_await ask(hearing, gateway_);
+  hearing.news.notify_all();
+  if (std::exchange(term_, std::max(term_, hearing.first->term)) < hearing.first->term) suspect();
+  if (hearing.first->place == order.back()) order.pop_back();
+
+  size_t asked = 1;
+  for (Time slow_at = env_.now() + kSlowSecond; !hearing.confirmed;) {
+    if (hearing.failures == order.size()) {
+      probe("etcd.read_unconfirmed");
+      if (gateway_.current() == hearing.first->place) {
+        gateway_.turn_to((hearing.first->place + 1) % members_.size());
+      }
+      throw Error(Code::kUnavailable, "no second member of etcd confirms a read: {}",
+                  hearing.reason);
+    }
+    if (asked < order.size() && (hearing.failures == asked || env_.now() >= slow_at)) {
+      seconds.spawn(try_to_confirm(hearing, order[asked++]));
+      slow_at = env_.now() + kSlowSecond;
+    }
+    co_await hearing.news.wait_until(asked < order.size() ? slow_at : kNever);
+  }
+  co_return std::move(*hearing.confirmed);
+}
+
+Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
+                                  Answer<pb::CommitReply> answer, Revision floor,
+                                  Duration timeout) {
+  const bool fell = answer.revision < floor;
+  if (members_.empty() || (!fell && answer.term <= compared_in_[answer.place])) co_return;
+  if (fell) suspect();
+  const Result<Read> seen =
+      co_await attempt(read(std::make_shared<ReadBatch>(batch->effects()), timeout));
+  if (seen && seen->place == answer.place && fell == (seen->revision < floor)) co_return;
+  throw Error(Code::kUnavailable, "no second member of etcd confirms a commit{}{}",
+              seen ? "" : ": ", seen ? "" : seen.error().what());
+}
+
+void CrossCheck::suspect() {
+  is_suspect_ = true;
+  suspicion_.notify_all();
+}
+
+Task<> CrossCheck::compare() {
+  const uint64_t term = term_;
+  const Comparison::Finding finding = co_await comparison_.run();
+  if (finding.compared.size() < 2) throw Error(Code::kUnavailable, "too few members answer");
+  if (finding.dispute.empty()) {
+    probe("etcd.copies_agree");
+    for (const Comparison::Member& member : finding.compared) compared_in_[member.place] = term;
+    co_return dispute_.clear();
+  }
+  const std::string dispute =
+      finding.outvoted.empty()
+          ? fmt::format(
+                "{}. Start every member, so that most can tell which, or else restore a "
+                "backup of the metadata",
+                finding.dispute)
+          : fmt::format(
+                "{}. The member at {} is being removed: start it again, and it takes a "
+                "sound copy",
+                finding.dispute, options_.endpoints[finding.outvoted.front().place]);
+  if (std::exchange(dispute_, dispute) != dispute) spdlog::error("{}", dispute);
+  if (finding.outvoted.empty()) co_return;
+
+  probe("etcd.member_outvoted");
+  const size_t sound = finding.majority.front().place;
+  gateway_.turn_to(sound);
+  Membership membership(env_, options_.endpoints[sound], options_.credentials);
+  co_await membership.remove(std::to_string(finding.outvoted.front().id));
+  co_await membership.make_durable();
+}
+
+// The first read raises the term, and so has the first comparison made.
+Task<> CrossCheck::keep_comparing() {
+  for (Duration pause = kComparisonPause;;) {
+    if (!is_suspect_) co_await suspicion_.wait_until(env_.now() + kComparisonInterval);
+    is_suspect_ = false;
+    const Result<> done = co_await attempt(compare());
+    is_suspect_ |= !done || !dispute_.empty();
+    // An outage ends with an election, or with a read that differs.
+    const bool backs_off = !done && dispute_.empty();
+    pause = backs_off ? std::min(2 * pause, kLongestComparisonPause) : kComparisonPause;
+    co_await env_.sleep(kComparisonPause);
+    if (backs_off) co_await suspicion_.wait_until(env_.now() + pause);
+  }
+}
+
+}  // namespace millpond::etcd

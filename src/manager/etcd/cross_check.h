@@ -1,0 +1,62 @@
+// Keeps one member's damaged copy from being believed. For one thread.
+//
+// A read counts only if two members give it. Whole copies are compared as well: at the start, after
+// each election, after a read that differed, and now and then. A member that most contradict is
+// removed, and rejoins empty at its next start. While two differ and no majority has settled it,
+// nothing is read or committed.
+#pragma once
+
+#include "manager/etcd/comparison.h"
+
+namespace millpond::etcd {
+
+class CrossCheck {
+ public:
+  using Read = Answer<pb::ReadReply>;
+
+  // `gateway` speaks gRPC, to the endpoints of `options`. With only one, nothing can be checked.
+  CrossCheck(Env& env, Options options, Gateway& gateway);
+
+  // Throws kUnavailable while the members' copies are known to differ.
+  void require_agreement() const;
+  // Throws as Gateway::call does, and kUnavailable if no second member confirms the answer.
+  Task<Read> read(std::shared_ptr<const ReadBatch> batch, Duration timeout);
+  // One member says whether a commit was applied. If its copy has not been compared since the last
+  // election, or its revision is below `floor`, this throws kUnavailable unless a second agrees.
+  Task<> confirm_commit(std::shared_ptr<const CommitBatch> batch, Answer<pb::CommitReply> answer,
+                        Revision floor, Duration timeout);
+
+ private:
+  // One read, of the member that the gateway chooses and of others.
+  struct Hearing {
+    std::shared_ptr<const ReadBatch> batch;
+    Duration timeout;
+    std::optional<Read> first = std::nullopt;
+    std::optional<Read> confirmed = std::nullopt;
+    size_t failures = 0;
+    std::string reason = {};  // for the last of those
+    Condition news = {};
+  };
+
+  Task<Read> ask(Hearing& hearing, Gateway& gateway, Revision revision = 0);
+  Task<Read> confirm(Hearing& hearing, size_t place);
+  Task<> try_to_confirm(Hearing& hearing, size_t place);
+  void suspect();
+  Task<> keep_comparing();
+  Task<> compare();
+
+  Env& env_;
+  Options options_;
+  Gateway& gateway_;
+  std::deque<Gateway> members_;
+  size_t second_ = 0;  // the member that confirmed a read last
+  uint64_t term_ = 0;
+  std::vector<uint64_t> compared_in_;  // the term in which each member last agreed with the others
+  Comparison comparison_;
+  std::string dispute_;
+  bool is_suspect_ = false;
+  Condition suspicion_;
+  TaskGroup comparer_;
+};
+
+}  // namespace millpond::etcd

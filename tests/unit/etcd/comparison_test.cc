@@ -1,0 +1,139 @@
+#include "manager/etcd/comparison.h"
+
+#include <fstream>
+#include <sstream>
+
+#include "runtime/base/probe.h"
+#include "unit/etcd/cluster.h"
+
+namespace millpond::etcd {
+namespace {
+
+std::string database_of(const MemberOptions& member) {
+  return member.directory + "/member/snap/db";
+}
+
+std::string image_of(const MemberOptions& member) {
+  std::ostringstream image;
+  image << std::ifstream(database_of(member), std::ios::binary).rdbuf();
+  return image.str();
+}
+
+// In place, so that a running member sees it too.
+void rot(const MemberOptions& member, const std::string& sound) {
+  const std::string image = image_of(member);
+  std::fstream file(database_of(member), std::ios::in | std::ios::out | std::ios::binary);
+  for (size_t at = image.find(sound); at != std::string::npos; at = image.find(sound, at + 1)) {
+    file.seekp(static_cast<std::streamoff>(at)).put('?');
+  }
+}
+
+std::unique_ptr<meta::Store> open_first_member(Env& env, const TestCluster& cluster) {
+  Options options = cluster.options();
+  options.endpoints.resize(1);
+  return open_store(env, options);
+}
+
+Task<> rot_under_a_running_member(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto unchecked = open_first_member(env, cluster);
+  co_await unchecked->commit(change("a", 0, "sound value"));
+  while (value_in(co_await read_patiently(env, *unchecked, "a")) != "?ound value") {
+    rot(cluster.member(0), "sound value");
+    // etcd reads its latest changes from memory.
+    co_await unchecked->commit(change(std::to_string(env.random()), 0, std::string(kKiB, 'x')));
+    co_await env.sleep(50ms);
+  }
+
+  const auto store = open_store(env, cluster.options());
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "sound value");
+  const Time deadline = env.now() + 60s;
+  while ((co_await store->members()).front().up && env.now() < deadline) co_await env.sleep(50ms);
+  EXPECT_LT(env.now(), deadline);
+  EXPECT_GT(probe_counts()["etcd.member_outvoted"], 0);
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "sound value");
+}
+TEST(Copies, DamageInOneIsNeverReadAndHasItRemoved) { os::run(rot_under_a_running_member); }
+
+// The others apply the commit, and member 0, which has lost the key, does not.
+Task<> commit_through_a_damaged_member(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_first_member(env, cluster);
+  const Revision made = (co_await store->commit(change("sound key", 0, ""))).revision();
+  for (const char* mark : {"first mark", "second mark"}) {
+    co_await store->commit(change(mark, 0, mark));
+    while (!image_of(cluster.member(0)).contains(mark)) co_await env.sleep(20ms);
+  }
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  rot(cluster.member(0), "sound key");
+  for (size_t i = 0; i < 3; ++i) cluster.spawn(i);
+  co_await cluster.await(0);
+
+  const auto late = open_store(env, cluster.options());
+  const auto reply = co_await attempt(late->commit(change("sound key", made, "new")));
+  EXPECT_TRUE(reply ? reply->applied() : reply.error().code() == Code::kUnavailable);
+}
+TEST(Copies, ADamagedOneDoesNotDenyACommit) { os::run(commit_through_a_damaged_member); }
+
+Task<> churn(Env& env, Options options) {
+  const auto store = open_store(env, options);
+  Gateway gateway(env, options.endpoints, options.credentials);
+  for (int round = 0; true; ++round) {
+    pb::CommitRequest request;
+    request.set_urgent(true);
+    request.add_puts()->set_key(fmt::format("key/{}", round % 7));
+    request.add_erases(fmt::format("key/{}", (round + 3) % 7));
+    const auto reply = co_await attempt(store->commit(request));
+    if (!reply || round % 16 != 0) continue;
+    co_await attempt(gateway.call("kv/compaction",
+                                  fmt::format(R"({{"revision":"{}"}})", reply->revision()), 1s));
+  }
+}
+
+Task<> keep_pausing(Env& env, TestCluster& cluster) {
+  while (true) {
+    const size_t member = env.random() % 3;
+    cluster.signal(member, SIGSTOP);
+    co_await env.sleep(40ms);
+    cluster.signal(member, SIGCONT);
+    co_await env.sleep(20ms);
+  }
+}
+
+Task<> compare_sound_members(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  const auto outvoted = probe_counts()["etcd.member_outvoted"];
+  // More than a page.
+  std::vector<Task<Result<pb::CommitReply>>> commits;
+  for (int i = 0; i < 45; ++i) {
+    pb::CommitRequest request;
+    for (int j = 0; j < 100; ++j) request.add_puts()->set_key(fmt::format("{}/{}", i, j));
+    commits.push_back(attempt(store->commit(request)));
+  }
+  co_await gather(env, std::move(commits));
+
+  TaskGroup trouble(env);
+  trouble.spawn(churn(env, cluster.options()));
+  trouble.spawn(keep_pausing(env, cluster));
+  Comparison comparison(env, cluster.options());
+  for (int i = 0; i < 5; ++i) {
+    const Result<Comparison::Finding> finding = co_await attempt(comparison.run());
+    EXPECT_EQ(finding ? finding->dispute : "", "");
+    for (int j = 0; j < 5; ++j) {
+      const auto read = co_await attempt(store->read(lookup(fmt::format("key/{}", j))));
+      EXPECT_TRUE(read || !std::string(read.error().what()).contains("differs"));
+    }
+  }
+  trouble.cancel();
+  for (size_t i = 0; i < 3; ++i) cluster.signal(i, SIGCONT);
+  co_await read_patiently(env, *store, "a");
+  EXPECT_EQ(probe_counts()["etcd.member_outvoted"], outvoted);
+}
+TEST(Copies, SoundOnesAgreeThoughTheyLagAndAreCompacted) { os::run(compare_sound_members); }
+
+}  // namespace
+}  // namespace millpond::etcd
