@@ -164,18 +164,15 @@ def test_a_member_that_is_far_behind_lends_the_leaders_copy_no_second_voice(
     check_whole(cluster)
 
 
-def test_a_member_without_its_database_rejoins_a_restored_cluster(
+def test_a_member_does_not_replay_its_log_without_its_database(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
-    cluster = make_with_a_disk(make_cluster)
+    cluster = make_with_a_disk(make_cluster, members=1)
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.kill_all()
-    for member in MEMBERS:
-        cluster.cli("metadata", "restore", tmp_path / "backup", "--name", member)
-    cluster.up()
-    stop_everything(cluster)
+    cluster.cli("metadata", "restore", tmp_path / "backup")
     shutil.rmtree(database(cluster).parent)
-    check_whole(cluster)
+    assert "has no data" in cluster.refused("dev", "start", cluster.dir, "etcd0")
 
 
 class Served(Exception):
