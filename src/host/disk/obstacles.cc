@@ -23,6 +23,12 @@ Task<> require_no_obstacle(meta::Reader& reader, LayerId layer) {
     if (found->record.disk() == 0) continue;
     const auto filler = co_await reader.get(meta::disks() / found->record.disk());
     if (filler && filler->record.owner().empty()) continue;
+    if (filler && !filler->record.loss().empty()) {
+      throw Error(Code::kDamaged,
+                  "its snapshot is still in the log of disk {0}, which is down: {1}. Bring back "
+                  "the missing nodes, or run `millpond disk accept-loss {0}`",
+                  filler->record.name(), filler->record.loss());
+    }
     if (!filler || meta::obstacle_of(filler->record).empty()) co_return;
     throw Error(Code::kNoSpace,
                 "its snapshot is still in the log of disk {}, which cannot be destaged: {}",

@@ -8,7 +8,8 @@ namespace millpond::disk {
 // Commits it to the disk's record, unless that has one.
 Task<> report_obstacle(Tenure& tenure, Error why);
 
-// For a chain that is still being filled. Throws kNoSpace if that has met an obstacle.
+// For a chain that is still being filled. Throws kNoSpace if that has met an obstacle, and kDamaged
+// if the disk that fills it is down for a loss.
 Task<> require_no_obstacle(meta::Reader& reader, LayerId layer);
 // Likewise, if it is still there some seconds later. It stays in the record after its cause has
 // gone, until the nodes have noticed that and the owner has tried again.

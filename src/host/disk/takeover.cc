@@ -5,6 +5,7 @@
 #include "host/appender/appender.h"
 #include "host/appender/fetch.h"
 #include "host/appender/survey.h"
+#include "host/disk/casualties.h"
 #include "host/disk/pointer.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
@@ -103,6 +104,23 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
   }
 }
 
+Task<> stay_down(Context& context, Tenure& tenure, const Settled& settled,
+                 std::string advice = {}) {
+  const Result<std::string> snapshots =
+      co_await attempt(lost_snapshots(context.meta, tenure.record(), settled.recovered.mark));
+  co_await tenure.declare_loss(settled.loss + snapshots.value_or(""), std::move(advice));
+}
+
+// Accepting a loss moves cuts back, so nothing but the disk itself may be left to read their
+// layers.
+Task<> require_no_casualties(Context& context, Tenure& tenure, const Settled& settled) {
+  const Result<std::string> advice =
+      co_await attempt(casualties_to_remove(context.meta, tenure.record(), settled.recovered.mark));
+  if (!advice) tenure.end(Error(Code::kUndecided, "{}", advice.error().what()));
+  tenure.check();
+  if (!advice->empty()) co_await stay_down(context, tenure, settled, *advice);
+}
+
 // Whether the records past the mark became durable, in `epoch` or in the pool, before the log set
 // changed.
 Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch,
@@ -191,7 +209,8 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta
   const Seq mark = settled.recovered.mark;
   if (accept_loss && settled.loss.empty()) settled.loss = tenure.record().loss();
   if (!settled.loss.empty()) {
-    if (!accept_loss) co_await tenure.declare_loss(settled.loss);
+    if (!accept_loss) co_await stay_down(context, tenure, settled);
+    co_await require_no_casualties(context, tenure, settled);
     const auto forget = [mark, era](pb::Disk& disk, meta::Transaction& transaction) {
       meta::expect_era(transaction, era);
       for (pb::Epoch& epoch : *disk.mutable_epochs()) {

@@ -35,7 +35,7 @@ struct Recovered {
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then
 // on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`. A loss is accepted
-// only while `era` lasts, and only if the order has not lapsed.
+// only while `era` lasts, only if the order has not lapsed, and never for a snapshot or its clones.
 Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era);
 
 // Gets the records past the mark into a new epoch, and commits that as the only open one. The logs

@@ -68,15 +68,17 @@ pb::Epoch Tenure::draft_epoch() {
   return make_epoch(term_, ++epochs_drafted_, context_.links.log_set());
 }
 
-Task<> Tenure::declare_loss(std::string what) {
+Task<> Tenure::declare_loss(std::string what, std::string advice) {
   const Lock held = co_await lock();
   co_await commit(held, meta::Urgency::kUrgent,
                   [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { disk.set_loss(what); });
   probe("disk.loss");
-  end(Error(Code::kDamaged,
-            "disk {0} stays down, because {1}. Bring back the missing nodes, or give up those "
-            "writes with `millpond disk accept-loss {0}`",
-            record().name(), what));
+  if (advice.empty()) {
+    advice = fmt::format(
+        "Bring back the missing nodes, or give up those writes with `millpond disk accept-loss {}`",
+        record().name());
+  }
+  end(Error(Code::kDamaged, "disk {} stays down, because {}. {}", record().name(), what, advice));
   spdlog::error("{}", why_->what());
   check();
 }

@@ -41,8 +41,9 @@ class Tenure {
   // The next epoch of this term, on the host's log set. It is not committed yet.
   pb::Epoch draft_epoch();
 
-  // Commits that acknowledged writes are lost, ends the tenure and throws kDamaged.
-  Task<> declare_loss(std::string what);
+  // Commits that acknowledged writes are lost, ends the tenure and throws kDamaged, with
+  // `advice` if the usual one will not do.
+  Task<> declare_loss(std::string what, std::string advice = {});
 
   // The first reason stays. kUndecided means that the metadata may still name this host.
   void end(Error why);

@@ -361,12 +361,13 @@ TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
   EXPECT_NE(record().loss(), "");
 }
 
-TEST_P(Checking, TheLossOfARemovedImageCanBeAccepted) {
+TEST_P(Checking, TheCloneOfARemovedImageThatIsLostGetsNoOtherBytes) {
   pb::AcceptLossRequest request;
   request.set_name(lose_the_log_of_a_removed_image());
-  command(admin::kAcceptLoss, request);
-  EXPECT_EQ(open(1, "desk")->read(0), 0);
-  await_health();
+  const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().what(), HasSubstr("remove desk with"));
+  EXPECT_FALSE(try_open(1, "desk"));
 }
 
 TEST_P(Checking, ItGoesByItselfWithItsLastClone) {
