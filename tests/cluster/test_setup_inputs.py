@@ -78,6 +78,21 @@ def test_a_role_keeps_nothing_in_a_private_tmp(role: str, in_memory: Path) -> No
     assert list(private.iterdir()) == []
 
 
+@pytest.mark.parametrize("role", ["node", "etcd"])
+def test_a_role_keeps_nothing_in_memory(role: str, tmp_path: Path, in_memory: Path) -> None:
+    """As after an edit of the file, which is itself in a place that lasts."""
+    if run("unshare", "-Urm", "true", status=None).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    site = Site(tmp_path)
+    site.init()
+    config = site.machines["a"].config
+    config.write_text(config.read_text().replace(str(config.parent / "data"), str(in_memory)))
+    script = 'mount --bind "$0" /mnt && exec timeout 20 "$@"'
+    words = [config.parent, MILLPOND, "--config", f"/mnt/{config.name}", role]
+    assert "is in memory" in run("unshare", "-Urm", "sh", "-c", script, *words, status=1).stderr
+    assert not any(path.is_file() for path in in_memory.rglob("*"))
+
+
 DOTTED = ".".join(["a"] * 100_000)
 NESTED = ".".join(["a"] * 100) + " = [\n{"
 

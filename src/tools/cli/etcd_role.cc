@@ -18,6 +18,7 @@
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/cli/roles.h"
+#include "tools/config/lasting.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/backup.h"
 
@@ -138,6 +139,7 @@ void run_etcd(Context& context, const std::string& name) {
   config::require_usable(member);
   setup::check_etcd();
   member.founding = !fs::exists(founded_mark(member));
+  config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);
   etcd::Start start;

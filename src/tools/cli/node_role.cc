@@ -22,7 +22,9 @@ std::string note_of_mounts(const std::filesystem::path& config_file,
                                                                   : drive.pool_path + ".mounts";
 }
 
-void check_mounts(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
+void check_places(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
+  config::require_outlasting_boot(drive.log_path, config_file);
+  config::require_outlasting_boot(drive.pool_path, config_file);
   try {
     config::require_mounted({drive.log_path, drive.pool_path}, note_of_mounts(config_file, drive));
   } catch (const Error& error) {
@@ -35,7 +37,7 @@ void check_mounts(const std::filesystem::path& config_file, const node::DriveOpt
 
 Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
                   Remote<node::Controls> controls) {
-  options.before_opening = std::bind_front(check_mounts, config.file);
+  options.before_opening = std::bind_front(check_places, config.file);
   DriveList list(network.env(), std::move(config), options.name);
   co_await list.read();
   options.drives = list.drives();

@@ -83,6 +83,12 @@ Error unfit(const Path& path, std::string_view why) {
   return {Code::kInvalid, "{} {}. Choose another place", path.string(), why};
 }
 
+void require_outside(const Path& path, Folders emptied) {
+  if (const auto folder = folder_around(path, emptied)) {
+    throw unfit(path, fmt::format("is in {}, so its data would be lost at a restart", *folder));
+  }
+}
+
 }  // namespace
 
 void require_reachable(const Path& path, const Path& config_file) {
@@ -97,12 +103,16 @@ void require_reachable(const Path& path, const Path& config_file) {
   }
 }
 
+void require_outlasting_boot(const Path& path, const Path& config_file) {
+  if (is_passing(config_file)) return;
+  require_outside(path, {"/tmp"});
+  if (is_in_memory(path)) throw unfit(path, "is in memory, so its data would be lost at a restart");
+}
+
 void require_lasting(const Path& path, const Path& config_file) {
   if (is_passing(config_file)) return;
-  if (const auto folder = folder_around(path, kTemporary)) {
-    throw unfit(path, fmt::format("is in {}, so its data would be lost at a restart", *folder));
-  }
-  if (is_in_memory(path)) throw unfit(path, "is in memory, so its data would be lost at a restart");
+  require_outside(path, kTemporary);
+  require_outlasting_boot(path, config_file);
   require_reachable(path, config_file);
 }
 

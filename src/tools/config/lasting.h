@@ -19,6 +19,10 @@ inline const char* service_folder() { return std::getenv("STATE_DIRECTORY"); }
 void require_lasting(const std::filesystem::path& path, const std::filesystem::path& config_file);
 void require_reachable(const std::filesystem::path& path, const std::filesystem::path& config_file);
 
+// The part of that which holds however the roles are run, for a file that may have been edited.
+void require_outlasting_boot(const std::filesystem::path& path,
+                             const std::filesystem::path& config_file);
+
 // Throws kInvalid if `path` is in a /tmp or /var/tmp that systemd has made for this process alone.
 void require_no_private_tmp(const std::filesystem::path& path);
 
