@@ -48,7 +48,9 @@ class StrictExport final : public nbd::Export {
 };
 
 struct StrictExports final : nbd::Exports {
-  Task<std::vector<std::string>> list() override { co_return std::vector<std::string>{"d", "d@s"}; }
+  Task<Names> list() override {
+    co_return std::make_shared<std::vector<std::string>>(std::vector<std::string>{"d", "d@s"});
+  }
   Task<nbd::ExportInfo> describe(std::string name) override {
     if (name != "d" && name != "d@s") throw Error(Code::kNotFound, "there is no {}", name);
     co_return nbd::ExportInfo{kSize, name == "d@s"};
