@@ -38,6 +38,8 @@ metadata from every member, resting three quarters of the time in a manager; a m
 | A rack's failover, s | 2.2 | 2.4 |
 | From a power cut until all are served, s | 25 | 29 |
 
+With two of three members taking 750 ms to sync, no command failed in three runs of a minute, but 15 to 27 finished, the slowest in 27 to 35 s. With 0.5.0, in one run, 30 finished, the slowest in 19 s.
+
 **Still so.** Damage is served if most members share it: in a cluster of one, or if the leader sends its database to a running member that has fallen 5,000 entries behind before any comparison, or to
 one that an earlier release starts. Managers of earlier releases check nothing. Damage to a record's revision under a running member can make it misreport one commit before the next comparison.
 
