@@ -20,6 +20,7 @@ constexpr Duration kTimeLeavesEvery = 400ms;
 constexpr Duration kCutPatience = 500ms;
 constexpr Duration kAbandonedFor = 5s;
 constexpr Duration kRetryPause = 10ms;
+constexpr Duration kBetweenLooksAtAnImage = 5s;
 constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 
 Task<> keeping(std::shared_ptr<Attachment> /*alive*/, Task<> call) { co_await call; }
@@ -178,6 +179,7 @@ Task<> Attachments::give_way(pb::DetachOrder order) {
 
 Task<> Attachments::detach(pb::DetachOrder order) {
   if (order.migration() != 0) co_return co_await give_way(std::move(order));
+  if (order.discard() && co_await abandon_unopened(order)) co_return;
   const std::shared_ptr<Attachment> attachment = co_await owned(order.disk());
   disk::Disk& disk = *attachment->disk;
   // A leap raises the term of a disk without a word to its owner.
@@ -199,6 +201,26 @@ Task<> Attachments::detach(pb::DetachOrder order) {
     attachment->enter(Attachment::State::kServing);
   }
   unwrap(done);
+}
+
+// A disk with no attachment is served again only in a later term, which the command's commit would
+// notice. So it may be discarded without being opened.
+Task<bool> Attachments::abandon_unopened(const pb::DetachOrder& order) {
+  const DiskId disk = order.disk();
+  while (held_.contains(disk) && held_.at(disk)->is_opening()) {
+    const std::shared_ptr<Attachment> attachment = held_.at(disk);
+    co_await attachment->changed.wait();
+  }
+  if (held_.contains(disk) || !unopened_.contains(disk)) co_return false;
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  co_await meta::check_era(reader, meta::era_of(order));
+  const auto seen = co_await reader.get(meta::disks() / disk);
+  if (!seen || seen->record.owner_session() != context_.session ||
+      seen->record.term() != order.term() || held_.contains(disk)) {
+    throw Error(Code::kStale, "the disk has changed hands");
+  }
+  tasks_.spawn(follow_abandoned(seen->record));
+  co_return true;
 }
 
 void Attachments::abandon(disk::Disk& disk) {
@@ -373,6 +395,24 @@ Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder
   if (why->code() == Code::kDamaged && down_.insert(order.disk()).second) {
     tasks_.spawn(outlast_loss(order.disk()));
   }
+  if (why->code() == Code::kNoSpace && attachment->disk && unopened_.insert(order.disk()).second) {
+    tasks_.spawn(outlast_stuck_image(order.disk()));
+  }
+}
+
+// The disk is ours, and starts from a snapshot that is stuck in another disk's log. Its own
+// snapshots cannot be read until it has been opened.
+Task<> Attachments::outlast_stuck_image(DiskId disk) {
+  pb::AttachOrder order;
+  order.set_disk(disk);
+  order.set_take_from(context_.session);
+  for (Code why = Code::kNoSpace; why == Code::kNoSpace || why == Code::kUnavailable;) {
+    co_await context_.env.sleep(kBetweenLooksAtAnImage);
+    const auto opened = co_await attempt(attach(order));
+    if (opened) break;
+    why = opened.error().code();
+  }
+  unopened_.erase(disk);
 }
 
 // The records may only have been out of reach, or unreadable for a while. Only a takeover can tell.

@@ -61,6 +61,7 @@ class Attachments {
  private:
   Task<> give_way(pb::DetachOrder order);
   Task<> close_connections(std::shared_ptr<Attachment> attachment, const pb::DetachOrder& order);
+  Task<bool> abandon_unopened(const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);
   Task<> keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish);
@@ -70,6 +71,7 @@ class Attachments {
   Task<> keep_timing_leaves();
   Task<> end_leave(std::shared_ptr<Attachment> attachment, uint64_t migration);
   Task<> outlast_loss(DiskId disk);
+  Task<> outlast_stuck_image(DiskId disk);
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 
@@ -77,7 +79,8 @@ class Attachments {
   cluster::Uplink& uplink_;
   disk::Context& context_;
   std::map<DiskId, std::shared_ptr<Attachment>> held_;
-  std::set<DiskId> down_;  // those that outlast_loss is at work on
+  std::set<DiskId> down_;      // those that outlast_loss is at work on
+  std::set<DiskId> unopened_;  // and outlast_stuck_image
   TaskGroup tasks_;
 };
 

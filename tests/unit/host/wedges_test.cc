@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/meta/keys.h"
+#include "protocol/meta/obstacle.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 #include "unit/probe_count.h"
@@ -225,6 +226,63 @@ TEST_P(Wedged, ACloneThatCannotBeOpenedYetCanBeRemoved) {
   clone("d@new", "e");
   EXPECT_FALSE(try_open(1, "e"));
   remove("e");
+}
+
+// The detour of "d" has ended, and the snapshot that it was reset to is still in the log of "e".
+class WedgedBehindAnother : public Wedged {
+ protected:
+  WedgedBehindAnother() {
+    create("e");
+    other = open(1, "e");
+    other->succeeds(other->send_write(0, 7, 128));
+    snapshot("e@new");
+    take_stuck_snapshot();
+    client.reset();
+    reset_to("e@new");
+    snapshot("d@later");
+    EXPECT_TRUE(eventually([&] { return !meta::obstacle_of(record("e")).empty(); }));
+    host(1).pause();
+    set_room(true);
+    EXPECT_TRUE(eventually([&] { return record().cuts_size() == 1; }));
+    set_room(false);
+    host(1).resume();
+    world.run_for(20s);
+    EXPECT_EQ(record("e").cuts_size(), 1);
+  }
+  void reset_to(const std::string& path) {
+    pb::ResetRequest request;
+    request.set_snapshot(path);
+    request.set_force(true);
+    EXPECT_EQ(run(admin::kReset, "d", request).error(), "");
+  }
+
+  std::unique_ptr<Client> other;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WedgedBehindAnother, kSeeds);
+
+TEST_P(WedgedBehindAnother, ItsSnapshotOpensOnceThereIsRoom) {
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
+  EXPECT_EQ(open(2, "d@later")->read(0), 7);
+}
+
+TEST_P(WedgedBehindAnother, ARollbackKeepsThatSnapshot) {
+  roll_back("d@old");
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
+  EXPECT_EQ(open(2, "d@later")->read(0), 7);
+  EXPECT_EQ(open(2)->read(0), 1);
+}
+
+TEST_P(WedgedBehindAnother, ARollbackWithoutItServesAtOnce) {
+  remove("d@later");
+  roll_back("d@new");
+  EXPECT_EQ(open(2)->read(0), 2);
+}
+
+TEST_P(WedgedBehindAnother, ARemovalNeedsNoRoom) {
+  for (const char* name : {"d@old", "d@new", "d@later", "d"}) remove(name);
+  EXPECT_EQ(disks(), 1);
 }
 
 Task<> kill_upon(Env& env, const ProbeCount& happened, sim::Process& process) {
