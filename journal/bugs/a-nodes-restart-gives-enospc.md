@@ -21,8 +21,7 @@ not hold that, so the logs stayed full, and the next write waited there with no 
 exceed what the others hold. It ends when the node returns or room is made. Preventing it would limit the logs to the room that the
 worst stop leaves, at all times. `TrueRoom.AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold` is expected to fail.
 
-So is `...ThoughOneOfTheOtherPoolsHasNoRoomAtAll`, which a reviewer, a model, found in the simulator as that test's control. One of three nodes is down, and another's pool has a capacity of zero. A write
-had no answer a minute after the repair delay, and `status` was `degraded` without saying that writes wait. It ends when the node returns. The cause was not traced.
+That test's control showed [another bug](a-pool-with-no-room-passes-for-unheard.md).
 
 **Health.** That wait was first called `unavailable`. `test_a_full_pool_stays_degraded_says_why_and_serves` then failed whenever it looked within the
 repair delay. It is `degraded`, as every other lack of room is: disks still serve reads and trims, and the problem says that writes are waiting.

@@ -39,7 +39,8 @@ uint64_t Store::capacity_bytes() const {
     const uint64_t index = index_block(index_.size() / kEntriesPerPage, 0);
     blocks = std::min(blocks, std::max(*taken / kBlockBytes, index) - index);
   }
-  return blocks * kBlockBytes;
+  // To the cluster, a capacity of zero is one that has not been reported yet.
+  return std::max<uint64_t>(blocks, 1) * kBlockBytes;
 }
 
 void Store::check_writable() const {

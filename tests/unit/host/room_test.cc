@@ -84,11 +84,14 @@ TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold
   expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
 }
 
-TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {
+TEST_P(TrueRoom, AWriteIsAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {
   leave_room(*spare, 4 * kMiB);
   first->process.kill();
   world.run_for(3s);
-  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
+  const Client::Ticket waiting = fill();
+  EXPECT_TRUE(says("writes are waiting for room"));
+  EXPECT_TRUE(is_answered_while_first_is_away(waiting));
+  EXPECT_TRUE(says("writes are refused"));
 }
 
 TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {
