@@ -103,7 +103,7 @@ That reviewer wrote none of these changes either, and read every one to an exist
 | The simulator's judge of EPERM | A migration's destination is a rival before it writes | Sound: the manual gives it the disk once its source exits. It is wider than that, since the source need not have exited. It excuses only an EPERM on that host, and a planted test holds the rest |
 | The judge of proxied holds | A plain detach within 3 s of a fault need not end one | Sound by promise 3c. Any fault counts, since the history does not say whom one struck. Planted likewise |
 | `Nemesis::give_up_too_soon` | Hosts stay off until the removed nodes are back | Sound: it took two nodes' storage. The silent loss that it showed had no test, and is now `BothCopies.ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported`. Not run against the bug that it was written for |
-| `Nemesis::wipe` | It also wipes the log of a node that has never registered | The wait keeps data safe, but promise 8 has no such exception. It is back as an expected failure: `KnownFaults.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided` |
+| `Nemesis::wipe` | It also wipes the log of a node that has never registered | The wait keeps data safe, but promise 8 has no such exception. It is back as an expected failure: `KnownFaults.ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided` |
 | `test_logs_are_quiet_while_all_is_well` | Two named lines may come, up to a bound | About as strict: it watches 4 s for 3, and no longer skips what comes first |
 | `Members.ElectALeaderBeforeAFailoverBegins`, new since 0.5.0 | Expected to fail | Its fix was taken out, so the bug is open again |
 | `test_a_member_that_missed_a_second_restore...`, likewise new | It gained two cases, and lost the refusal of a plain restore after `--attempt 2` | The cases are sound, but the loss had no cause. It is put back. Run: it passes |

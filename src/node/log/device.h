@@ -20,6 +20,9 @@ class Device {
   static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node);
   // The node whose log it holds, or zero.
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
+  // Whether it holds a log that has had no record, and has never been found to lack none, as a new
+  // node's is when it registers. Writes nothing.
+  static Task<bool> is_unused(Env& env, std::string path, uint64_t size_if_new);
 
   const Layout& layout() const { return layout_; }
   // Tells this log from others that its node has had. Never zero.

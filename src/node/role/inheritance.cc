@@ -111,10 +111,14 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
   if (id == 0) co_return 0;
+  const bool is_new =
+      (co_await attempt(logstore::Device::is_unused(env, options.log_path, options.log_bytes)))
+          .value_or(false);
   for (Verdict told = Verdict::kInherits;; co_await env.sleep(kRetryPause)) {
     const Verdict verdict = (co_await attempt(ask_partners(network, meta, options.name, id)))
                                 .value_or(Verdict::kWaitsForMetadata);
     if (verdict == Verdict::kInherits) break;
+    if (verdict == Verdict::kIsUnlisted && is_new) co_return id;
     if (verdict == Verdict::kAsksAgain || std::exchange(told, verdict) == verdict) continue;
     if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
     spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));

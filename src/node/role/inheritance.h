@@ -15,6 +15,7 @@ namespace millpond::node {
 // their devices might only have failed to mount. So it also records in each group that this one is
 // blank, which holds until it has been filled. Waits too while the metadata has gone back unasked.
 // It never gives up: a pool with another id could not be used with this log.
+// A node that is not listed and has never used its log is new, and waits for none of this.
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options);
 
 }  // namespace millpond::node

@@ -40,7 +40,7 @@ void Nemesis::wipe_some_drives(Member& node) {
   spdlog::warn("fault: an empty drive ...");
   const std::vector<Drive*> chosen = some_drives(node);
   for (Drive* drive : chosen) drive->wipe();
-  // One that has never registered rightly stops at a blank pool, until its log is wiped too.
+  // One that has never registered may stop at a blank pool, until its log is wiped too.
   const std::vector<pb::Node> known = cluster_.store().records(meta::nodes());
   for (size_t i = 0; i < node.drives.size(); ++i) {
     const bool is_new = std::ranges::count(known, node.drives[i].name, &pb::Node::name) == 0;

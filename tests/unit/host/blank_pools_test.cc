@@ -35,6 +35,17 @@ TEST_P(BlankPool, ItsNodeKeepsItsLogThoughOldMetadataDoesNotListIt) {
   EXPECT_TRUE(status_of(late).up());
 }
 
+TEST_P(BlankPool, ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided) {
+  sim::Member& late = cluster.add(sim::Role::kNode);
+  wires.isolate(late.process);
+  world.run_for(5s);
+  restart(late, [&] { late.pool().wipe(); });
+  wires.rejoin(late.process);
+  world.run_for(10s);
+  EXPECT_EQ(command(admin::kStatus, {}).nodes_size(), 4);
+  EXPECT_TRUE(status_of(late).up());
+}
+
 // The newest metadata would not say that the pool is blank, and take it for an old copy.
 TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsSettled) {
   sim::MemoryStore::Copy old = cluster.store().save();

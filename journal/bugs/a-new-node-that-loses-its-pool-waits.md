@@ -1,0 +1,20 @@
+# A new node that lost its pool before it had registered waited for an operator
+
+**Found by** seed 3018268 of the simulator, and a review, by a model, of the change that took the case out of it.
+
+**How it showed.** The node said that the metadata does not list it, until its log was wiped too.
+
+**Cause.** [That wait](a-blank-pool-disowns-its-log.md) protects a node that old metadata has forgotten. Nothing told such a node from one that is really new.
+
+**Fix.** A new log says in each batch that it may lack records, until its node is about to register. So if the metadata does not list a node, and its log has only empty batches that say so,
+it formats the pool and joins. The log is only read for this.
+
+**Tried first.** Asking for a log with no batch. A log writes an empty one at each start.
+
+**Cost.** With a blank pool and an unused log, a start reads the log's first chunk, and one block of each other.
+
+**What remains.** A node that stops between clearing that mark and its registration, and loses its pool, still waits. Its log is the same as that of a registered node that has had no write,
+whose pool may hold data, so only a new mark in the log's format could tell them apart, and that mark too would come before or after the commit.
+The other way round, a registered node's log has the mark for some seconds after it was replaced. If it stops then, loses its pool too, and the metadata has gone back unnoticed to before it joined, it passes for new.
+
+**Tests.** `BlankPool.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided`. `KnownFaults.ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided` is expected to fail.
