@@ -191,7 +191,9 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
 
 Task<RollCall::Turn> RollCall::require_turn() {
   if (!log_ && !is_founding()) {
-    throw Error(Code::kUnavailable, "it has no data, and the other members have no quorum");
+    throw Error(Code::kUnavailable,
+                "it has no data, and the other members have no quorum. If most have no data, see "
+                "`millpond metadata backup --from-stopped`");
   }
   const std::vector<Other> others = co_await ask_all();
   std::vector<std::string> missing;

@@ -27,4 +27,8 @@ struct Log {
 // Throws if a file cannot be read, since what it holds may be the last copy of a commit.
 Log read_log(const std::filesystem::path& folder);
 
+// Marks every entry as committed, which is only for a copy that no cluster will see. etcd notes a
+// commit after it has confirmed it, and goes on alone only with the entries that it has noted.
+void commit_whole_log(const std::filesystem::path& folder);
+
 }  // namespace millpond::etcd

@@ -227,7 +227,16 @@ void add_backups(CLI::App& app, Context& context) {
       add_command(family, "backup", "Write the metadata, as of one instant, to a file",
                   {"metadata backup /var/backups/millpond.db"});
   add_operand(backup, "FILE", file, "A new file");
-  backup.callback([&] { setup::back_up(context.config().etcd, file); });
+  auto& stopped = context.make<std::string>();
+  backup
+      .add_option("--from-stopped", stopped,
+                  "With no quorum left: read the folder of this stopped member, on its machine")
+      ->type_name("NAME");
+  backup.callback([&] {
+    const config::Config& config = context.config();
+    if (stopped.empty()) return setup::back_up(config.etcd, file);
+    setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped), file);
+  });
 
   auto& name = context.make<std::string>();
   CLI::App& restore =

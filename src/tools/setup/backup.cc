@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "manager/etcd/comparison.h"
+#include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
 #include "runtime/base/checksum.h"
 #include "runtime/os/descriptor.h"
@@ -115,6 +116,48 @@ bool has_run_in(const fs::path& directory, const etcd::Log& restored) {
   });
 }
 
+void require_new(const fs::path& file) {
+  // etcdctl writes to the second, whatever is there, and keeps its mode.
+  for (const std::string& name : {file.string(), file.string() + ".part"}) {
+    if (fs::exists(fs::symlink_status(name))) {
+      throw Error(Code::kExists, "{} exists: choose another name", name);
+    }
+  }
+}
+
+// Runs etcd as a cluster of one on the data in `folder`. It listens only on sockets in there, and
+// has no certificate with which to reach the other members.
+void save_alone(const fs::path& folder, const fs::path& file) {
+  struct Saved : std::exception {};
+  const std::string clients = "unix://localhost:1";
+  const auto ask = [&](process::Command arguments) {
+    arguments.insert(arguments.begin(), {"-C", folder, "etcdctl", "--endpoints=" + clients});
+    etcdctl(std::move(arguments), "env");
+  };
+  const absl::Time deadline = absl::Now() + absl::Minutes(5);
+  const auto save_once_elected = [&](std::string_view /*output*/) {
+    try {
+      ask({"endpoint", "health", "--command-timeout=1s"});
+    } catch (const Error&) {
+      if (absl::Now() < deadline) return;
+      throw;
+    }
+    ask({"snapshot", "save", fs::absolute(file), "--command-timeout=10m"});
+    throw Saved();
+  };
+  try {
+    process::run(
+        {"env", "-C", folder, "etcd", "--data-dir=.", "--force-new-cluster",
+         "--listen-client-urls=" + clients, "--advertise-client-urls=" + clients,
+         "--listen-peer-urls=unix://localhost:2", "--enable-grpc-gateway=false",
+         fmt::format("--quota-backend-bytes={}", 8 * kGiB), "--logger=zap", "--log-level=error"},
+        save_once_elected);
+  } catch (const Saved&) {
+    return os::sync_parent(file);
+  }
+  throw Error(Code::kIo, "etcd stopped before it gave a backup");
+}
+
 }  // namespace
 
 etcd::Version installed_etcd() {
@@ -136,12 +179,7 @@ void check_etcd() {
 }
 
 void back_up(etcd::Options etcd, const fs::path& file) {
-  // etcdctl writes to the second, whatever is there, and keeps its mode.
-  for (const std::string& name : {file.string(), file.string() + ".part"}) {
-    if (fs::exists(fs::symlink_status(name))) {
-      throw Error(Code::kExists, "{} exists: choose another name", name);
-    }
-  }
+  require_new(file);
   if (fs::exists(etcd.credentials.key)) {
     os::read_private_file(etcd.credentials.key);
     if (etcd.endpoints.size() > 1) os::run([&](Env& env) { return keep_sound_members(env, etcd); });
@@ -158,8 +196,35 @@ void back_up(etcd::Options etcd, const fs::path& file) {
     failures.push_back(fmt::format("\n  {}: {}", endpoint, saved.error().what()));
   }
   throw Error(Code::kUnavailable,
-              "no member of etcd gave a backup. Run this on a manager's machine.{}",
+              "no member of etcd gave a backup. Run this on a manager's machine. If they wait for "
+              "a quorum that is lost, stop one that has data and use `--from-stopped`.{}",
               absl::StrJoin(failures, ""));
+}
+
+void back_up_stopped(const etcd::MemberOptions& member, const fs::path& file) {
+  require_new(file);
+  installed_etcd();
+  etcdctl({"version"});
+  os::run([&](Env& env) { return require_stopped(env, member.self()); });
+  const fs::path directory = member.directory;
+  if (!etcd::Shelf(directory).has_own_log()) {
+    throw Error(Code::kNotFound, "{} has no data, or was still catching up: name another member",
+                member.name);
+  }
+  const fs::path copy = directory / ("saving-" + config::random_word());
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(copy, ignored);
+  };
+  os::create_private_directories(copy);
+  fs::copy(directory / "member", copy / "member", fs::copy_options::recursive);
+  const etcd::Position last = etcd::read_log(copy / "member/wal").last;
+  etcd::commit_whole_log(copy / "member/wal");
+  save_alone(copy, file);
+  spdlog::warn(
+      "the log of {} ends in term {}, at entry {}. If another member has data, the backup to "
+      "restore is the one with the higher term, or else the higher entry",
+      member.name, last.term, last.index);
 }
 
 fs::path restore(const etcd::MemberOptions& member, const fs::path& file, uint32_t attempt) {

@@ -16,6 +16,9 @@ void check_etcd();
 // Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
 // `file`.
 void back_up(etcd::Options etcd, const std::filesystem::path& file);
+// From the folder of a stopped member, which it leaves as it is. The backup has every commit that
+// reached that member's log.
+void back_up_stopped(const etcd::MemberOptions& member, const std::filesystem::path& file);
 
 // Makes `file` the data of a stopped member. Members restored from one file form a new cluster,
 // which is how managers see that the metadata has gone back in time. Returns where the member's
