@@ -190,8 +190,9 @@ Task<> Destager::run_flights(bool overlap) {
     } else if (overlap && outcome && has_batch_to_follow()) {
       probe("disk.batches_overlapped");
       launch(tasks);
-    } else {
-      co_await wake_.wait();
+    } else if (!co_await wake_.wait_until(context_.env.now() + kPatience / 2)) {
+      // A batch that waits for a block never fails.
+      if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
     }
   }
   unwrap(std::move(outcome));
