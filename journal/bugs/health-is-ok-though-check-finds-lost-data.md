@@ -14,6 +14,10 @@ Health was still `ok` until a manager's walk had ended. It is now `degraded` unt
 
 **What remains.** Segments that vanish from every node with no restore are known only to the manager that ran `check`, until it restarts.
 
+**Tried, and taken out.** `check` left a key in the metadata. Each manager read it every 5 s, was not `ok` while it was there, and erased it after a walk that named nobody. That passed
+`WhatACheckHasFoundShouldOutlastItsManager` and 200 seeds of the simulator. But with the added read, `DeadTails.ATailThatIsFullTakesATrim` and `Failover.ManagersThatRestartGoOnHoldingBackSuchADisk` failed.
+The first fails on 8 of 12 seeds without it too. Why the second did is not known. A flag in the `cluster` record, which managers follow anyway, would need no read, and has not been tried.
+
 **Tests.** `MissingSegments.HealthIsNotOkOnceACheckHasFoundThem`, `AfterARestoreTheyAreFoundWithNoCheckByEveryManager`, `AfterARestoreHealthIsNotOkBeforeTheMapsHaveBeenRead`.
 
 **Rejected.** A mark in the metadata: the restored one lacks it just when it is needed, and the leap already says as much.
