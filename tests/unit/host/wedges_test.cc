@@ -331,8 +331,8 @@ TEST_P(HeldUp, ADetachFailsWhileABlockIsRottenAndItsOtherCopyIsAway) {
   pb::DetachRequest request;
   request.add_names("d");
   EXPECT_THAT(command(admin::kDetach, request).outcomes(0).error(), HasSubstr("no good copy"));
-  expect_to_fail("status says why",
-                 command(admin::kStatus, {}).DebugString().contains("cannot be destaged"));
+  EXPECT_TRUE(eventually(
+      [&] { return command(admin::kStatus, {}).DebugString().contains("cannot be destaged"); }));
   restart(*holders[1]);
   world.run_for(5s);
   detach();
