@@ -46,6 +46,9 @@ The only disk was all zeros, and the pool stayed full. And a tail at its bound m
 
 **Fix.** Trims go ahead again after each ordinary batch, which deletes the running maximum. While destage lacks room, zeroings may pass the tail's bounds by 8,192 records.
 
+**Missed at first.** The test passed by its seed: on 8 of 12 others the trims were still held to the pace of a destage that had all but stopped. One slow run had hinted at it, and I blamed the test.
+A disk whose destage lacks room is now not paced. Both tests pass on seeds 1 to 24, and keep one that failed.
+
 **Considered.** Leaving killed writes out of a batch would drain faster than one round every 5 s, but it changes every destage for a case that needs another file to fill the drives.
 
 **Tests.** `DeadTails.WritesThatWereTrimmedDoNotKeepThePoolFull` and `ATailThatIsFullTakesATrim`.

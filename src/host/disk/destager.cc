@@ -106,7 +106,8 @@ bool Destager::lacks_room() const {
   return why && why->code() == Code::kNoSpace;
 }
 
-double Destager::tail_fill() const { return fill_of(tail_); }
+// The pace of a destage that lacks room would hold back the trims that can make some.
+double Destager::backlog() const { return lacks_room() ? 0 : fill_of(tail_); }
 
 bool Destager::is_pressing() const {
   const bool migrating = !tenure_.record().migration().to().empty();
@@ -151,6 +152,7 @@ Task<> Destager::run() {
       spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
     }
     if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
+    if (lacks_room()) on_progress_();
     co_await backoff.wait(env);
   }
 }

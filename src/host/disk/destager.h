@@ -26,7 +26,7 @@ bool is_full(const Tail& tail, bool metadata_is_away);
 
 class Destager {
  public:
-  // `on_progress` runs after each batch.
+  // `on_progress` runs after each batch, and each try that lacks room.
   Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
            std::function<void()> on_progress);
 
@@ -39,7 +39,8 @@ class Destager {
   void on_record();
   void on_cut() { wake_.notify_all(); }
   bool tail_is_full(log::Kind next) const;
-  double tail_fill() const;
+  // How full the tail is, for pacing its guest.
+  double backlog() const;
   bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
 
   // Why destage has failed or waited for seconds, if that is for want of room or of a readable

@@ -136,7 +136,7 @@ void Disk::on_destaged() {
     probe("disk.detour_ended");
     tenure_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }
-  turnstile_.note_destaged(tail_.destaged(), destager_.tail_fill());
+  turnstile_.note_destaged(tail_.destaged(), destager_.backlog());
   progress_.notify_all();
 }
 

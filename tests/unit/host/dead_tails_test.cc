@@ -47,7 +47,7 @@ class DeadTails : public Site {
 
   std::unique_ptr<Client> guest;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, DeadTails, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, DeadTails, testing::Values(2));
 
 TEST_P(DeadTails, WritesThatWereTrimmedDoNotKeepThePoolFull) {
   strand(8192, 8, true);
