@@ -1,6 +1,7 @@
 #include "host/role/handover.h"
 
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/migration.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 
@@ -40,6 +41,11 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   const Result<pb::Done> answer =
       co_await attempt(network.peer(address).call(control::kDetach, order, kDetachTimeout));
   if (answer || answer.error().code() != Code::kUnavailable) --asking.unanswered;
+  // Giving way has changed the record, so a claim by the one that was read before would lose.
+  if (!answer && answer.error().code() == Code::kNoSpace && wanted.migration() != 0) {
+    asking.gave_way = disk.owner_session();
+    co_return;
+  }
   unwrap(answer);
 }
 
@@ -83,6 +89,9 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
 
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
                        pb::AttachOrder wanted, Asking& asking) {
+  if (asking.gave_way == disk.owner_session() && meta::is_pending(disk, wanted.migration())) {
+    co_return Handover::kSilent;
+  }
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
   if (wanted.migration() != 0) askers.spawn(give_up_when(asking.unwanted, outcome));

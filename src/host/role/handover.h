@@ -1,6 +1,8 @@
 // Asking another host for a disk that it owns, or that its clients hold.
 #pragma once
 
+#include <optional>
+
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
 #include "runtime/io/sync.h"
@@ -16,6 +18,7 @@ enum class Handover : uint8_t {
 struct Asking {
   Promise<> unwanted;
   int unanswered = 0;  // requests to withdraw on giving up: see protocol/meta/withdrawal.h
+  std::optional<SessionId> gave_way;  // but could not destage, so the disk must be taken from it
 };
 
 // Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
