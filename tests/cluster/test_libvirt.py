@@ -80,10 +80,10 @@ class Machine:
             self.start_libvirt()
             command = ["nsenter", "--mount", f"--target={self.daemon.pid}", "millpond", "libvirt"]
             log = stack.enter_context((self.root / "resumer.log").open("w"))
-            resumer = subprocess.Popen(
+            self.resumer = subprocess.Popen(
                 [*command, "resume"], env=dict(self.env, SPDLOG_LEVEL="debug"), stderr=log
             )
-            stack.callback(stack.enter_context(resumer).terminate)
+            stack.callback(stack.enter_context(self.resumer).terminate)
             stack.callback(self.virsh, "destroy", "vm", status=None)
             yield self
 
@@ -389,6 +389,32 @@ def test_a_vm_is_resumed_that_libvirt_wrongly_says_a_user_paused(
     assert a.virsh("domstate", "--reason", "vm") == "paused (user)"
     shared_cluster.start("host0")
     a.wait_for_work()
+
+
+def test_a_vm_is_resumed_that_migrated_while_it_waited_for_its_host(
+    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    # An idle disk would not have reconnected, and would fail the migration.
+    a.virsh("destroy", "vm")
+    disk = shared_cluster.cli("disk", "attach", vm, "--host", "host0", "--libvirt").stdout
+    domain = tmp_path / "vm.xml"
+    domain.write_text(DOMAIN.format(disks=disk.replace(shared_cluster.socket("host0"), SOCKET)))
+    a.virsh("create", domain)
+    a.wait_for_work()
+
+    a.resumer.send_signal(signal.SIGSTOP)
+    try:
+        shared_cluster.kill("host0")
+        a.wait_for_state("paused (I/O error)")
+        a.virsh("resume", "vm")  # QEMU begins to reconnect at its second failed request
+        a.wait_for_state("paused (I/O error)")
+        shared_cluster.start("host0")
+        wait_until(lambda: shared_cluster.json("disk", "info", vm)["connected"], "QEMU's return")
+        a.migrate(b)
+    finally:
+        a.resumer.send_signal(signal.SIGCONT)
+    b.wait_for_work()
 
 
 @pytest.mark.parametrize("iothread", [False, True])

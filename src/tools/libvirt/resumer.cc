@@ -68,8 +68,19 @@ std::vector<std::string> awaited(const std::string& vm, const std::vector<std::s
   const bool blames_user = state.starts_with("paused (user)");
   if (!blames_user && !state.starts_with("paused (I/O error)")) return {};
   const std::vector<NbdDisk> disks = nbd_disks(ask({"dumpxml", vm}));
+  const std::vector<std::string> errors = lines_of(ask({"domblkerror", vm}));
   std::vector<std::string> found;
-  for (const std::string& line : lines_of(ask({"domblkerror", vm}))) {
+  // A migration carries the pause over, but not which disk failed. If the trouble is not ours, the
+  // VM pauses again and says so.
+  if (errors.empty() || errors.front() == "No errors found") {
+    std::ranges::copy_if(sockets, std::back_inserter(found), [&](const std::string& each) {
+      return std::ranges::any_of(disks,
+                                 [&](const NbdDisk& disk) { return disk.is_served_at(each); });
+    });
+    if (found.empty() || user_paused(vm, /*libvirt_says_so=*/true)) return {};
+    return found;
+  }
+  for (const std::string& line : errors) {
     const auto socket = std::ranges::find_if(sockets, [&](const std::string& each) {
       return std::ranges::any_of(disks, [&](const NbdDisk& disk) {
         return line == disk.target + ": unspecified error" && disk.is_served_at(each);
