@@ -3,6 +3,7 @@
 
 #include "runtime/base/checksum.h"
 #include "unit/host/holding.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -132,6 +133,101 @@ TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   stop_vm();
   EXPECT_FALSE(try_open(0, "d", newcomer()));
   EXPECT_THAT(refusal, HasSubstr("in use on host1"));
+}
+
+// A QEMU that has not written is migrating to host1, and a script on host0 reads its disk.
+class MigratingBesideAReader : public Holding {
+ protected:
+  static Peer qemu() { return {.program = "qemu-system-x86"}; }
+
+  void begin(Peer other = {.program = "python3"}) {
+    stop_vm();
+    world.run_for(5s);
+    reader = open(0, "d", newcomer(std::move(other)));
+    vm = start(qemu());
+    client = open(0, "d", vm->name());
+    ASSERT_EQ(migrate(1), "");
+    moved = open(1, "d", newcomer(qemu()));
+  }
+  void finish() {
+    stop_vm();
+    world.run_for(5s);
+  }
+
+  std::unique_ptr<Client> reader, moved;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MigratingBesideAReader, kSeeds);
+
+TEST_P(MigratingBesideAReader, ASecondStartIsRefusedOnceTheSourceHasGone) {
+  begin();
+  stop_vm();
+  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  world.run_for(5s);
+  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  moved->write(0, 3);
+}
+
+TEST_P(MigratingBesideAReader, TheNextMigrationLeavesTheVmItsDisk) {
+  begin();
+  finish();
+  ASSERT_EQ(migrate(0), "");
+  const auto back = open(0, "d", newcomer(qemu()));
+  world.run_for(5s);
+  moved->write(0, 3);
+  EXPECT_EQ(back->read(0), 3);
+}
+
+TEST_P(MigratingBesideAReader, TheSourceKeepsTheDiskWhenTheReaderGoes) {
+  begin();
+  reader.reset();
+  world.run_for(5s);
+  client->write(0, 3);
+  EXPECT_EQ(moved->read(0), 3);
+}
+
+TEST_P(MigratingBesideAReader, ThatIsAVmTheSourceKeepsTheDiskWhenThatGoes) {
+  begin(qemu());
+  reader.reset();
+  world.run_for(5s);
+  EXPECT_TRUE(client->succeeds(client->send_write(0, 3)));
+}
+
+TEST_P(MigratingBesideAReader, ThatIsAVmNoLaterVmWrites) {
+  begin(qemu());
+  finish();
+  EXPECT_EQ(reader->read(0), 2);
+  const auto twin = open(0, "d", newcomer(qemu()));
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
+  EXPECT_EQ(moved->read(0), 2);
+  moved->write(0, 3);
+}
+
+TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
+  begin(qemu());
+  finish();
+  migrate(2);
+  world.run_for(5s);
+  expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
+}
+
+TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
+  world.run_for(2s);
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  for (uint64_t block = 1; block < kDiskBlocks / 4; block += 64)
+    client->succeeds(client->send_write(block, 2, 64));
+  ASSERT_EQ(migrate(1), "");
+  const auto moved = open(1, "d", newcomer());
+  const Client::Ticket trim = moved->send_trim(0, kBlockBytes);
+  // Each read has the old owner open the disk again.
+  const auto deadline = world.now() + 30s;
+  while (record().owner() != host(1).name() && world.now() < deadline) {
+    ASSERT_EQ(moved->read(1), 2);
+  }
+  ASSERT_EQ(record().owner(), host(1).name());
+  EXPECT_TRUE(moved->succeeds(trim));
+  EXPECT_EQ(moved->read(0), 0);
+  EXPECT_EQ(moved->read(1), 2);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 3)));
 }
 
 TEST_P(Migrating, AnUnusedLeaveLapsesInTimeThoughTheOwnerRestarts) {
