@@ -8,10 +8,14 @@ In 5 the disk held an older count than the guest had written and read back.
 **Cause.** libvirt mirrors every disk that is neither read-only nor shareable, network disks too. So the source read the disk and wrote it back through the destination's QEMU.
 That write is how a host learns that a VM has arrived, so the source was cut off, and the bytes that it had read earlier stayed on top of the guest's newer ones.
 
-**Fix.** `disk attach --libvirt` prints `<shareable/>`. Holds still keep a second writer out.
+**Tried, and taken out.** `disk attach --libvirt` printed `<shareable/>`, and the test passed. An independent test of that fix, by a model, then showed that libvirt also leaves such a disk out when it
+should be copied. A migration to another pool, or to a local file, exited 0 and ran the guest on zeros, 3 times in 3. External snapshots, and the backup scripts that use them, were refused too.
+That punished the right use of the option to guard the wrong one, so it was worse than the bug. I had weighed only the snapshots.
 
-**Considered.** The host cannot tell a mirror's write from a guest's: both come from the destination's QEMU. The hook is not told the migration's flags.
+**Considered.** The host cannot tell a mirror's write from a guest's: both come from the destination's QEMU. The hook is told neither the migration's flags nor its disks, and libvirt refuses a destination
+whose XML differs in sharing. A hook could refuse an unowned, unwritten disk in another pool, but is not asked about a file. What is left is for the service to tell the host when a VM has really arrived,
+which would put it on the path of every migration.
 
-**Cost.** libvirt makes no external snapshot of a shareable disk. A VM that was defined earlier has the bug until its XML is changed.
+**Open.** The manual says to give `--migrate-disks`.
 
-**Test.** `test_a_migration_that_copies_storage_leaves_the_disks_alone`.
+**Test.** `test_a_migration_that_copies_storage_leaves_the_disks_alone`, which is expected to fail.

@@ -246,6 +246,9 @@ def test_migration_there_and_back(
     shared_cluster.start("host1")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a mirror's writes pass for the guest's"
+)
 def test_a_migration_that_copies_storage_leaves_the_disks_alone(
     shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
 ) -> None:
@@ -259,10 +262,14 @@ def test_a_migration_that_copies_storage_leaves_the_disks_alone(
         return (tmp_path / name).stat().st_size
 
     unchanged = size_of_changes("early")
+    # A guest that ran could lose writes, and fail the fixture's own check.
+    a.virsh("suspend", "vm")
     words = ["migrate", "--live", "--copy-storage-all", "vm", b.uri, "tcp://127.0.0.1"]
-    a.virsh(*words, "--listen-address", "127.0.0.1")
-    b.wait_for_work()
-    assert size_of_changes("later") == unchanged
+    a.virsh(*words, "--listen-address", "127.0.0.1", status=None)
+    if "former" in shared_cluster.cli("disk", "info", vm).stdout and not b.virsh("list", "--name"):
+        pytest.fail("the VM has lost its disk")
+    if size_of_changes("later") != unchanged:
+        pytest.fail("a disk was copied onto itself")
 
 
 def test_a_start_after_a_crash_and_a_second_start(

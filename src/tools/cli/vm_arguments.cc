@@ -50,8 +50,6 @@ std::string qemu_arguments(const Attachment& disk, size_t index) {
                      shell_word(blockdev), node);
 }
 
-// A migration that copies storage mirrors onto itself any disk that is neither read-only nor
-// shareable.
 std::string libvirt_xml(const Attachment& disk, size_t index) {
   static const bool waits = libvirt_can_wait();
   return fmt::format(R"(<disk type='network' device='disk'>
@@ -59,13 +57,12 @@ std::string libvirt_xml(const Attachment& disk, size_t index) {
   <source protocol='nbd' name='{}'>
     <host transport='unix' socket='{}'/>{}
   </source>
-  <target dev='vd{}' bus='virtio'/>
-  <{}/>
+  <target dev='vd{}' bus='virtio'/>{}
 </disk>)",
                      waits ? "" : " error_policy='stop' rerror_policy='stop'", xml_text(disk.name),
                      xml_text(disk.socket),
                      waits ? fmt::format("\n    <reconnect delay='{}'/>", kReconnectSeconds) : "",
-                     drive_letters(index), disk.name.contains('@') ? "readonly" : "shareable");
+                     drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
 }
 
 std::string nbd_uri(const Attachment& disk) { return admin::nbd_uri(disk.name, disk.socket); }
