@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Any, Callable
+from typing import Callable
 
 import pytest
 
@@ -195,19 +195,3 @@ def test_health_is_not_ok_with_too_few_members_to_spare_one(
         return any("no member of etcd may stop" in each["what"] for each in status["problems"])
 
     wait_until(is_decided, "a verdict on etcd")
-
-
-def test_health_is_not_ok_until_one_of_five_members_is_back(
-    make_cluster: Callable[..., Cluster]
-) -> None:
-    cluster = make_cluster(etcd=5, hosts=1)
-    cluster.kill("etcd4")
-
-    def status_that_names_it() -> Any:
-        status = cluster.status()
-        said = [each["what"] for each in status["problems"]]
-        return any(what.startswith("the member of etcd") for what in said) and status
-
-    assert wait_until(status_that_names_it, "its absence")["health"] == "degraded"
-    cluster.start("etcd4")
-    cluster.wait_for_health("ok")

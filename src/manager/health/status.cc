@@ -196,7 +196,7 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
           "etcd may stop if any other member does", "mend the network between them");
     }
     if (is_up) continue;
-    add(status, Problem::DEGRADED,
+    add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
         fmt::format("the member of etcd at {} is down{}", address,
                     one_to_spare ? "" : ", so no further one may stop"),
         "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
