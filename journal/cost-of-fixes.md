@@ -35,3 +35,20 @@ On a request's path are now a checksum of each write as it arrives, the charge f
 | At rest after, s | 22, 26, 32 | 34, 31, 31 |
 
 Every byte was right in all six. Only etcd's and the manager's work stands out from the noise, by about a fifth.
+
+## 0.6.0, beside 0.3.0
+
+The method is the same. The first commit is the release before all these fixes, so the table also has the work on speed of 0.4.0.
+
+| | Before, ca461ac | After, df87019 |
+|---|---|---|
+| Write p99, ms | 3.5, 3.5, 4.4 | 2.9, 3.3, 4.2 |
+| Read p99, ms | 1.7, 1.7, 1.9 | 1.6, 1.7, 1.9 |
+| Hosts' CPU for a request, µs | 71.7, 75.4, 75.5 | 70.8, 74.2, 73.3 |
+| Nodes' | 44.9, 46.7, 47.6 | 42.9, 44.1, 43.3 |
+| A snapshot's median, ms | 8.5, 9.3, 9.3 | 11.7, 13.2, 12.7 |
+| 2,000 clones, s | 0.27, 0.28, 0.26 | 0.35, 0.36, 0.43 |
+| At rest after, s | 17, 19, 19 | 18, 18, 18 |
+
+Every byte was right in all six. Guests' requests are no slower. Snapshots and clones take about a third longer, which was not traced to one fix.
+This cluster has one member of etcd, so it does not pay for [reading from two](bugs/one-bit-in-a-member-of-etcd-erases-a-disk.md).
