@@ -1,6 +1,6 @@
 # A reader on the old host passed for a migration's source
 
-Fixed, but for a second migration where the reader is itself a VM. No data is at risk in that case.
+The two writers are fixed. A second migration still cuts the VM off while the reader stays, which loses no data.
 
 **Found by** an independent test of VMs under libvirt, by a model.
 
@@ -8,12 +8,16 @@ Fixed, but for a second migration where the reader is itself a VM. No data is at
 
 **Cause.** Any hold on another host counted as the source. So the VM stayed a visitor for ever: newcomers were let past it, and the next leave ended its visit.
 
-**Fix.** A visitor's hold lists the clients that may be its source (`Hold.sources`): those that held the disk when it came. If it is a QEMU and so is one of them, programs that run no VM and have not written are left out. The disk follows once all of the listed have gone. Only they let a newcomer past the visitor, and no other client elsewhere may write while the migration is pending. A hold that an older host granted has no list, and behaves as before.
+**Fix.** A visitor is in the way of every newcomer on another host. Only a client that already has a hold there gets past it. That deletes the case of "tools beside the source".
+
+**Tried first, and taken out.** A visitor's hold listed the clients that might be its source, the disk followed once those had gone, and nobody else could write. That cured the second migration too, for a reader that is no VM.
+But an independent test of it, by a model, found three faults: a second start with the VM's token still wrote, a dead destination denied a restarted VM its writes, and a third VM lost a disk that it only read.
+It also failed 6 of the first 5,731 new seeds of the simulator, where the 100 that it had been run on showed nothing. A variant that moved the disk as soon as any listed client had gone took it from a running source.
 
 **Rejected.** Taking the recorded writer for the source. That is merely the first client to open the disk, which may be the reader.
 
-**What stays open.** If the reader is a VM too, nothing says which of the two is moving. The visitor stays one until it writes or both have gone, and a further migration cuts it off. We tried moving the disk as soon as any listed client had gone. That cured the second migration, but when the other VM closed the disk during a migration, the running source lost it (`ThatIsAVmTheSourceKeepsTheDiskWhenThatGoes` failed), so we took it out. A cure needs the VM's identity in its hold.
+**What stays open.** Nothing says which client on the old host was the source. The VM stays a visitor until it writes or all of them have gone, and a further migration cuts it off. A cure needs the VM's identity in its hold.
 
-**Cost.** The reader loses the disk when the source exits, as it did at the destination's first write. A client that opens the disk on the old host during a migration cannot write.
+**Cost.** No new client, not even a tool that reads, opens the disk on the old host during a migration.
 
-**Tests.** `MigratingBesideAReader` in `tests/unit/host/migration_test.cc`. Three failed without the fix. `ThatIsAVmTheNextMigrationLeavesTheVmItsDisk` is expected to fail.
+**Tests.** `MigratingBesideAReader` in `tests/unit/host/migration_test.cc`. Its two tests of the next migration are expected to fail.

@@ -388,7 +388,6 @@ const pb::Hold* Holds::find_rival(const pb::Disk& disk, Seq last, const Presence
     if (!meta::stands(disk, hold)) continue;
     const Presence* other = find(disk.id(), hold.client());
     if (other == &presence || (other != nullptr && other->has_let_go())) continue;
-    if (is_kept_from_writing(disk, presence.who.client(), hold)) return &hold;
     const bool wrote = may_have_written(hold, last) && (other == nullptr || !other->untouched);
     if (wrote ? !is_gone(context_.env, hold.client()) : gives_way_to(presence.who, hold)) {
       return &hold;

@@ -13,10 +13,9 @@ constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
 
-bool has_source(const pb::Disk& disk, const pb::Client& visitor, const pb::Hold& own = {}) {
+bool has_source(const pb::Disk& disk, const pb::Client& visitor) {
   return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-    return hold.client().host() != visitor.host() && meta::is_live(disk, hold) &&
-           meta::may_replace(own, hold.client());
+    return hold.client().host() != visitor.host() && meta::is_live(disk, hold);
   });
 }
 
@@ -173,7 +172,7 @@ Task<> Visit::follow_record() {
     const pb::Disk& disk = (*found)->record;
     const pb::Hold* hold = meta::find_hold(disk, visitor_);
     if (hold == nullptr || !meta::stands(disk, *hold)) co_return;
-    if (has_source(disk, visitor_, *hold)) {
+    if (has_source(disk, visitor_)) {
       had_source_ = true;
       if (!meta::has_attended_hold(disk, visitor_.host())) co_await attempt(fetch(disk));
     } else if (had_source_ && meta::admits(disk, migration_)) {

@@ -122,16 +122,12 @@ void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
               disk.name(), client.host());
 }
 
-// A visitor is in no way of the VM that it is to replace, nor of tools beside that VM.
+// A visitor may be running already, so it is in the way of all but the clients that it came after.
 bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client& client) {
   if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
   // The source may itself have come as a visitor, and not have written since.
   const auto is_source = [&](const pb::Hold& here) {
-    const bool counts =
-        meta::is_same(here.client(), client)
-            ? meta::is_live(disk, here)
-            : meta::stands(disk, here) && !here.hung_up() && meta::may_replace(hold, here.client());
-    return here.client().host() == client.host() && counts &&
+    return meta::is_same(here.client(), client) && meta::is_live(disk, here) &&
            (here.state() != pb::Hold::VISITING || meta::is_pending(disk, hold.migration()));
   };
   return hold.state() != pb::Hold::VISITING || std::ranges::none_of(disk.holds(), is_source);
@@ -139,26 +135,6 @@ bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client&
 
 bool is_held_by_writer(const pb::Disk& disk, const pb::Hold& hold) {
   return meta::is_live(disk, hold) && hold.role() == pb::Hold::WRITER;
-}
-
-bool runs_a_vm(const pb::Hold& hold) { return is_qemu(hold) && may_be_a_vms(hold); }
-
-// Nothing says which client a visitor replaces, and to leave that one out would take the disk from
-// a running VM. So only a QEMU's are narrowed down, and only if one of them is a QEMU.
-void note_sources(const pb::Disk& disk, pb::Hold& visitor) {
-  const auto is_elsewhere = [&](const pb::Hold& hold) {
-    return hold.client().host() != visitor.client().host() && meta::is_live(disk, hold);
-  };
-  const bool has_its_like =
-      runs_a_vm(visitor) && std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-        return is_elsewhere(hold) && meta::stands(disk, hold) && runs_a_vm(hold);
-      });
-  visitor.clear_sources();
-  for (const pb::Hold& hold : disk.holds()) {
-    const bool is_no_vm = hold.client().has_process() ? !runs_a_vm(hold) : is_tool(hold);
-    const bool looks_on = has_its_like && is_no_vm && !may_have_written(hold, disk.destaged());
-    if (is_elsewhere(hold) && !looks_on) *visitor.add_sources() = hold.client();
-  }
 }
 
 }  // namespace
@@ -178,11 +154,6 @@ void tell_from_tool(const pb::Disk& disk, const pb::Hold& tool, Arrival& arrival
 bool gives_way_to(const pb::Hold& who, const pb::Hold& hold) {
   return who.borrowed_token() != 0 && who.borrowed_token() == hold.client().token() &&
          who.client().host() == hold.client().host() && is_tool(who) && may_be_a_vms(hold);
-}
-
-bool is_kept_from_writing(const pb::Disk& disk, const pb::Client& client, const pb::Hold& hold) {
-  return hold.state() == pb::Hold::VISITING && meta::is_pending(disk, hold.migration()) &&
-         hold.client().host() != client.host() && !meta::may_replace(hold, client);
 }
 
 void check_welcome(const pb::Disk& disk, const Arrival& arrival) {
@@ -284,7 +255,6 @@ void grant_visit(pb::Disk& disk, const Arrival& arrival, int64_t now) {
   pb::Hold& hold = add_hold(disk, arrival.who, std::nullopt);
   hold.set_state(pb::Hold::VISITING);
   hold.set_role(pb::Hold::READER);
-  if (hold.migration() != arrival.migration) note_sources(disk, hold);
   hold.set_migration(arrival.migration);
   // Its host may be displaced, and be barred when the source reconnects.
   hold.set_passed_bar(true);

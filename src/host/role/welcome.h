@@ -33,8 +33,6 @@ void tell_from_witness(const pb::Disk& disk, Arrival& arrival);
 void tell_from_tool(const pb::Disk& disk, const pb::Hold& tool, Arrival& arrival);
 // A tool does not write while the hold of its token's VM stands, even if the VM has not written.
 bool gives_way_to(const pb::Hold& who, const pb::Hold& hold);
-// A migration's destination may be running already, so only its source may write behind its back.
-bool is_kept_from_writing(const pb::Disk& disk, const pb::Client& client, const pb::Hold& hold);
 
 // Throws kDenied if the client has lost the disk, or cannot be told from others.
 void check_welcome(const pb::Disk& disk, const Arrival& arrival);

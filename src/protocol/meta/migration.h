@@ -19,13 +19,6 @@ inline bool is_visited(const pb::Disk& disk) {
          is_pending(disk, visitor->migration());
 }
 
-// Whether `client` may be the source of the visitor's migration.
-inline bool may_replace(const pb::Hold& visitor, const pb::Client& client) {
-  return visitor.sources().empty() ||
-         std::ranges::any_of(visitor.sources(),
-                             [&](const pb::Client& source) { return is_same(source, client); });
-}
-
 // Whether a client on the destination may still use the leave, at the Unix time `now`.
 inline bool has_leave(const pb::Disk& disk, int64_t now) {
   const pb::Migration& leave = disk.migration();

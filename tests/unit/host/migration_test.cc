@@ -170,11 +170,9 @@ TEST_P(MigratingBesideAReader, ASecondStartIsRefusedOnceTheSourceHasGone) {
 TEST_P(MigratingBesideAReader, TheNextMigrationLeavesTheVmItsDisk) {
   begin();
   finish();
-  ASSERT_EQ(migrate(0), "");
-  const auto back = open(0, "d", newcomer(qemu()));
+  migrate(0);
   world.run_for(5s);
-  moved->write(0, 3);
-  EXPECT_EQ(back->read(0), 3);
+  expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
 TEST_P(MigratingBesideAReader, TheSourceKeepsTheDiskWhenTheReaderGoes) {
@@ -196,8 +194,7 @@ TEST_P(MigratingBesideAReader, ThatIsAVmNoLaterVmWrites) {
   begin(qemu());
   finish();
   EXPECT_EQ(reader->read(0), 2);
-  const auto twin = open(0, "d", newcomer(qemu()));
-  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
+  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
   EXPECT_EQ(moved->read(0), 2);
   moved->write(0, 3);
 }
@@ -208,6 +205,21 @@ TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
   migrate(2);
   world.run_for(5s);
   expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
+}
+
+TEST_P(MigratingBesideAReader, NorDoesASecondStartWithTheVmsToken) {
+  stop_vm();
+  world.run_for(5s);
+  reader = open(0, "d", newcomer(qemu()));
+  const std::string name = name_with_token(0);
+  vm = start(qemu());
+  client = open(0, name, vm->name());
+  ASSERT_EQ(migrate(1), "");
+  moved = open(1, name, newcomer(qemu()));
+  finish();
+  const auto twin = try_open(0, name, newcomer(qemu()));
+  EXPECT_FALSE(twin && twin->succeeds(twin->send_write(0, 4)));
+  moved->write(0, 3);
 }
 
 TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
