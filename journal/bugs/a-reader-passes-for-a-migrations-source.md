@@ -18,6 +18,6 @@ It also failed 6 of the first 5,731 new seeds of the simulator, where the 100 th
 
 **What stays open.** Nothing says which client on the old host was the source. The VM stays a visitor until it writes or all of them have gone, and a further migration cuts it off. A cure needs the VM's identity in its hold.
 
-**Cost.** No new client, not even a tool that reads, opens the disk on the old host during a migration.
+**Cost.** No new client, not even a tool that reads, opens the disk on the old host while the VM is a visitor. Beside a reader that stays, that lasts until the VM writes.
 
 **Tests.** `MigratingBesideAReader` in `tests/unit/host/migration_test.cc`. Its two tests of the next migration are expected to fail.

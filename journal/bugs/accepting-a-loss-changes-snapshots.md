@@ -15,3 +15,14 @@ Removing the snapshots unasked: their clones would have to go too, and they can 
 **Cost.** One more step for the operator. `accept-loss` reads all layers, disks and snapshots if a cut would move. No format changes. A host of an earlier release still accepts such a loss.
 
 **Tests.** `LostSnapshots.*`. `Checking.TheLossOfARemovedImageCanBeAccepted` had demanded the wrong bytes of a clone, and is now `TheCloneOfARemovedImageThatIsLostGetsNoOtherBytes`.
+
+## The refusal could leave no way on
+
+An independent test of that fix, by a model, reset a disk that still had an owner to a snapshot that was then lost. `accept-loss` asked for that disk's removal, and its removal for `accept-loss`.
+
+**Cause.** A host remembered a disk that it could not open only if the image's log lacked room, not records. So it neither tried again nor let the disk be discarded unopened.
+
+**Fix.** Both are treated alike. The test is `AnOwnedDiskThatWasResetToOneCanBeResetAgain`. The test of the removed image now also checks the refusal's words and the recovery, as that reader asked.
+
+**What remains.** Two disks that were reset to each other's snapshots, while both were still in logs that are then lost, refuse each other for good. That needs a way to discard a disk that is down, which was not tried.
+The fix stays, since the old outcome there was wrong bytes. `TwoDisksThatWereResetToEachOthersShouldHaveAWayOn` is expected to fail. A refused `accept-loss` also exits 3, although it has changed nothing.

@@ -69,6 +69,9 @@ Task<> catch_up(std::shared_ptr<Attachment> attachment) {
   co_await attempt(attachment->disk->refresh());
 }
 
+// What keeps a disk from opening while its image is in a log that lacks room, or records.
+bool is_stuck(Code why) { return why == Code::kNoSpace || why == Code::kDamaged; }
+
 }  // namespace
 
 void Attachments::add_figures(pb::Figures& figures) const {
@@ -395,7 +398,8 @@ Task<> Attachments::keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder
   if (why->code() == Code::kDamaged && down_.insert(order.disk()).second) {
     tasks_.spawn(outlast_loss(order.disk()));
   }
-  if (why->code() == Code::kNoSpace && attachment->disk && unopened_.insert(order.disk()).second) {
+  if (is_stuck(why->code()) && attachment->disk && attachment->disk->record().loss().empty() &&
+      unopened_.insert(order.disk()).second) {
     tasks_.spawn(outlast_stuck_image(order.disk()));
   }
 }
@@ -406,7 +410,7 @@ Task<> Attachments::outlast_stuck_image(DiskId disk) {
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_take_from(context_.session);
-  for (Code why = Code::kNoSpace; why == Code::kNoSpace || why == Code::kUnavailable;) {
+  for (Code why = Code::kNoSpace; is_stuck(why) || why == Code::kUnavailable;) {
     co_await context_.env.sleep(kBetweenLooksAtAnImage);
     const auto opened = co_await attempt(attach(order));
     if (opened) break;

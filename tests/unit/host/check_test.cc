@@ -368,6 +368,19 @@ TEST_P(Checking, TheCloneOfARemovedImageThatIsLostGetsNoOtherBytes) {
   ASSERT_FALSE(done);
   EXPECT_THAT(done.error().what(), HasSubstr("remove desk with"));
   EXPECT_FALSE(try_open(1, "desk"));
+  EXPECT_THAT(refusal, HasSubstr("accept-loss " + request.name()));
+
+  create("gold");
+  open(1, "gold")->write(0, 7);
+  snapshot("gold@s");
+  pb::ResetRequest reset;
+  reset.add_names("desk");
+  reset.set_snapshot("gold@s");
+  reset.set_force(true);
+  admin::require_success(command(admin::kReset, reset));
+  EXPECT_TRUE(eventually([&] { return record(request.name()).id() == 0; }, 2min));
+  await_health();
+  EXPECT_EQ(open(1, "desk")->read(0), 7);
 }
 
 TEST_P(Checking, ItGoesByItselfWithItsLastClone) {

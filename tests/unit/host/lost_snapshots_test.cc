@@ -3,6 +3,7 @@
 
 #include "runtime/base/mix.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -44,6 +45,27 @@ class LostSnapshots : public Site {
     request.set_force(true);
     admin::require_success(command(admin::kReset, request));
   }
+  // A write to block 1 that can be found in the logs.
+  void write_noise() {
+    for (size_t i = 0; i < noise.size(); ++i) noise[i] = static_cast<char>(mix(1, i));
+    client->write_bytes(kBlockBytes, Bytes::copy(bytes_in(noise)));
+  }
+  void lose_noise() {
+    world.run_for(1s);
+    lose_logs([&](sim::Member& node) {
+      node.log().flip_bit(node.log().peek(0, 4 * kMiB).text().find(noise.substr(0, kSectorBytes)));
+    });
+  }
+  // It keeps its owner, since a snapshot of its own is still in the log.
+  void reset_an_owned_disk_to_noise() {
+    create("other");
+    open(0, "other")->write(0, 5);
+    snapshot("other@s");
+    write_noise();
+    client->write(0, 3);
+    snapshot("d@s");
+    reset("other", "d@s");
+  }
   // Empty if it is accepted.
   std::string objection() {
     pb::AcceptLossRequest request;
@@ -51,6 +73,8 @@ class LostSnapshots : public Site {
     const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
     return done ? "" : done.error().what();
   }
+
+  std::string noise = std::string(kBlockBytes, 0);
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LostSnapshots, testing::Values(1, 2));
 
@@ -101,23 +125,42 @@ TEST_P(LostSnapshots, TheRestOfTheirGroupIsNamed) {
 }
 
 TEST_P(LostSnapshots, AHoleCostsOnlyThoseAfterIt) {
-  std::string noise(kBlockBytes, 0);
-  for (size_t i = 0; i < noise.size(); ++i) noise[i] = static_cast<char>(mix(1, i));
   client->write(0, 2);
   snapshot("d@before");
-  client->write_bytes(kBlockBytes, Bytes::copy(bytes_in(noise)));
+  write_noise();
   client->write(0, 3);
   snapshot("d@after");
-  world.run_for(1s);
-  lose_logs([&](sim::Member& node) {
-    node.log().flip_bit(node.log().peek(0, 4 * kMiB).text().find(noise.substr(0, kSectorBytes)));
-  });
+  lose_noise();
   const std::string why = objection();
   EXPECT_THAT(why, HasSubstr("remove d@after with"));
   EXPECT_THAT(why, Not(HasSubstr("d@before")));
   remove("d@after");
   EXPECT_EQ(objection(), "");
   EXPECT_EQ(open(1, "d@before")->read(0), 2);
+}
+
+TEST_P(LostSnapshots, AnOwnedDiskThatWasResetToOneCanBeResetAgain) {
+  reset_an_owned_disk_to_noise();
+  lose_noise();
+  world.run_for(20s);
+  remove("d@s");
+  EXPECT_THAT(objection(), HasSubstr("remove other with"));
+  reset("other", "d@sound");
+  EXPECT_EQ(objection(), "");
+  EXPECT_EQ(open(1, "other")->read(0), 1);
+  EXPECT_EQ(open(1, "other@s")->read(0), 5);
+}
+
+TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
+  reset_an_owned_disk_to_noise();
+  reset("d", "other@s");
+  lose_logs();
+  world.run_for(20s);
+  for (const char* name : {"d@s", "other@s"}) remove(name);
+  pb::RemoveRequest request;
+  request.add_names("other");
+  try_command(admin::kRemoveDisks, request);
+  expect_to_fail("the loss is accepted", objection().empty());
 }
 
 TEST_P(LostSnapshots, ADiskThatWasRolledBackToOneStaysDownWithIt) {
