@@ -140,6 +140,23 @@ def test_a_damaged_leader_is_outvoted_and_not_copied(
     assert [path.parent.name for path in cluster.dir.glob("etcd*/kept-*")] == ["etcd0"]
 
 
+def test_a_leader_that_skips_every_entry_is_outvoted_and_not_copied(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_with_a_disk(make_cluster)
+    stop_everything(cluster)
+    # etcd takes every entry up to this index as applied.
+    replace(b"consistent_index\0\0\0\0\0", b"consistent_index\0\0\0\0\1")(cluster)
+    start_two_under_the_damaged_one(cluster)
+    cluster.start("etcd2")
+    assert "starts from its own disk" in cluster.log("etcd2")
+
+    cluster.start("manager0")
+    await_removal(cluster)
+    check_whole(cluster)
+    cluster.create("later")
+
+
 def test_a_member_that_is_far_behind_lends_the_leaders_copy_no_second_voice(
     make_cluster: Callable[..., Cluster]
 ) -> None:

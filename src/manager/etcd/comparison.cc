@@ -63,42 +63,63 @@ Comparison::Comparison(Env& env, Options options, int rest)
   }
 }
 
+bool Comparison::Finding::all_answer_commits() const {
+  return std::ranges::all_of(compared, &Member::answers_commits);
+}
+
+Task<Comparison::Sign> Comparison::ask(size_t place, bool by_commit) {
+  if (by_commit) {
+    const auto answer = co_await send_nothing(gateways_[place], kRollCallTimeout);
+    co_return Sign{answer.cluster, answer.member, answer.revision};
+  }
+  const auto batch = std::make_shared<ReadBatch>();
+  pb::ReadRequest nothing;
+  batch->try_add(nothing);
+  const auto answer =
+      co_await send<ReadBatch>(env_, gateways_[place], options_.prefix, batch, kRollCallTimeout);
+  co_return Sign{answer.cluster, answer.member, answer.revision};
+}
+
 // Of the cluster that most of those that answer belong to.
 Task<Comparison::Members> Comparison::find_members() {
-  std::vector<Task<Result<Answer<pb::CommitReply>>>> calls;
-  calls.reserve(gateways_.size());
-  for (Gateway& gateway : gateways_)
-    calls.push_back(attempt(send_nothing(gateway, kRollCallTimeout)));
+  std::vector<Task<Result<Sign>>> calls;
+  calls.reserve(2 * gateways_.size());
+  for (size_t i = 0; i < gateways_.size(); ++i) {
+    for (const bool by_commit : {true, false}) calls.push_back(attempt(ask(i, by_commit)));
+  }
   const auto answers = co_await gather(env_, std::move(calls));
   Members members;
-  for (size_t i = 0; i < answers.size(); ++i) {
-    if (answers[i]) members.push_back({i, answers[i]->member});
+  std::vector<uint64_t> cluster_of;
+  for (size_t i = 0; i < gateways_.size(); ++i) {
+    const bool answers_commits = answers[2 * i].has_value();
+    const Result<Sign>& sign = answers[answers_commits ? 2 * i : 2 * i + 1];
+    if (!sign) continue;
+    members.push_back({i, sign->member, answers_commits});
+    cluster_of.push_back(sign->cluster);
   }
   if (members.empty()) co_return members;
-  const auto clusters = sides_of(members, [&](size_t a, size_t b) {
-    return answers[members[a].place]->cluster == answers[members[b].place]->cluster;
-  });
+  const auto clusters =
+      sides_of(members, [&](size_t a, size_t b) { return cluster_of[a] == cluster_of[b]; });
   co_return *std::ranges::max_element(clusters, {}, &Members::size);
 }
 
-Task<std::vector<Revision>> Comparison::revisions_of(const Members& members) {
-  std::vector<Task<Revision>> calls;
+Task<std::vector<Comparison::Sign>> Comparison::ask_all(const Members& members) {
+  std::vector<Task<Sign>> calls;
   calls.reserve(members.size());
-  for (const Member& member : members) {
-    calls.push_back(commit_nothing(gateways_[member.place], kRollCallTimeout));
-  }
+  for (const Member& member : members) calls.push_back(ask(member.place, member.answers_commits));
   return gather(env_, std::move(calls));
 }
 
 // A member answers a commit only once it has applied all earlier ones, however slow it is. So no
-// sound one gives a lower revision than another gave before.
+// sound one gives a lower revision than another gave before. The same holds for a read, but for a
+// rare one that spans a pause, and run() judges twice.
 Task<std::optional<Comparison::Split>> Comparison::split_by_revision(Members members) {
-  const std::vector<Revision> before = co_await revisions_of(members);
-  const std::vector<Revision> after = co_await revisions_of(members);
-  Split found{
-      sides_of(members,
-               [&](size_t a, size_t b) { return after[a] >= before[b] && after[b] >= before[a]; }),
-      "their revisions"};
+  const std::vector<Sign> before = co_await ask_all(members);
+  const std::vector<Sign> after = co_await ask_all(members);
+  const auto agree = [&](size_t a, size_t b) {
+    return after[a].revision >= before[b].revision && after[b].revision >= before[a].revision;
+  };
+  Split found{sides_of(members, agree), "their revisions"};
   if (found.sides.size() == 1) co_return std::nullopt;
   co_return found;
 }

@@ -20,10 +20,14 @@ class Comparison {
   struct Member {
     size_t place = 0;  // among the endpoints
     uint64_t id = 0;
+    // If not, it is slow, or damage has it skip every entry. Only a new revision shows which.
+    bool answers_commits = true;
   };
   using Members = std::vector<Member>;
 
   struct Finding {
+    bool all_answer_commits() const;
+
     Members compared;     // those that answered
     std::string dispute;  // who differs from whom, and in what; empty if none does
     Members majority;     // in a dispute, those that agree throughout, if they are most of all
@@ -42,8 +46,16 @@ class Comparison {
     std::string subject;
   };
 
+  struct Sign {
+    uint64_t cluster = 0;
+    uint64_t member = 0;
+    Revision revision = 0;
+  };
+
+  // Asks with an empty commit, or else with an empty read.
+  Task<Sign> ask(size_t place, bool by_commit);
   Task<Members> find_members();
-  Task<std::vector<Revision>> revisions_of(const Members& members);
+  Task<std::vector<Sign>> ask_all(const Members& members);
   Task<std::optional<Split>> split_by_revision(Members members);
   Task<pb::ReadReply> read(Member member, pb::ReadRequest request);
   Task<std::optional<Split>> split_by_contents(Members members);

@@ -145,7 +145,9 @@ Task<> CrossCheck::compare() {
   if (finding.dispute.empty()) {
     probe("etcd.copies_agree");
     for (const Comparison::Member& member : finding.compared) compared_in_[member.place] = term;
-    co_return dispute_.clear();
+    dispute_.clear();
+    if (finding.all_answer_commits()) co_return;
+    throw Error(Code::kUnavailable, "a member answers no commit, so it is compared again");
   }
   const std::string dispute =
       finding.outvoted.empty()

@@ -145,7 +145,10 @@ class Starter {
     const Result<Comparison::Finding> finding = co_await attempt(comparison.run());
     if (finding && finding->compared.size() > 1) {
       uncompared_since_ = kNever;
-      co_return finding->dispute.empty() ? std::nullopt : std::optional(finding->dispute);
+      if (!finding->dispute.empty()) co_return finding->dispute;
+      if (finding->all_answer_commits()) co_return std::nullopt;
+      co_await attempt(view.source->raise_revision());
+      throw Error(Code::kUnavailable, "another member answers no commit, and may be damaged");
     }
     uncompared_since_ = std::min(uncompared_since_, env_.now());
     if (env_.now() - uncompared_since_ < kComparisonPatience) {
@@ -168,8 +171,12 @@ class Starter {
   Task<Start> start_as_witness(const View& view, std::string dispute) {
     const Membership::Member* listed = find_self(view.members);
     const std::optional<Log> log = shelf_.log();
-    // So that the leader has something to send.
-    co_await view.source->make_durable();
+    // So that the leader has something to send. A damaged member may not answer.
+    bool committed = false;
+    for (Membership& other : others_) {
+      if (!committed) committed = (co_await attempt(other.make_durable())).has_value();
+    }
+    if (!committed) throw Error(Code::kUnavailable, "{}, and neither answers a commit", dispute);
     if (listed == nullptr || listed->is_learner || !log || log->cluster != view.cluster ||
         std::to_string(log->member) != listed->id || !shelf_.begin_trial()) {
       // Or else the one that the operator leaves would need this member's vote.

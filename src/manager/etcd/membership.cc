@@ -53,6 +53,8 @@ Task<> Membership::promote(std::string id) {
   co_await gateway_.call("cluster/member/promote", json{{"ID", id}}.dump(), kCallTimeout);
 }
 
+Task<> Membership::raise_revision() { co_await gateway_.call("kv/put", kUnusedKey, kCallTimeout); }
+
 Task<> Membership::make_durable() {
   co_await gateway_.call("kv/deleterange", kUnusedKey, kCallTimeout);
 }

@@ -30,6 +30,8 @@ class Membership {
   // A member syncs its knowledge of what is committed only along with the next entry, so after a
   // crash it may be back on an earlier list, and wait for voters that are gone. This adds an entry.
   Task<> make_durable();
+  // With a key that is no part of the metadata, and that make_durable() erases.
+  Task<> raise_revision();
 
  private:
   Gateway gateway_;
