@@ -16,3 +16,4 @@ So the copy's log is first marked as committed to its end. With 16 writers cut o
 **What remains.** It takes an operator, and the VMs must be stopped as for any restore. Letting the survivor go on unaided was not written: if the other disk were only not mounted, etcd would have two histories.
 
 **Test.** `test_the_last_member_with_data_gives_a_backup_of_every_commit`. Only etcd 3.4.23 was tried.
+`test_etcd_recovers_unaided_from_the_last_member_with_data` is expected to fail.

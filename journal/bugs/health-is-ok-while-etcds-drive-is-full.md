@@ -14,4 +14,4 @@ one file of etcd's log, health is `degraded`. Older managers ignore the new fiel
 
 **Rejected.** Stopping a member that has no room: it may go on for long in pages that it has freed. A note in etcd: that write can be the one that ends it.
 
-**Test.** `test_health_is_not_ok_while_a_members_file_system_is_full`.
+**Test.** `test_health_is_not_ok_while_a_members_file_system_is_full`. Its case with the manager at another address is expected to fail.

@@ -39,6 +39,7 @@ metadata from every member, resting three quarters of the time in a manager; a m
 | From a power cut until all are served, s | 25 | 29 |
 
 With two of three members taking 750 ms to sync, no command failed in three runs of a minute, but 15 to 27 finished, the slowest in 27 to 35 s. With 0.5.0, in one run, 30 finished, the slowest in 19 s.
+With one member down and a follower taking 200 to 800 ms to sync, an independent test saw `disk create` take 1.3 to 2 times as long as with 0.5.0, and a failover up to 1.6 s longer. Nothing failed.
 
 **Still so.** Damage is served if most members share it: in a cluster of one, or if the leader sends its database to a running member that has fallen 5,000 entries behind before any comparison, or to
 one that an earlier release starts. Managers of earlier releases check nothing. Damage to a record's revision under a running member can make it misreport one commit before the next comparison.

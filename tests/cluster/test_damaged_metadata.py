@@ -192,6 +192,38 @@ def test_a_member_does_not_replay_its_log_without_its_database(
     assert "has no data" in cluster.refused("dev", "start", cluster.dir, "etcd0")
 
 
+class Stuck(Exception):
+    """The one failure that the test of an open bug may have."""
+
+
+@pytest.mark.parametrize("ahead", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=Stuck, reason="its log may be the only one left with a commit"))])
+def test_two_members_start_though_etcd_crashes_on_the_database_of_the_first(
+    make_cluster: Callable[..., Cluster], ahead: bool
+) -> None:
+    def applied(member: str) -> str:
+        return str(connect(cluster, member)("maintenance/status")["raftAppliedIndex"])
+
+    cluster = make_with_a_disk(make_cluster)
+    if ahead:
+        cluster.kill("etcd2")
+        cluster.create("later")
+    else:
+        cluster.kill(*(name for name in cluster.processes() if name not in MEMBERS))
+        wait_until(lambda: len(set(map(applied, MEMBERS))) == 1, "equal logs")
+    cluster.kill_all()
+    image = database(cluster).read_bytes()
+    database(cluster).write_bytes(image[:8192].ljust(len(image), b"\0"))
+
+    cluster.start("etcd1", "etcd2")
+    # As a supervisor would.
+    starts = (cluster.cli("dev", "start", cluster.dir, "etcd0", status=None) for _ in range(3))
+    if all(start.returncode != 0 for start in starts):
+        raise Stuck
+    assert "panic" in cluster.log("etcd0")
+    check_whole(cluster)
+
+
 class Served(Exception):
     """The one failure that the test of an open bug may have."""
 

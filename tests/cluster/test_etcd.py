@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 from typing import Callable
 
@@ -159,26 +160,39 @@ def test_a_leader_on_a_slow_disk_hands_over(make_cluster: Callable[..., Cluster]
     assert "ms to sync" in cluster.log("manager0")
 
 
+class CalledOk(Exception):
+    """The one failure that the test of an open bug may have."""
+
+
+@pytest.mark.parametrize("apart", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=CalledOk, reason="only a manager at a member's address looks at its drive"))])
 def test_health_is_not_ok_while_a_members_file_system_is_full(
-    make_cluster: Callable[..., Cluster], volume: Path  # noqa: F811
+    make_cluster: Callable[..., Cluster], volume: Path, apart: bool  # noqa: F811
 ) -> None:
     def is_named() -> bool:
         status = cluster.status()
         return status["health"] == "degraded" and "has no room" in str(status["problems"])
 
     cluster = make_cluster(hosts=1)
+    if apart:
+        cluster.kill_all()
+        address = cluster.settings()["etcd"]["etcd0"]["address"]
+        elsewhere = address.replace("127.0.0.1", "localhost")
+        cluster.config.write_text(cluster.config.read_text().replace(address, elsewhere))
+        cluster.up()
+        cluster.wait_for_health("ok")
     # The volume is too small for the member's files, so it gets only their folder.
     (volume / "member").symlink_to(cluster.dir / "moved" / "member")
     (cluster.dir / "etcd0").rename(cluster.dir / "moved")
     (cluster.dir / "etcd0").symlink_to(volume)
     run("fallocate", "--length=64M", volume / "filler")
+    if apart:
+        time.sleep(4)  # Twice as long as it takes to show otherwise.
+        if cluster.status()["health"] == "ok":
+            raise CalledOk
     wait_until(is_named, "status naming it")
     (volume / "filler").unlink()
     cluster.wait_for_health("ok")
-
-
-class CalledOk(Exception):
-    """The one failure that the test of an open bug may have."""
 
 
 @pytest.mark.parametrize("members", [2, pytest.param(1, marks=pytest.mark.xfail(

@@ -208,6 +208,7 @@ class Starter {
     const std::optional<View> view = co_await ask_others();
     if (!view) {
       const RollCall::Turn turn = co_await roll_call(network).require_turn();
+      shelf_.count_start();
       co_return Start{.arguments = from_disk.arguments,
                       .must_follow = turn == RollCall::Turn::kMustFollow};
     }

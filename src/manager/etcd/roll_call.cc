@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "manager/etcd/candidacy.h"
+#include "manager/etcd/shelf.h"
 
 namespace millpond::etcd {
 namespace {
@@ -74,6 +75,7 @@ RollCall::RollCall(rpc::Network& network, const MemberOptions& options, std::opt
     : network_(network),
       options_(options),
       log_(log),
+      vain_starts_(Shelf(options.directory).vain_starts()),
       began_(network.env().now()),
       http_(network.env(), options.credentials, {}),
       quiet_(network.handshake()),
@@ -89,12 +91,20 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   pb::RollAnswer answer;
   answer.set_name(options_.name);
   answer.set_founding(is_founding());
+  answer.set_vain_starts(vain_starts_);
   if (log_) {
     answer.set_cluster(log_->cluster);
     answer.mutable_position()->set_term(log_->last.term);
     answer.mutable_position()->set_index(log_->last.index);
   }
   co_return answer;
+}
+
+bool RollCall::yields_tie_to(const pb::RollAnswer& other) const {
+  if (other.has_vain_starts() && other.vain_starts() != vain_starts_) {
+    return other.vain_starts() < vain_starts_;
+  }
+  return other.name() < options_.name;
 }
 
 Task<RollCall::Other> RollCall::ask(MemberAddress member) {
@@ -106,7 +116,7 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
     const Position position{answer->position().term(), answer->position().index()};
     const bool ahead =
         answer->has_position() &&
-        (!log_ || (position == log_->last ? name < options_.name : position > log_->last));
+        (!log_ || (position == log_->last ? yields_tie_to(*answer) : position > log_->last));
     co_return Other{name, ahead ? Standing::kAhead : Standing::kBehind, answer->cluster(),
                     answer->founding()};
   }

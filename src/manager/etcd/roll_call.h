@@ -5,6 +5,9 @@
 // their logs go, and only if those that run or rank above it are not yet a majority. The first
 // quorum then includes the best log, and elects a leader that has it. The rest rejoin as learners.
 //
+// Among equal logs, the member that has started in vain more often ranks lower, since etcd may be
+// crashing on its database.
+//
 // Only logs of one cluster are compared, and a member does not start unless more of those that it
 // hears belong to its cluster than to others. A new cluster is founded only once every member has
 // said that it has never been part of one, since a machine that was reinstalled cannot know.
@@ -63,6 +66,7 @@ class RollCall {
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
   bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
+  bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.
   Task<std::vector<Other>> ask_all();
@@ -72,6 +76,7 @@ class RollCall {
   rpc::Network& network_;
   const MemberOptions& options_;
   const std::optional<Log> log_;
+  const uint64_t vain_starts_;
   const Time began_;
   std::set<std::string> excused_;
   std::set<std::string> seen_waiting_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "runtime/base/error.h"
 #include "runtime/os/descriptor.h"
@@ -27,6 +28,7 @@ Log log_in(const fs::path& data) {
 
 constexpr const char* kHeldMark = "held";
 constexpr const char* kOwnDatabase = "own-db";
+constexpr const char* kStartsTally = "starts";  // a byte for each
 
 void move(const fs::path& from, const fs::path& to) {
   std::error_code error;
@@ -55,6 +57,14 @@ uint64_t Shelf::cluster() const {
   return cluster != 0 ? cluster : log_in(former_).cluster;
 }
 
+uint64_t Shelf::vain_starts() const {
+  std::error_code error;
+  const uint64_t starts = fs::file_size(data_ / kStartsTally, error);
+  return error ? 0 : starts;
+}
+
+void Shelf::count_start() const { std::ofstream(data_ / kStartsTally, std::ios::app).put('.'); }
+
 void Shelf::set_aside() const {
   if (!fs::exists(data_)) return;
   const Log present = log_in(data_);
@@ -69,6 +79,8 @@ void Shelf::set_aside() const {
 }
 
 void Shelf::clear() const {
+  std::error_code ignored;
+  fs::remove(data_ / kStartsTally, ignored);
   if (!fs::exists(former_)) return;
   const Log present = log_in(data_);
   const Log former = log_in(former_);
@@ -76,7 +88,6 @@ void Shelf::clear() const {
   if (former.cluster != 0 && (former.cluster != present.cluster || former.last > present.last)) {
     return keep(former);
   }
-  std::error_code ignored;
   fs::remove_all(former_, ignored);
 }
 

@@ -23,6 +23,9 @@ class Shelf {
   std::optional<Log> log() const;
   // That the member was last in. Zero if nothing that can be read says so.
   uint64_t cluster() const;
+  // Starts from this data since the last clear(). Only a hint, so it is not synced.
+  uint64_t vain_starts() const;
+  void count_start() const;
 
   // Leaves the member with no data. A learner that never caught up does not displace what was set
   // aside before it.

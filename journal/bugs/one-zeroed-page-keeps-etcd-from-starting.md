@@ -1,0 +1,17 @@
+# One zeroed page in one member kept etcd from starting
+
+**Found by** an independent test of damage to etcd, by a model. Release 0.5.0 does the same.
+
+**How it showed.** After a power cut, a page of one member's `snap/db` was zeroed. etcd panicked on it at every start, a second member ran alone, and the third waited for ever. No disk opened.
+
+**Cause.** The roll call ranked members by their logs and then by name, so it chose the same two each time.
+
+**Fix.** A member counts its starts since it last served, in the file `member/starts`, and says so in the roll call. Among equal logs, the one with fewer goes first. Any order of equal logs is as safe
+as that of their names. If either of two members is of an earlier release, both use the names.
+
+**Not chosen.** Letting a member with an equal log start too, after a wait. All three could then run from their disks, and the two with the worse log could elect a leader.
+
+**Still so.** If the damaged member's log is longer than the third's, etcd waits for `start-without`. The fix was run on that case, and does not help. It must not: if the second member's disk is an old copy,
+only the damaged member has the last commits. The docs now name the remedy.
+
+**Test.** `test_two_members_start_though_etcd_crashes_on_the_database_of_the_first`, which failed without the fix. Its case with the longer log is expected to fail.
