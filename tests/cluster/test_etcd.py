@@ -165,7 +165,7 @@ class CalledOk(Exception):
 
 
 @pytest.mark.parametrize("apart", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=CalledOk, reason="only a manager at a member's address looks at its drive"))])
+    strict=True, raises=CalledOk, reason="only a manager at its address looks at its drive"))])
 def test_health_is_not_ok_while_a_members_file_system_is_full(
     make_cluster: Callable[..., Cluster], volume: Path, apart: bool  # noqa: F811
 ) -> None:
