@@ -159,7 +159,7 @@ TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
   for (const char* name : {"d@s", "other@s"}) remove(name);
   pb::RemoveRequest request;
   request.add_names("other");
-  try_command(admin::kRemoveDisks, request);
+  std::ignore = try_command(admin::kRemoveDisks, request);
   expect_to_fail("the loss is accepted", objection().empty());
 }
 
