@@ -123,7 +123,12 @@ class TestCluster {
 
   bool is_running(size_t i) const { return pids_[i] != 0; }
   pid_t pid(size_t i) const { return pids_[i]; }
-  void signal(size_t i, int number) const { ::kill(pids_[i], number); }
+  void signal(size_t i, int number) const {
+    ::kill(pids_[i], number);
+    // Its other threads go on answering until one of them has taken the signal.
+    siginfo_t ignored{};
+    if (number == SIGSTOP) waitid(P_PID, pids_[i], &ignored, WSTOPPED | WEXITED | WNOWAIT);
+  }
 
   void kill(size_t i) {
     if (pids_[i] == 0) return;
