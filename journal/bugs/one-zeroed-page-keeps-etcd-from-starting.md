@@ -15,3 +15,6 @@ as that of their names. If either of two members is of an earlier release, both 
 only the damaged member has the last commits. The docs now name the remedy.
 
 **Test.** `test_two_members_start_though_etcd_crashes_on_the_database_of_the_first`, which failed without the fix. Its case with the longer log is expected to fail.
+
+**A fault of the fix.** An independent test, by a model, mixed one member of 0.5.0 with four new ones and cut the power twice. The old one breaks ties by name, so the order had a cycle, and nobody started in 4 of 5 runs.
+Upgrading that member cures it, and three members cannot form such a cycle, by reading. Breaking ties by name while any answer lacks the count should mend it. That was not tried, and has no test.

@@ -123,12 +123,17 @@ void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
 }
 
 // A visitor may be running already, so it is in the way of all but the clients that it came after.
+// Once its migration is off, it is in no way of tools beside its source either.
 bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client& client) {
   if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
   // The source may itself have come as a visitor, and not have written since.
   const auto is_source = [&](const pb::Hold& here) {
-    return meta::is_same(here.client(), client) && meta::is_live(disk, here) &&
-           (here.state() != pb::Hold::VISITING || meta::is_pending(disk, hold.migration()));
+    const bool is_pending = meta::is_pending(disk, hold.migration());
+    const bool counts = meta::is_same(here.client(), client)
+                            ? meta::is_live(disk, here)
+                            : !is_pending && meta::stands(disk, here) && !here.hung_up();
+    return here.client().host() == client.host() && counts &&
+           (here.state() != pb::Hold::VISITING || is_pending);
   };
   return hold.state() != pb::Hold::VISITING || std::ranges::none_of(disk.holds(), is_source);
 }

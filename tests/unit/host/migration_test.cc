@@ -217,8 +217,7 @@ TEST_P(MigratingBesideAReader, NorDoesASecondStartWithTheVmsToken) {
   ASSERT_EQ(migrate(1), "");
   moved = open(1, name, newcomer(qemu()));
   finish();
-  const auto twin = try_open(0, name, newcomer(qemu()));
-  EXPECT_FALSE(twin && twin->succeeds(twin->send_write(0, 4)));
+  EXPECT_FALSE(try_open(0, name, newcomer(qemu())));
   moved->write(0, 3);
 }
 

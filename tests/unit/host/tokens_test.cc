@@ -404,6 +404,19 @@ TEST_P(Tokens, ARemoteDestinationShouldOutlastItsConnection) {
   open(1, name, remote())->write(0, 4);
 }
 
+TEST_P(Tokens, AToolReadsBesideAProxiedVmOnceItsMigrationIsCancelled) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  ASSERT_EQ(migrate(1), "");
+  open(1, name, proxy());
+  world.run_for(2s);
+  ASSERT_EQ(run(admin::kMigrate, {}), "");
+  const auto tool = try_open(0, "d", newcomer({.program = "qemu-io"}));
+  ASSERT_TRUE(tool) << refusal;
+  EXPECT_EQ(tool->read(0), 3);
+  client->write(0, 4);
+}
+
 TEST_P(Tokens, AHoldOutlastsItsProxy) {
   open(0, name, proxy())->write(0, 3);
   world.run_for(10min);
