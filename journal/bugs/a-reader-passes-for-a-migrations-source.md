@@ -8,7 +8,7 @@ The two writers are fixed. A second migration still cuts the VM off while the re
 
 **Cause.** Any hold on another host counted as the source. So the VM stayed a visitor for ever: newcomers were let past it, and the next leave ended its visit.
 
-**Fix.** A visitor is in the way of every newcomer on another host. Only a client that already has a hold there gets past it. Tools beside the source get past it only once its migration is off. Without that exception, as a further independent test showed, a proxied destination that was killed kept them out even after `--cancel` (`Tokens.AToolReadsBesideAProxiedVmOnceItsMigrationIsCancelled`).
+**Fix.** A visitor is in the way of every newcomer on another host. Only a client that already has a hold there gets past it. Others get past it only once its migration is off, and a client with its token is still at the source. An independent reader, by a model, showed that without the token a late `--cancel` let a second VM in again. Without that exception, as a further independent test showed, a proxied destination that was killed kept them out even after `--cancel` (`Tokens.AToolReadsBesideAProxiedVmOnceItsMigrationIsCancelled`).
 
 **Tried first, and taken out.** A visitor's hold listed the clients that might be its source, the disk followed once those had gone, and nobody else could write. That cured the second migration too, for a reader that is no VM.
 But an independent test of it, by a model, found three faults: a second start with the VM's token still wrote, a dead destination denied a restarted VM its writes, and a third VM lost a disk that it only read.

@@ -123,15 +123,17 @@ void check_host_not_barred(const pb::Disk& disk, const Arrival& arrival) {
 }
 
 // A visitor may be running already, so it is in the way of all but the clients that it came after.
-// Once its migration is off, it is in no way of tools beside its source either.
+// Once its migration is off, and its token is still in use at the source, it is in nobody's there.
 bool is_in_the_way(const pb::Disk& disk, const pb::Hold& hold, const pb::Client& client) {
   if (hold.client().host() == client.host() || !meta::stands(disk, hold)) return false;
   // The source may itself have come as a visitor, and not have written since.
   const auto is_source = [&](const pb::Hold& here) {
     const bool is_pending = meta::is_pending(disk, hold.migration());
-    const bool counts = meta::is_same(here.client(), client)
-                            ? meta::is_live(disk, here)
-                            : !is_pending && meta::stands(disk, here) && !here.hung_up();
+    const uint64_t token = hold.client().token();
+    const bool has_stayed = !is_pending && token != 0 && here.client().token() == token &&
+                            meta::stands(disk, here) && !here.hung_up();
+    const bool counts =
+        meta::is_same(here.client(), client) ? meta::is_live(disk, here) : has_stayed;
     return here.client().host() == client.host() && counts &&
            (here.state() != pb::Hold::VISITING || is_pending);
   };

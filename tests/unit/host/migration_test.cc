@@ -207,6 +207,13 @@ TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
   expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
+TEST_P(MigratingBesideAReader, ASecondStartIsRefusedAfterALateCancelToo) {
+  begin();
+  finish();
+  ASSERT_EQ(run(admin::kMigrate, {}), "");
+  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+}
+
 TEST_P(MigratingBesideAReader, NorDoesASecondStartWithTheVmsToken) {
   stop_vm();
   world.run_for(5s);
