@@ -16,7 +16,9 @@ inline constexpr uint32_t kCalendarsLevel = 1;
 inline constexpr uint32_t kStraightLevel = 2;
 // Export names that say which snapshot of a name is meant.
 inline constexpr uint32_t kPinnedSnapshotsLevel = 2;
+// Attachments, and every other form that 0.6.0 cannot read.
+inline constexpr uint32_t kAttachmentsLevel = 3;
 
-inline constexpr uint32_t kOwnLevel = kStraightLevel;
+inline constexpr uint32_t kOwnLevel = kAttachmentsLevel;
 
 }  // namespace millpond::cluster
