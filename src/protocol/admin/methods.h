@@ -32,6 +32,8 @@ inline constexpr rpc::Method<pb::LimitsRequest, pb::Limits> kSetLimits{0x061a};
 inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AdminDone> kAcceptLoss{0x061b};
 // Lets a host read the disks while they are in use elsewhere, and take each by writing to it.
 inline constexpr rpc::Method<pb::MigrateRequest, pb::Outcomes> kMigrate{0x061c};
+// Closes the disks' connections. Their clients keep their attachments.
+inline constexpr rpc::Method<pb::DetachRequest, pb::Outcomes> kDisconnect{0x061e};
 // Keeps a temporary disk or snapshot, which managers remove once this stops. Throws kNotFound if
 // there is none. See protocol/admin/renewal.h.
 inline constexpr rpc::Method<pb::RenewalRequest, pb::AdminDone> kRenew{0x061d};

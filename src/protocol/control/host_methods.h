@@ -8,7 +8,7 @@
 namespace millpond::control {
 
 // Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
-inline constexpr rpc::Method<pb::AttachOrder, pb::Done> kAttach{0x0501};
+inline constexpr rpc::Method<pb::AttachOrder, pb::Attached> kAttach{0x0501};
 // The operator still waits for the order to accept that disk's loss. One that has lapsed stays so.
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRenewAcceptance{0x0531};
 // Returns once the disk is destaged and has no owner. Throws kNoSpace, and serves on, if destage
@@ -22,10 +22,19 @@ inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kMapPointers{0x0530};
 // Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
 inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
-// Any host takes these two. The first drops the holds of its clients that have let go or exited,
-// and throws kBusy, naming the client, if one of them still stands.
-inline constexpr rpc::Method<pb::HoldsOrder, pb::Done> kRequireNoHolds{0x0520};
+// Any host takes these three. The first ends the attachments of its clients that have let go or
+// exited, and throws kBusy, naming the client, if one is still in use.
+inline constexpr rpc::Method<pb::UnusedOrder, pb::Done> kRequireUnused{0x0520};
 inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{0x0521};
+// Returns once the disk has no connection from before. Its clients keep their attachments.
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522};
+// From a VM's own machine, before its process starts or plugs the disk. It may be repeated. Throws
+// kBusy if the disk is in use, and kExists if it has changed since the VM that is to be resumed.
+inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523};
+// The VM has moved here. Returns once the disk is its own, or at once if it was not next.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524};
+// The VM has exited, or never started. Ends only an attachment that has its pid file.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};
