@@ -117,7 +117,6 @@ Task<> Connection::receive() {
       continue;
     }
     if (request.command == kCmdFlush) {
-      export_->flushed();
       stream_->write(success_reply(request));
       continue;
     }

@@ -64,9 +64,6 @@ class Export {
   // Runs from `offset` on: at least one, and covering at most `length`.
   virtual Task<std::vector<Run>> allocation(uint64_t offset, uint64_t length) = 0;
 
-  // The client has sent a flush, which is answered at once.
-  virtual void flushed() {}
-
   // Returns when the export can serve no more. The server then closes the connection.
   virtual Task<> revoked() = 0;
   // The connection has closed, and no request is running.
@@ -90,14 +87,14 @@ class Exports {
 
   virtual ~Exports() = default;
   virtual Task<Names> list() = 0;
-  // Attaches nothing.
-  virtual Task<ExportInfo> describe(std::string name) = 0;
+  // What `open` would give. Attaches nothing.
+  virtual Task<ExportInfo> describe(std::string name, Peer peer) = 0;
   virtual Task<std::unique_ptr<Export>> open(std::string name, Peer peer) = 0;
 
   // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
-  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/) { co_return {}; }
+  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/, Peer /*peer*/) { co_return {}; }
   // Null if the export has none.
-  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/) {
+  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/, Peer /*peer*/) {
     co_return nullptr;
   }
 };

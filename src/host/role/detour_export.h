@@ -7,9 +7,9 @@ namespace millpond::host {
 
 class DetourExport final : public DiskExport {
  public:
-  DetourExport(std::shared_ptr<Attachment> attachment, Holds& holds,
-               std::shared_ptr<Holds::Use> use, std::unique_ptr<disk::SnapshotReader> contents)
-      : DiskExport(std::move(attachment), holds, std::move(use)), contents_(std::move(contents)) {}
+  DetourExport(std::shared_ptr<OwnedDisk> owned, Clients& clients,
+               std::shared_ptr<Clients::Use> use, std::unique_ptr<disk::SnapshotReader> contents)
+      : DiskExport(std::move(owned), clients, std::move(use)), contents_(std::move(contents)) {}
 
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return read_piece(offset, length, {});

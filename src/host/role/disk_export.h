@@ -2,28 +2,26 @@
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/role/holds.h"
+#include "host/role/clients.h"
 
 namespace millpond::host {
 
 // While it exists, the disk is not handed to another host.
 class DiskExport : public nbd::Export {
  public:
-  DiskExport(std::shared_ptr<Attachment> attachment, Holds& holds, std::shared_ptr<Holds::Use> use)
-      : attachment_(std::move(attachment)),
-        holds_(holds),
+  DiskExport(std::shared_ptr<OwnedDisk> owned, Clients& clients, std::shared_ptr<Clients::Use> use)
+      : owned_(std::move(owned)),
+        clients_(clients),
         use_(std::move(use)),
-        size_(attachment_->disk->record().size()) {
-    ++attachment_->connections;
+        info_(export_info(owned_->disk->record(), use_->attachment())) {
+    ++owned_->connections;
   }
   ~DiskExport() override {
-    --attachment_->connections;
-    attachment_->changed.notify_all();
+    --owned_->connections;
+    owned_->changed.notify_all();
   }
 
-  nbd::ExportInfo info() const override {
-    return {.size = size_, .id = disk().record().id(), .exclusive = use_->is_exclusive()};
-  }
+  nbd::ExportInfo info() const override { return info_; }
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return unless_yielded(disk().read(offset, length));
   }
@@ -43,60 +41,46 @@ class DiskExport : public nbd::Export {
     return unless_yielded(disk().allocation(offset, length));
   }
 
-  void flushed() override { use_->note_flush(); }
-
-  Task<> revoked() override { return use_->until_ousted_or(until_gone()); }
+  Task<> revoked() override { return use_->until_dropped_or(until_gone()); }
   void disconnected(nbd::Parting parting) override {
-    if (writes_) attachment_->orphaned_through = attachment_->disk->numbered();
-    use_->note_parting(parting, attachment_->yielded());
+    if (writes_) owned_->orphaned_through = owned_->disk->numbered();
+    use_->note_parting(parting);
   }
 
  protected:
-  disk::Disk& disk() const { return *attachment_->disk; }
+  disk::Disk& disk() const { return *owned_->disk; }
 
  private:
   // The source of a migration flushes once more as it quits, and would wait to reconnect.
   Task<> until_gone() {
-    while (attachment_->serving() || attachment_->yielded()) co_await attachment_->changed.wait();
+    while (owned_->serving() || owned_->yielded()) co_await owned_->changed.wait();
   }
 
   // These take a request that has not begun. Only the tasks that they give may throw.
   template <class T>
   Task<T> unless_yielded(Task<T> request) const {
-    return attachment_->yielded() ? refuse<T>() : std::move(request);
+    return owned_->yielded() ? refuse<T>() : std::move(request);
   }
   template <class T>
   static Task<T> refuse() {
     co_return unwrap(
         Result<T>(std::unexpected(Error(Code::kDenied, "the disk has migrated to another host"))));
   }
-  static Task<> hang_up() {
-    co_return unwrap(
-        Result<>(std::unexpected(Error(Code::kStale, "another connection has taken its place"))));
-  }
   Task<> as_writer(Task<> change) {
-    if (attachment_->yielded()) return refuse<void>();
-    if (use_->is_ousted()) return hang_up();
-    if (!use_->may_change()) return once_alone(std::move(change));
-    use_->note_change();
-    writes_ = writes_ || holds_.try_begin_writing(*use_, disk());
+    if (owned_->yielded()) return refuse<void>();
+    writes_ = writes_ || clients_.try_begin_writing(*use_, *owned_);
     return writes_ ? std::move(change) : once_writer(std::move(change));
   }
-  Task<> once_alone(Task<> change) {
-    co_await use_->until_may_change(disk().record().name());
-    co_await as_writer(std::move(change));
-  }
   Task<> once_writer(Task<> change) {
-    co_await use_->outlast_ousted();
-    co_await holds_.begin_writing(*use_, attachment_);
+    co_await clients_.begin_writing(*use_, owned_);
     writes_ = true;
     co_await change;
   }
 
-  const std::shared_ptr<Attachment> attachment_;
-  Holds& holds_;
-  const std::shared_ptr<Holds::Use> use_;
-  const uint64_t size_;
+  const std::shared_ptr<OwnedDisk> owned_;
+  Clients& clients_;
+  const std::shared_ptr<Clients::Use> use_;
+  const nbd::ExportInfo info_;
   bool writes_ = false;
 };
 

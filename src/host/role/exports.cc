@@ -1,7 +1,6 @@
 #include "host/role/exports.h"
 
 #include "host/disk/snapshot_diff.h"
-#include "host/role/client.h"
 #include "host/role/detour_export.h"
 #include "host/role/disk_export.h"
 #include "host/role/pins.h"
@@ -9,13 +8,16 @@
 #include "host/role/visit.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::host {
 namespace {
 
-// After this, a client that holds a disk which is attached here opens it from memory.
+// After this, an active client of a disk that is here opens it from memory.
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
+// For the client before, which may have hung up unnoticed.
+constexpr Duration kTurnPatience = 2s;
 
 Error no_metadata() {
   return {Code::kUnavailable, "no manager or etcd answers: see `millpond status`"};
@@ -36,10 +38,22 @@ void check_same_snapshot(const meta::Path& path, const pb::Snapshot& snapshot, L
               path.disk, path.snapshot);
 }
 
+bool is_qemu(const Peer& peer) { return peer.program.starts_with("qemu-") || peer.program == "kvm"; }
+
 }  // namespace
+
+Caller Exports::identify(const std::string& name, Peer peer) const {
+  return {.env = &context_.env,
+          .host = context_.host,
+          .peer = std::move(peer),
+          .name = meta::parse_export_name(name),
+          .may_come_by_name = open_by_name_ || clients_.has_old_peers(),
+          .may_bring_token = clients_.has_old_peers()};
+}
 
 // One list is made at a time, for all who asked before it was begun.
 Task<Exports::Names> Exports::list() {
+  if (!open_by_name_) co_return std::make_shared<const std::vector<std::string>>();
   if (!next_list_) next_list_ = std::make_shared<std::optional<Result<Names>>>();
   const auto list = next_list_;
   const Semaphore::Permit turn = co_await listing_.acquire();
@@ -66,45 +80,40 @@ Task<Exports::Names> Exports::read_names() {
   co_return std::make_shared<const std::vector<std::string>>(std::move(names));
 }
 
-Task<nbd::ExportInfo> Exports::describe(std::string name) {
-  const meta::ExportName parsed = meta::parse_export_name(name);
-  if (parsed.path.snapshot.empty()) {
-    const pb::Disk disk = (co_await find_disk(parsed.path.disk)).record;
-    co_return {.size = disk.size(), .id = disk.id()};
+Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
+  const Caller caller = identify(name, std::move(peer));
+  if (!caller.name.path.snapshot.empty()) {
+    co_return {.size = (co_await find_snapshot_for(caller, false)).size(), .read_only = true};
   }
-  co_return {.size = (co_await find_snapshot_though_renamed(parsed)).size(), .read_only = true};
+  pb::Disk disk = (co_await find_disk_for(caller)).record;
+  clients_.tidy(disk);
+  // Where any name opens, anyone may ask about it.
+  const bool is_open_to_all = open_by_name_ && caller.name.id.empty() && caller.name.token == 0;
+  pb::Attachment attachment;
+  try {
+    attachment = find_for(disk, caller);
+  } catch (const Error&) {
+    if (!is_open_to_all) throw;
+  }
+  co_return export_info(disk, attachment);
 }
 
 Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
-  const meta::ExportName parsed = meta::parse_export_name(name);
-  const Arrival arrival{.who = identify(context_.host, peer, parsed.token),
-                        .as_process = identify(context_.host, peer, 0),
-                        .is_remote = !peer.address.empty(),
-                        .starts_afresh = peer.starts_afresh};
-  while (parsed.path.snapshot.empty()) {
-    Result<std::unique_ptr<nbd::Export>> opened =
-        co_await attempt(open_disk(parsed.path.disk, arrival));
-    const Code code = opened ? Code{} : opened.error().code();
-    const bool lost_meanwhile =
-        code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
-    if (!lost_meanwhile) co_return unwrap(std::move(opened));
+  const Caller caller = identify(name, std::move(peer));
+  while (caller.name.path.snapshot.empty()) {
+    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(caller));
+    if (opened || !is_lost_race(opened.error())) co_return unwrap(std::move(opened));
   }
-  pb::Snapshot found = co_await find_snapshot_though_renamed(parsed);
-  if (parsed.token == 0 && is_qemu(arrival.who)) {
-    check_same_snapshot(
-        parsed.path, found,
-        co_await from_metadata(context_.env, kLongPatience,
-                               pin_snapshot(context_.meta, arrival.who, name, found.layer())));
-  }
-  auto snapshot = std::make_unique<SnapshotExport>(context_, std::move(found), snapshots_changed_);
+  auto snapshot = std::make_unique<SnapshotExport>(
+      context_, co_await find_snapshot_for(caller, true), snapshots_changed_);
   co_await snapshot->open();
   co_return snapshot;
 }
 
-Task<std::vector<std::string>> Exports::list_bitmaps(std::string name) {
+Task<std::vector<std::string>> Exports::list_bitmaps(std::string name, Peer peer) {
   std::vector<std::string> bases;
   if (!name.contains('@')) co_return bases;
-  const pb::Snapshot snapshot = co_await find_snapshot(meta::parse_export_name(name));
+  const pb::Snapshot snapshot = co_await find_snapshot_for(identify(name, std::move(peer)), false);
   meta::Reader reader(context_.meta);
   for (const auto& other : co_await from_metadata(context_.env, kLongPatience,
                                                   reader.list(meta::snapshots(snapshot.disk())))) {
@@ -113,11 +122,12 @@ Task<std::vector<std::string>> Exports::list_bitmaps(std::string name) {
   co_return bases;
 }
 
-Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::string base) {
+Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::string base,
+                                                        Peer peer) {
   if (!name.contains('@')) co_return nullptr;
-  const meta::ExportName parsed = meta::parse_export_name(name);
-  const meta::ExportName sibling{.path = meta::parse_sibling(parsed.path, base)};
-  const pb::Snapshot snapshot = co_await find_snapshot(parsed);
+  const Caller caller = identify(name, std::move(peer));
+  const meta::ExportName sibling{.path = meta::parse_sibling(caller.name.path, base)};
+  const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
   auto diff =
       std::make_unique<disk::SnapshotDiff>(context_, snapshot, co_await find_snapshot(sibling));
   diff->export_id = snapshot.layer();
@@ -128,12 +138,12 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
 Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const Duration patience =
-      or_from_memory && attachments_.find(name) ? kShortPatience : kLongPatience;
+      or_from_memory && disks_.find(name) ? kShortPatience : kLongPatience;
   auto found =
       co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
   if (!found && found.error().code() == Code::kUnavailable && or_from_memory) {
-    // Only the lease shows that nobody has taken the disk, and barred this host, meanwhile.
-    const std::shared_ptr<Attachment> here = attachments_.find(name);
+    // Only the lease shows that nobody has taken the disk meanwhile.
+    const std::shared_ptr<OwnedDisk> here = disks_.find(name);
     if (here && here->disk->has_lease()) {
       probe("host.opened_without_metadata");
       co_return {here->disk->record(), here->disk->revision(), true};
@@ -143,8 +153,17 @@ Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   co_return {std::move(record), revision};
 }
 
+Task<Exports::Found> Exports::find_disk_for(const Caller& caller) {
+  Result<Found> found = co_await attempt(find_disk(caller.name.path.disk));
+  if (!found && found.error().code() == Code::kNotFound && !caller.may_come_by_name) {
+    throw caller.refusal();
+  }
+  co_return unwrap(std::move(found));
+}
+
 Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
-  const auto& [path, layer] = name;
+  const meta::Path& path = name.path;
+  const LayerId layer = name.token;
   const Found disk = co_await find_disk(path.disk);
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto found = co_await from_metadata(context_.env, kLongPatience,
@@ -168,129 +187,134 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
   co_return unwrap(std::move(found));
 }
 
-// Throws kStale if it is to be tried again.
-Task<std::unique_ptr<nbd::Export>> Exports::open_disk(std::string name, Arrival arrival) {
-  Found seen = co_await find_disk(name);
-  if (seen.from_memory && !opens_from_memory(seen.record, arrival)) {
-    probe("host.newcomer_waited_for_metadata");
-    seen = co_await find_disk(name, /*or_from_memory=*/false);
+// Of those that come by name, only QEMU is known to reconnect.
+Task<pb::Snapshot> Exports::find_snapshot_for(Caller caller, bool opens) {
+  Env& env = context_.env;
+  meta::ExportName name = caller.name;
+  if (name.token == 0) {
+    name.token = co_await from_metadata(env, kLongPatience, find_pin(context_.meta, caller));
   }
-  holds_.tidy(seen.record);
-  const pb::Disk& disk = seen.record;
-  arrival = co_await holds_.greet(disk, arrival, seen.from_memory);
-  const pb::Client client = arrival.who.client();
-  if (seen.from_memory) co_return co_await open_from_memory(disk, std::move(arrival));
-  if (would_visit(disk, arrival, context_.env.unix_seconds())) {
-    co_return co_await visit(seen, std::move(arrival));
+  if (name.token == 0 && !caller.may_come_by_name) throw caller.refusal();
+  pb::Snapshot snapshot = co_await find_snapshot_though_renamed(name);
+  if (name.token == 0 && opens && is_qemu(caller.peer)) {
+    co_await from_metadata(env, kLongPatience,
+                           pin_for_caller(context_.meta, caller, snapshot.layer()));
   }
-  pb::HoldsOrder order;
-  order.set_disk(disk.id());
-  if (!is_tool(arrival.who)) order.set_token(client.token());
-  if (client.has_process()) *order.add_askers() = client.process();
-  for (const std::string& host : hosts_in_the_way(disk, client)) {
-    if (co_await ask_about_holds(network_, uplink_, disk, host, order) == Handover::kReleased) {
-      throw Error(Code::kStale, "the holds on {} have changed", host);
+  co_return snapshot;
+}
+
+// Only if its attachment is active for good, and nothing needs committing.
+bool Exports::opens_from_memory(pb::Disk disk, const Caller& caller) const try {
+  clients_.tidy(disk);
+  const pb::Attachment own = find_for(disk, caller);
+  return own.state() == pb::Attachment::ACTIVE &&
+         hosts_in_the_way(disk, context_.host, true).empty();
+} catch (const Error&) {
+  return false;
+}
+
+// Waits until nothing on this host keeps the caller out. Leaves the disk's tidy record in `seen`.
+Task<std::shared_ptr<Clients::Use>> Exports::begin_use(const Caller& caller, Found& seen) {
+  Env& env = context_.env;
+  const Time deadline = env.now() + kTurnPatience;
+  for (Backoff backoff(5ms, 500ms);;) {
+    seen = co_await find_disk_for(caller);
+    if (seen.from_memory && !opens_from_memory(seen.record, caller)) {
+      probe("host.newcomer_waited_for_metadata");
+      seen = co_await find_disk(caller.name.path.disk, /*or_from_memory=*/false);
     }
-    arrival.silent.insert(host);
+    const pb::Disk& disk = seen.record;
+    clients_.tidy(seen.record);
+    pb::Attachment own;
+    try {
+      own = find_for(disk, caller);
+      if (!clients_.is_parting(disk.id(), own.client())) {
+        clients_.check_may_connect(disk, own);
+        // A log that is not recovered yet cannot show that a tool has written.
+        check_room_for(disk, own, disks_.last_record(disk).value_or(0));
+        co_return std::make_shared<Clients::Use>(clients_, disk.id(), own, caller.peer.socket);
+      }
+    } catch (const Error& error) {
+      if (error.code() != Code::kBusy || env.now() >= deadline) throw;
+    }
+    if (clients_.is_parting(disk.id(), own.client())) {
+      co_await from_metadata(env, kLongPatience, clients_.outlast_parting(disk.id(), own.client()));
+    } else {
+      co_await backoff.wait(env);
+    }
   }
-  std::shared_ptr<Holds::Use> use = co_await begin_use(disk, arrival);
-  co_return co_await join(seen, std::move(arrival), std::move(use), {});
 }
 
-Task<std::shared_ptr<Holds::Use>> Exports::begin_use(pb::Disk disk, Arrival arrival) {
-  auto use = std::make_shared<Holds::Use>(holds_, disk, arrival);
-  if (arrival.is_remote) co_await use->take_seat(std::move(disk));
-  co_return use;
-}
-
-// Only if its hold is durable, and nothing needs committing. A hold that was only in this host's
-// memory could be lost, and its client let into whatever the disk has become.
-bool Exports::opens_from_memory(const pb::Disk& disk, Arrival arrival) const {
-  pb::Disk tidied = disk;
-  holds_.tidy(tidied);
-  tell_from_witness(tidied, arrival);
-  const pb::Client& client = arrival.who.client();
-  const bool unsettled = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-    const bool is_own = meta::is_same(hold.client(), client);
-    return hold.state() == pb::Hold::SUSPENDED || (is_own && hold.state() == pb::Hold::VISITING);
-  });
-  const bool displaces = std::ranges::any_of(
-      disk.displaced(), [&](const std::string& host) { return host != client.host(); });
-  const pb::Hold* own = meta::find_hold(tidied, client);
-  return own != nullptr && meta::is_live(tidied, *own) && !unsettled && !displaces &&
-         hosts_in_the_way(disk, client).empty();
-}
-
-Task<std::unique_ptr<nbd::Export>> Exports::open_from_memory(pb::Disk disk, Arrival arrival) {
-  const std::shared_ptr<Attachment> attachment = attachments_.find(disk.id());
-  if (!attachment) throw no_metadata();
-  std::shared_ptr<Holds::Use> use = co_await begin_use(std::move(disk), std::move(arrival));
-  holds_.record_later(*use);
-  co_return co_await serve(attachment, std::move(use));
-}
-
-Task<std::unique_ptr<nbd::Export>> Exports::visit(Found seen, Arrival arrival) {
+// Brings the disk here and opens the attachment: in one commit, if the disk was not here yet.
+Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
+  Found seen;
+  const std::shared_ptr<Clients::Use> use = co_await begin_use(caller, seen);
   const pb::Disk& disk = seen.record;
-  arrival.migration = disk.migration().id();
-  const std::shared_ptr<Holds::Use> use = co_await begin_use(disk, arrival);
-  const auto grant = [&env = context_.env, arrival](pb::Disk& record) {
-    grant_visit(record, arrival, env.unix_seconds());
-  };
-  if (!co_await attachments_.edit(disk.id(), holds_.tidying(grant), true)) {
-    throw meta::no_such_disk(disk.name());
+  const pb::Attachment& own = use->attachment();
+  if (seen.from_memory) {
+    const std::shared_ptr<OwnedDisk> here = disks_.find(disk.id());
+    if (!here) throw no_metadata();
+    co_return co_await serve(use, here);
   }
-  co_return std::make_unique<Visit>(network_, context_.meta, attachments_, disk,
-                                    arrival.who.client(), use,
-                                    std::bind_front(&Exports::join, this, seen, arrival, use));
-}
-
-// Brings the disk here and grants the hold: in one commit, if the disk was not here yet.
-Task<std::unique_ptr<nbd::Export>> Exports::join(Found seen, Arrival arrival,
-                                                 std::shared_ptr<Holds::Use> use,
-                                                 Promise<> unwanted) {
-  const Attachments::Edit grant = holds_.tidying(
-      [this, arrival, opener = std::weak_ptr(use), name = seen.record.name()](pb::Disk& record) {
-        if (arrival.migration != 0) return end_visit(record, arrival);
-        // A rename passes on to the name's next disk only the holds that it finds.
-        if (record.name() != name) throw Error(Code::kStale, "the disk has been renamed");
-        if (const auto waiting = opener.lock()) waiting->note_grant(record);
-        grant_hold(record, arrival, attachments_.last_record(record));
+  const bool visits = meta::is_pending(disk, own.migration());
+  Silent silent;
+  if (!visits) {
+    pb::UnusedOrder order;
+    if (own.client().has_process()) *order.add_askers() = own.client().process();
+    const bool active = own.state() == pb::Attachment::ACTIVE;
+    silent = co_await ask_about_clients(network_, uplink_, disk,
+                                        hosts_in_the_way(disk, context_.host, active), order);
+  }
+  const OwnedDisks::Edit open =
+      clients_.tidying([this, caller, silent, opener = std::weak_ptr(use)](pb::Disk& record) {
+        const std::shared_ptr<Clients::Use> waiting = opener.lock();
+        if (!waiting) throw Error(Code::kStale, "the client has left");
+        // A rename passes on to the name's next disk only the pins that it finds.
+        if (record.name() != caller.name.path.disk) throw Error(Code::kStale, "it has been renamed");
+        waiting->note_opening(record);
+        open_attachment(record, caller, waiting->attachment(), silent, disks_.last_record(record));
       });
-  pb::AttachOrder order;
-  order.set_disk(seen.record.id());
-  order.set_migration(arrival.migration);
-  const std::shared_ptr<Attachment> attachment =
-      co_await attachments_.attach(order, {std::move(unwanted), grant});
-  disk::Disk& disk = *attachment->disk;
-  if (seen.revision > disk.revision())
-    co_await attachments_.see_through(attachment, disk.refresh());
-  co_await attachments_.see_through(attachment, disk.update(grant));
-  const pb::Hold* hold = meta::find_hold(disk.record(), arrival.who.client());
-  if (hold == nullptr || !meta::stands(disk.record(), *hold)) {
-    throw Error(Code::kStale, "the hold has been taken");
+  if (visits) {
+    const std::optional<pb::Disk> record = co_await disks_.edit(disk.id(), open, true);
+    if (!record || !meta::is_pending(*record, own.migration())) {
+      throw Error(Code::kStale, "the migration has changed");
+    }
+    co_return std::make_unique<Visit>(network_, context_.meta, disks_, *record, use,
+                                      std::bind_front(&Exports::serve, this, use));
   }
-  co_return co_await serve(attachment, std::move(use));
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  const std::shared_ptr<OwnedDisk> owned = co_await disks_.attach(order, {.edit = open});
+  if (seen.revision > owned->disk->revision()) {
+    co_await disks_.see_through(owned, owned->disk->refresh());
+  }
+  co_await clients_.update(owned, open);
+  co_return co_await serve(use, owned);
 }
 
-Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Attachment> attachment,
-                                                  std::shared_ptr<Holds::Use> use) {
-  co_await use->outlast_ousted();
-  if (!attachment->serving()) throw Error(Code::kStale, "the disk is leaving this host");
-  if (attachment->disk->is_on_detour()) {
+Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Clients::Use> use,
+                                                  std::shared_ptr<OwnedDisk> owned) {
+  if (!owned->serving()) throw Error(Code::kStale, "the disk is leaving this host");
+  const pb::Disk& record = owned->disk->record();
+  const pb::Attachment* own = meta::find_attachment(record, use->attachment().client());
+  if (own == nullptr || !meta::is_active(record, *own)) {
+    throw Error(Code::kStale, "the attachment has ended");
+  }
+  if (owned->disk->is_on_detour()) {
     probe("host.waited_for_detour");
-    if (co_await attempt(with_timeout(context_.env, kLongPatience, attachment->disk->ended()))) {
+    if (co_await attempt(with_timeout(context_.env, kLongPatience, owned->disk->ended()))) {
       throw Error(Code::kStale, "the disk is being opened anew");
     }
     std::unique_ptr<disk::SnapshotReader> contents =
-        co_await with_timeout(context_.env, kLongPatience, attachment->disk->open_past_detour());
-    if (!attachment->serving()) throw Error(Code::kStale, "the disk is being opened anew");
-    co_return std::make_unique<DetourExport>(attachment, holds_, std::move(use),
+        co_await with_timeout(context_.env, kLongPatience, owned->disk->open_past_detour());
+    if (!owned->serving()) throw Error(Code::kStale, "the disk is being opened anew");
+    co_return std::make_unique<DetourExport>(owned, clients_, std::move(use),
                                              std::move(contents));
   }
-  auto served = std::make_unique<DiskExport>(attachment, holds_, std::move(use));
+  auto served = std::make_unique<DiskExport>(owned, clients_, std::move(use));
   // A write of a broken connection must not appear after its replacement has read.
-  co_await attachment->disk->wait_for(attachment->orphaned_through);
-  if (attachment->yielded()) throw Error(Code::kStale, "the disk has migrated");
+  co_await owned->disk->wait_for(owned->orphaned_through);
+  if (owned->yielded()) throw Error(Code::kStale, "the disk has migrated");
   co_return served;
 }
 

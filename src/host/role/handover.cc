@@ -13,6 +13,7 @@ constexpr Duration kDetachTimeout = 30s;
 // Longer than it takes for a dead host to count as silent: 5 s, if its log nodes died with it.
 constexpr Duration kUnreachableFor = 7s;
 constexpr Duration kPoll = 100ms;
+constexpr Duration kNudgeTimeout = 500ms;
 
 Task<std::string> address_of(meta::Client meta, std::string host) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
@@ -21,10 +22,10 @@ Task<std::string> address_of(meta::Client meta, std::string host) {
   co_return found->record.address();
 }
 
-Task<> order_holds(rpc::Network& network, meta::Client meta, std::string host,
-                   pb::HoldsOrder order) {
+Task<> require_unused(rpc::Network& network, meta::Client meta, std::string host,
+                   pb::UnusedOrder order) {
   const std::string address = co_await address_of(meta, std::move(host));
-  co_await network.peer(address).call(control::kRequireNoHolds, std::move(order), kDetachTimeout);
+  co_await network.peer(address).call(control::kRequireUnused, std::move(order), kDetachTimeout);
 }
 
 Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
@@ -85,11 +86,29 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
   outcome.fail(Error(Code::kUnavailable, "the client left while its disk was on its way"));
 }
 
+Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
+                               std::string host, pb::UnusedOrder order) {
+  meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
+  const auto registered = co_await reader.get(meta::hosts() / host);
+  if (!registered) co_return Handover::kSilent;
+  const SessionId session = registered->record.session();
+  // After a failover it has been silent for a while, and a VM is waiting.
+  if (host != disk.owner() && (co_await attempt(uplink.is_silent(session))).value_or(false)) {
+    co_return Handover::kSilent;
+  }
+  const Promise<Handover> outcome;
+  TaskGroup askers(network.env());
+  const auto ask = [&] { return require_unused(network, uplink.meta(), host, order); };
+  askers.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
+  askers.spawn(watch_for_silence(network.env(), uplink, session, outcome));
+  co_return co_await outcome.get();
+}
+
 }  // namespace
 
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
                        pb::AttachOrder wanted, Asking& asking) {
-  if (asking.gave_way == disk.owner_session() && meta::is_pending(disk, wanted.migration())) {
+  if (asking.gave_way == disk.owner_session() && meta::admits(disk, wanted.migration())) {
     co_return Handover::kSilent;
   }
   const Promise<Handover> outcome;
@@ -101,22 +120,24 @@ Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk 
   co_return co_await outcome.get();
 }
 
-Task<Handover> ask_about_holds(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                               std::string host, pb::HoldsOrder order) {
-  meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
-  const auto registered = co_await reader.get(meta::hosts() / host);
-  if (!registered) co_return Handover::kSilent;
-  const SessionId session = registered->record.session();
-  // After a failover it has been silent for a while, and a VM is waiting.
-  if (host != disk.owner() && (co_await attempt(uplink.is_silent(session))).value_or(false)) {
-    co_return Handover::kSilent;
+Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Uplink& uplink,
+                                              pb::Disk disk, std::set<std::string> hosts,
+                                              pb::UnusedOrder order) {
+  order.set_disk(disk.id());
+  for (const std::string& host : hosts) {
+    if (co_await ask_host(network, uplink, disk, host, order) == Handover::kReleased) {
+      throw Error(Code::kStale, "the attachments on {} have changed", host);
+    }
   }
-  const Promise<Handover> outcome;
-  TaskGroup askers(network.env());
-  const auto ask = [&] { return order_holds(network, uplink.meta(), host, order); };
-  askers.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
-  askers.spawn(watch_for_silence(network.env(), uplink, session, outcome));
-  co_return co_await outcome.get();
+  co_return hosts;
+}
+
+Task<> nudge_owner(rpc::Network& network, meta::Client meta, pb::Disk disk) {
+  const Result<std::string> address = co_await attempt(address_of(meta, disk.owner()));
+  if (!address) co_return;
+  pb::RefreshOrder order;
+  order.set_disk(disk.id());
+  co_await attempt(network.peer(*address).call(control::kRefresh, order, kNudgeTimeout));
 }
 
 }  // namespace millpond::host

@@ -1,7 +1,8 @@
-// Asking another host for a disk that it owns, or that its clients hold.
+// Asking another host for a disk that it owns, or that its clients use.
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
@@ -27,9 +28,14 @@ struct Asking {
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
                        pb::AttachOrder wanted, Asking& asking);
 
-// Asks `host` whether its clients hold the disk. Throws kBusy if one does, or the host lives on out
-// of reach. Once it is kReleased, their holds are out of the disk's record.
-Task<Handover> ask_about_holds(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                               std::string host, pb::HoldsOrder order);
+// Asks `hosts` whether their clients use the disk, and gives them back if they are all silent.
+// Throws kBusy if a client does, or a host lives on out of reach. Throws kStale once one has taken
+// its clients out of the disk's record, which must then be read again. `order` needs no disk.
+Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Uplink& uplink,
+                                              pb::Disk disk, std::set<std::string> hosts,
+                                              pb::UnusedOrder order);
+
+// Tells the disk's owner, if that answers soon, that its record has changed.
+Task<> nudge_owner(rpc::Network& network, meta::Client meta, pb::Disk disk);
 
 }  // namespace millpond::host

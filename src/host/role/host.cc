@@ -26,10 +26,11 @@ class Host {
         context_(network, uplink_.directory(), uplink_.meta(), options_.name,
                  network.env().random() | 1, options_.memory_bytes),
         lookout_(network, uplink_.directory(), options_.name),
-        attachments_(network, uplink_, context_),
-        holds_(context_, attachments_),
-        exports_(network, uplink_, context_, attachments_, holds_),
-        orders_(context_, attachments_, holds_, exports_),
+        disks_(network, uplink_, context_),
+        clients_(context_, disks_),
+        attaching_(network, uplink_, context_, disks_, clients_),
+        exports_(network, uplink_, context_, disks_, clients_, options_.open_by_name),
+        orders_(context_, disks_, clients_, attaching_, exports_),
         tasks_(network.env()) {
     context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });
     orders_.router().on(control::kSlowRequests,
@@ -55,7 +56,7 @@ class Host {
       stop.fail(error);
       co_return;
     }
-    co_await attachments_.keep_reclaiming();
+    co_await disks_.keep_reclaiming();
   }
 
   // The addresses are taken first, so that a second copy of a running host changes nothing.
@@ -71,6 +72,7 @@ class Host {
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);
+    record.set_opens_by_name(options_.open_by_name);
     record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
     co_await uplink_.register_host(record);
@@ -89,7 +91,7 @@ class Host {
     pb::HostReport& report = *heartbeat.mutable_host();
     report.set_name(options_.name);
     report.set_session(context_.session);
-    report.set_disks(attachments_.size());
+    report.set_disks(disks_.size());
     report.set_logs(context_.links.log_set().size());
     report.set_map_bytes(context_.pages.used_bytes());
     report.set_written_bytes(context_.totals.written_bytes);
@@ -109,7 +111,7 @@ class Host {
     *figures.mutable_host() = heartbeat().host();
     *figures.mutable_read() = context_.reads.figures();
     *figures.mutable_write() = context_.writes.figures();
-    if (request.disks()) attachments_.add_figures(figures);
+    if (request.disks()) disks_.add_figures(figures);
     return cluster::stamped(network_.env(), std::move(figures));
   }
 
@@ -118,8 +120,9 @@ class Host {
   cluster::Uplink uplink_;
   disk::Context context_;
   cluster::Lookout lookout_;
-  Attachments attachments_;
-  Holds holds_;
+  OwnedDisks disks_;
+  Clients clients_;
+  Attaching attaching_;
   Exports exports_;
   Orders orders_;
   std::optional<rpc::Server> control_;

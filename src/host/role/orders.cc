@@ -4,8 +4,6 @@
 
 #include "host/role/visit.h"
 #include "protocol/control/host_methods.h"
-#include "protocol/meta/barring.h"
-#include "runtime/base/outcome.h"
 #include "storage/cleaner/rewrite.h"
 
 namespace millpond::host {
@@ -22,20 +20,22 @@ Task<Reply> as_owner(Task<Reply> work) {
   }
 }
 
-Task<> catch_up_one(Attachments& attachments, DiskId disk,
+Task<> catch_up_one(OwnedDisks& disks, DiskId disk,
                     const std::map<LayerId, Revision>& layers) {
-  const std::shared_ptr<Attachment> attachment = attachments.find(disk);
-  if (attachment) co_await attempt(attachment->disk->catch_up(layers));
+  const std::shared_ptr<OwnedDisk> owned = disks.find(disk);
+  if (owned) co_await attempt(owned->disk->catch_up(layers));
 }
 
 }  // namespace
 
-Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, Exports& exports)
+Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Attaching& attaching,
+               Exports& exports)
     : context_(context),
-      attachments_(attachments),
-      holds_(holds),
+      disks_(disks),
+      clients_(clients),
+      attaching_(attaching),
       exports_(exports),
-      cuts_(context.env, attachments) {
+      cuts_(context.env, disks) {
   const auto handle = [this](auto method, auto handler) {
     router_.on(method, [this, handler](auto order) {
       return as_owner((this->*handler)(std::move(order)));
@@ -44,7 +44,11 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
   handle(control::kAttach, &Orders::attach);
   handle(control::kRenewAcceptance, &Orders::renew_acceptance);
   handle(control::kDetach, &Orders::detach);
-  handle(control::kRequireNoHolds, &Orders::require_no_holds);
+  handle(control::kRequireUnused, &Orders::require_unused);
+  handle(control::kDisconnect, &Orders::disconnect);
+  handle(control::kConfirmVm, &Orders::confirm_vm);
+  handle(control::kReleaseVm, &Orders::release_vm);
+  router_.on(control::kAttachVm, std::bind_front(&Attaching::attach_vm, &attaching_));
   handle(control::kFindClients, &Orders::find_clients);
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
@@ -55,14 +59,14 @@ Orders::Orders(disk::Context& context, Attachments& attachments, Holds& holds, E
   router_.on(control::kCut,
              [this](pb::CutOrder order) { return as_owner(cuts_.take_step(std::move(order))); });
   router_.on(control::kVisitRead, [this](pb::VisitOrder order) {
-    return as_owner(read_for_visitor(attachments_, std::move(order)));
+    return as_owner(read_for_visitor(disks_, std::move(order)));
   });
   router_.on(control::kVisitAllocation, [this](pb::VisitOrder order) {
-    return as_owner(allocation_for_visitor(attachments_, std::move(order)));
+    return as_owner(allocation_for_visitor(disks_, std::move(order)));
   });
 }
 
-Task<pb::Done> Orders::attach(pb::AttachOrder order) {
+Task<pb::Attached> Orders::attach(pb::AttachOrder order) {
   if (order.has_read_by_ns() && context_.env.now() > Time(Duration(order.read_by_ns()))) {
     throw Error(Code::kStale, "the order reached {} too late", context_.host);
   }
@@ -70,20 +74,11 @@ Task<pb::Done> Orders::attach(pb::AttachOrder order) {
     context_.acceptances[order.disk()] = context_.env.now() + disk::kAcceptanceLasts;
   }
   // The disk may only seem to be here, if this host has been out of touch.
-  if (const std::shared_ptr<Attachment> held = attachments_.find(order.disk())) {
+  if (const std::shared_ptr<OwnedDisk> held = disks_.find(order.disk())) {
     co_await attempt(held->disk->refresh());
   }
-  const std::shared_ptr<Attachment> attachment = co_await attachments_.attach(order);
-  if (order.has_unbar_before() && meta::is_barred(attachment->disk->record(), context_.host)) {
-    try {
-      meta::check_may_unbar(attachment->disk->record(), context_.host, order.unbar_before());
-    } catch (const Error& error) {
-      // It may be this order that brought the disk here.
-      throw left_open(error);
-    }
-    co_await attachment->disk->amend(
-        [this](pb::Disk& record) { meta::reinstate(record, context_.host); }, meta::era_of(order));
-  }
+  if (order.has_seen_term()) co_return co_await attaching_.attach(std::move(order));
+  co_await disks_.attach(std::move(order));
   co_return {};
 }
 
@@ -97,12 +92,27 @@ Task<pb::Done> Orders::renew_acceptance(pb::RefreshOrder order) {
 }
 
 Task<pb::Done> Orders::detach(pb::DetachOrder order) {
-  co_await attachments_.detach(std::move(order));
+  co_await disks_.detach(std::move(order));
   co_return {};
 }
 
-Task<pb::Done> Orders::require_no_holds(pb::HoldsOrder order) {
-  co_await holds_.require_none(std::move(order));
+Task<pb::Done> Orders::require_unused(pb::UnusedOrder order) {
+  co_await clients_.require_unused(std::move(order));
+  co_return {};
+}
+
+Task<pb::Done> Orders::disconnect(pb::RefreshOrder order) {
+  co_await clients_.disconnect(order.disk());
+  co_return {};
+}
+
+Task<pb::Done> Orders::confirm_vm(pb::VmOrder order) {
+  co_await attaching_.confirm_vm(std::move(order));
+  co_return {};
+}
+
+Task<pb::Done> Orders::release_vm(pb::VmOrder order) {
+  co_await attaching_.release_vm(std::move(order));
   co_return {};
 }
 
@@ -110,35 +120,35 @@ Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
   pb::Whereabouts found;
   found.set_unix_seconds(context_.env.unix_seconds());
   for (const pb::ClientsQuery::Entry& entry : query.entries()) {
-    found.add_answers(holds_.whereabouts(entry.disk(), entry.client()));
+    found.add_answers(clients_.whereabouts(entry.disk(), entry.client()));
   }
   co_return found;
 }
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
-  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
-  if (attachment->disk->record().removed())
+  const std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
+  if (owned->disk->record().removed())
     throw Error(Code::kNotFound, "the disk has been removed");
   Time cut_by = kNever;
   if (order.has_cut_by_ns()) {
     cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
   }
-  co_await attachment->disk->snapshot(order.name(), order.intent(), order.temporary(),
+  co_await owned->disk->snapshot(order.name(), order.intent(), order.temporary(),
                                       meta::era_of(order), cut_by);
   co_return {};
 }
 
 Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
-  const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
-  if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
-  co_return co_await attachment->disk->clean(std::move(order));
+  const std::shared_ptr<OwnedDisk> owned = disks_.find(order.disk());
+  if (!owned) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  co_return co_await owned->disk->clean(std::move(order));
 }
 
 Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
   const std::map<LayerId, Revision> layers(news.revisions().begin(), news.revisions().end());
   std::vector<Task<>> disks;
   for (const auto& [disk, tenant] : context_.links.tenants()) {
-    disks.push_back(catch_up_one(attachments_, disk, layers));
+    disks.push_back(catch_up_one(disks_, disk, layers));
   }
   co_await run_all(context_.env, std::move(disks));
   co_return {};
@@ -146,25 +156,25 @@ Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
 
 Task<pb::Done> Orders::refresh(pb::RefreshOrder order) {
   exports_.recheck_snapshots();
-  if (const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk())) {
-    const Result<> read = co_await attempt(attachment->disk->refresh());
-    if (!attachment->disk->has_ended()) unwrap(read);
+  if (const std::shared_ptr<OwnedDisk> owned = disks_.find(order.disk())) {
+    const Result<> read = co_await attempt(owned->disk->refresh());
+    if (!owned->disk->has_ended()) unwrap(read);
   }
   co_return {};
 }
 
 Task<pb::Done> Orders::map_pointers(pb::RefreshOrder order) {
-  const std::shared_ptr<Attachment> attachment = attachments_.find(order.disk());
-  if (!attachment) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
-  co_await attachment->disk->map_pointers();
+  const std::shared_ptr<OwnedDisk> owned = disks_.find(order.disk());
+  if (!owned) throw Error(Code::kStale, "the disk is not serving on {}", context_.host);
+  co_await owned->disk->map_pointers();
   co_return {};
 }
 
 Task<pb::Done> Orders::forget_name(pb::RenameOrder order) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   co_await meta::check_era(reader, meta::era_of(order));
-  const std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
-  Revision& through = attachment->doubtful_names[order.name()];
+  const std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
+  Revision& through = owned->doubtful_names[order.name()];
   through = order.has_revision() ? std::max<Revision>(through, order.revision())
                                  : std::numeric_limits<Revision>::max();
   co_return {};

@@ -1,6 +1,7 @@
 // Carries out what managers and other hosts ask of this one.
 #pragma once
 
+#include "host/role/attaching.h"
 #include "host/role/exports.h"
 #include "host/role/shared_cuts.h"
 
@@ -8,15 +9,18 @@ namespace millpond::host {
 
 class Orders {
  public:
-  Orders(disk::Context& context, Attachments& attachments, Holds& holds, Exports& exports);
+  Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Attaching& attaching, Exports& exports);
 
   rpc::Router& router() { return router_; }
 
  private:
-  Task<pb::Done> attach(pb::AttachOrder order);
+  Task<pb::Attached> attach(pb::AttachOrder order);
   Task<pb::Done> renew_acceptance(pb::RefreshOrder order);
   Task<pb::Done> detach(pb::DetachOrder order);
-  Task<pb::Done> require_no_holds(pb::HoldsOrder order);
+  Task<pb::Done> require_unused(pb::UnusedOrder order);
+  Task<pb::Done> disconnect(pb::RefreshOrder order);
+  Task<pb::Done> confirm_vm(pb::VmOrder order);
+  Task<pb::Done> release_vm(pb::VmOrder order);
   Task<pb::Whereabouts> find_clients(pb::ClientsQuery query);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);
@@ -26,8 +30,9 @@ class Orders {
   Task<pb::Done> forget_name(pb::RenameOrder order);
 
   disk::Context& context_;
-  Attachments& attachments_;
-  Holds& holds_;
+  OwnedDisks& disks_;
+  Clients& clients_;
+  Attaching& attaching_;
   Exports& exports_;
   SharedCuts cuts_;
   rpc::Router router_;

@@ -1,14 +1,21 @@
-// QEMU reconnects by name, and a snapshot's plain name may by then mean another snapshot. So the
-// metadata remembers what each such name meant to a QEMU, until a manager hears that it has exited.
+// A snapshot's plain name may come to mean another snapshot, and QEMU reconnects by name. So the
+// metadata remembers what each such name means to a process, until a manager hears that it has
+// exited. A pin is also what lets a VM open a snapshot by its plain name at all.
 #pragma once
 
-#include "protocol/meta/client.h"
-#include "protocol/meta/records.pb.h"
+#include "host/role/opening.h"
 
 namespace millpond::host {
 
-// Gives the layer that `name` meant when the process `who` first opened it: `layer`, if that is
-// now.
-Task<LayerId> pin_snapshot(meta::Client meta, pb::Hold who, std::string name, LayerId layer);
+// The layer that the name is pinned to for the caller, or zero.
+Task<LayerId> find_pin(meta::Client meta, Caller caller);
+// For a caller that has none.
+Task<> pin_for_caller(meta::Client meta, Caller caller, LayerId layer);
+
+// For the process that `pid_file` will name. It replaces the pin of an earlier one.
+Task<> pin_for_vm(meta::Client meta, std::string host, meta::Path path, std::string pid_file,
+                  LayerId layer);
+// Unless that process runs.
+Task<> unpin_for_vm(meta::Client meta, std::string host, meta::Path path, std::string pid_file);
 
 }  // namespace millpond::host

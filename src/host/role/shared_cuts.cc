@@ -11,14 +11,14 @@ Error given_up() { return {Code::kStale, "the disk has stopped waiting for the s
 
 Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
   if (order.step() == pb::CutOrder::OPEN) {
-    co_await attachments_.owned(order.disk());
+    co_await disks_.require_owned(order.disk());
     co_return {};
   }
   const Key key{order.attempt(), order.disk()};
   if (order.step() == pb::CutOrder::LOCK) {
-    std::shared_ptr<Attachment> attachment = co_await attachments_.owned(order.disk());
-    if (parts_.try_emplace(key, attachment->disk->record().term()).second) {
-      tasks_.spawn(take_part(key, std::move(attachment)));
+    std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
+    if (parts_.try_emplace(key, owned->disk->record().term()).second) {
+      tasks_.spawn(take_part(key, std::move(owned)));
     }
   }
   const auto found = parts_.find(key);
@@ -46,9 +46,9 @@ Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
   co_return reply;
 }
 
-Task<> SharedCuts::take_part(Key key, std::shared_ptr<Attachment> attachment) {
+Task<> SharedCuts::take_part(Key key, std::shared_ptr<OwnedDisk> owned) {
   const disk::SharedCut cut = parts_.at(key).cut;
-  const Result<> shared = co_await attempt(attachment->disk->share_cut(cut));
+  const Result<> shared = co_await attempt(owned->disk->share_cut(cut));
   if (!shared) probe("host.shared_cut_abandoned");
   cut.abandon(!shared && shared.error().code() == Code::kNoSpace ? shared.error() : given_up());
   parts_.erase(key);

@@ -3,13 +3,13 @@
 
 #include <map>
 
-#include "host/role/attachments.h"
+#include "host/role/owned_disks.h"
 
 namespace millpond::host {
 
 class SharedCuts {
  public:
-  SharedCuts(Env& env, Attachments& attachments) : attachments_(attachments), tasks_(env) {}
+  SharedCuts(Env& env, OwnedDisks& disks) : disks_(disks), tasks_(env) {}
 
   Task<pb::CutReply> take_step(pb::CutOrder order);
 
@@ -20,9 +20,9 @@ class SharedCuts {
     disk::SharedCut cut;
   };
 
-  Task<> take_part(Key key, std::shared_ptr<Attachment> attachment);
+  Task<> take_part(Key key, std::shared_ptr<OwnedDisk> owned);
 
-  Attachments& attachments_;
+  OwnedDisks& disks_;
   std::map<Key, Part> parts_;
   TaskGroup tasks_;
 };

@@ -12,28 +12,20 @@ namespace {
 constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
-
-bool has_source(const pb::Disk& disk, const pb::Client& visitor) {
-  return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-    return hold.client().host() != visitor.host() && meta::is_live(disk, hold);
-  });
-}
+constexpr Duration kConfirmationPatience = 10s;
 
 }  // namespace
 
-Visit::Visit(rpc::Network& network, meta::Client meta, Attachments& attachments,
-             const pb::Disk& disk, pb::Client visitor, std::shared_ptr<Holds::Use> use,
-             Arrive arrive)
+Visit::Visit(rpc::Network& network, meta::Client meta, OwnedDisks& disks, const pb::Disk& disk,
+             std::shared_ptr<Clients::Use> use, Serve serve)
     : network_(network),
       meta_(meta),
-      attachments_(attachments),
+      disks_(disks),
       disk_(disk.id()),
       migration_(disk.migration().id()),
-      size_(disk.size()),
-      visitor_(std::move(visitor)),
       use_(std::move(use)),
-      arrive_(std::move(arrive)),
-      had_source_(has_source(disk, visitor_)) {}
+      info_(export_info(disk, use_->attachment())),
+      serve_(std::move(serve)) {}
 
 // Empty if there is none yet.
 Task<std::string> Visit::find_owner() {
@@ -43,12 +35,12 @@ Task<std::string> Visit::find_owner() {
   if (const auto owner = co_await reader.get(meta::hosts() / disk->record.owner())) {
     co_return owner->record.address();
   }
-  if (!meta::is_pending(disk->record, migration_)) throw meta::migration_over(disk->record);
+  if (!meta::admits(disk->record, migration_)) throw meta::migration_over(disk->record);
   // With no client here, the source can still have it back by asking.
   probe("host.visited_unowned_disk");
   pb::AttachOrder order;
   order.set_disk(disk_);
-  co_await attempt(attachments_.attach(order));
+  co_await attempt(disks_.attach(order));
   co_return "";
 }
 
@@ -117,13 +109,25 @@ Task<std::vector<nbd::Run>> Visit::allocation(uint64_t offset, uint64_t length) 
   co_return runs;
 }
 
+Task<> Visit::await_confirmation() {
+  if (!use_->attachment().unconfirmed()) co_return;
+  if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience))) co_return;
+  probe("host.unconfirmed_write_refused");
+  throw Error(Code::kDenied,
+              "the VM has not finished migrating here, so it may not write this disk. Do not copy "
+              "it in the migration, and see that millpond-libvirt runs");
+}
+
 Task<> Visit::arrive() {
+  co_await await_confirmation();
   const Semaphore::Permit turn = co_await arriving_.acquire();
   if (client_) co_return;
-  Result<std::unique_ptr<nbd::Export>> client = co_await attempt(arrive_(gone_));
-  // Whatever the cause, it closes the connection, and the client is told when it reconnects.
-  if (!client) throw Error(Code::kBusy, "{}", client.error().what());
-  client_ = std::move(*client);
+  try {
+    client_ = co_await serve_(co_await disks_.take_by_migration(disk_, migration_, gone_));
+  } catch (const Error& error) {
+    // Whatever the cause, it closes the connection, and the client is told when it reconnects.
+    throw Error(Code::kBusy, "{}", error.what());
+  }
   arrived_.set();
 }
 
@@ -149,17 +153,6 @@ Task<> Visit::zero(uint64_t offset, uint64_t length) {
   co_await client_->zero(offset, length);
 }
 
-// A source that has hung up may only have lost its proxy. So it keeps its hold, and can have the
-// disk back by asking.
-Task<> Visit::fetch(pb::Disk disk) {
-  if (disk.owner() == visitor_.host()) co_return;
-  probe("host.fetched_from_absent_source");
-  pb::AttachOrder order;
-  order.set_disk(disk_);
-  co_await attachments_.attach(order);
-  owner_ = co_await find_owner();
-}
-
 // Returns when the connection must close.
 Task<> Visit::follow_record() {
   Env& env = network_.env();
@@ -170,31 +163,31 @@ Task<> Visit::follow_record() {
     if (!found || client_) continue;
     if (!*found) co_return;
     const pb::Disk& disk = (*found)->record;
-    const pb::Hold* hold = meta::find_hold(disk, visitor_);
-    if (hold == nullptr || !meta::stands(disk, *hold)) co_return;
-    if (has_source(disk, visitor_)) {
-      had_source_ = true;
-      if (!meta::has_attended_hold(disk, visitor_.host())) co_await attempt(fetch(disk));
-    } else if (had_source_ && meta::admits(disk, migration_)) {
-      probe("host.followed_departed_source");
-      co_await attempt(arrive());
+    const pb::Attachment* own = meta::find_attachment(disk, use_->attachment().client());
+    if (own == nullptr || !meta::is_in_use(disk, *own)) co_return;
+    if (meta::is_active(disk, *own)) {
+      use_->confirmed.set();
+    } else if (own->unconfirmed() || meta::has_source(disk, *own)) {
+      continue;
     }
+    probe("host.followed_departed_source");
+    co_await attempt(arrive());
   }
   co_await client_->revoked();
 }
 
 void Visit::disconnected(nbd::Parting parting) {
   gone_.set();
-  use_->note_parting(parting, false);
+  use_->note_parting(parting);
   if (client_) client_->disconnected(parting);
 }
 
-Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order) {
-  const auto attachment = co_await attachments.visited(order.disk(), order.migration());
+Task<pb::VisitData> read_for_visitor(OwnedDisks& disks, pb::VisitOrder order) {
+  const auto owned = co_await disks.visited(order.disk(), order.migration());
   probe("host.read_for_visitor");
   pb::VisitData reply;
   uint32_t sum = 0;
-  for (const Bytes& piece : co_await attachment->disk->read(order.offset(), order.length())) {
+  for (const Bytes& piece : co_await owned->disk->read(order.offset(), order.length())) {
     sum = checksum(piece, sum);
     reply.mutable_data()->append(piece.text());
   }
@@ -202,11 +195,11 @@ Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder or
   co_return reply;
 }
 
-Task<pb::VisitRuns> allocation_for_visitor(Attachments& attachments, pb::VisitOrder order) {
-  const auto attachment = co_await attachments.visited(order.disk(), order.migration());
+Task<pb::VisitRuns> allocation_for_visitor(OwnedDisks& disks, pb::VisitOrder order) {
+  const auto owned = co_await disks.visited(order.disk(), order.migration());
   pb::VisitRuns reply;
   for (const nbd::Run& run :
-       co_await attachment->disk->allocation(order.offset(), order.length())) {
+       co_await owned->disk->allocation(order.offset(), order.length())) {
     pb::VisitRuns::Run& added = *reply.add_runs();
     added.set_length(run.length);
     added.set_hole(run.hole);

@@ -1,28 +1,27 @@
 // One NBD connection to a disk that is migrating to this host.
 //
 // Nothing in NBD marks the moment at which a VM moves: the destination connects and reads while the
-// source still runs. So a visitor's reads go to the owner, whoever that is, and its hold is in
-// the source's way no more than the source's is in its. Its first write has the owner give way,
-// and makes it an ordinary client here. So does the source's letting go.
+// source still runs. So the reads of the attachment that is next go to the owner, whoever that is.
+// Its first write has the owner give way, and makes it the writer here. So does the source's letting
+// go. If it is unconfirmed, only the confirmation does: libvirt can also have the source copy the
+// disk onto itself through the destination, and those writes must never land.
 #pragma once
 
 #include "host/nbd/export.h"
-#include "host/role/holds.h"
+#include "host/role/clients.h"
 #include "protocol/control/host_methods.h"
 
 namespace millpond::host {
 
 class Visit : public nbd::Export {
  public:
-  // Brings the disk to this host, and gives an ordinary connection to it.
-  using Arrive = std::function<Task<std::unique_ptr<nbd::Export>>(Promise<> unwanted)>;
+  // Gives an ordinary connection to the disk, once that is here.
+  using Serve = std::function<Task<std::unique_ptr<nbd::Export>>(std::shared_ptr<OwnedDisk>)>;
 
-  Visit(rpc::Network& network, meta::Client meta, Attachments& attachments, const pb::Disk& disk,
-        pb::Client visitor, std::shared_ptr<Holds::Use> use, Arrive arrive);
+  Visit(rpc::Network& network, meta::Client meta, OwnedDisks& disks, const pb::Disk& disk,
+        std::shared_ptr<Clients::Use> use, Serve serve);
 
-  nbd::ExportInfo info() const override {
-    return {.size = size_, .id = disk_, .exclusive = use_->is_exclusive()};
-  }
+  nbd::ExportInfo info() const override { return info_; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
   Task<> write(uint64_t offset, Bytes data) override;
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
@@ -31,8 +30,7 @@ class Visit : public nbd::Export {
   Task<> write_piece(uint64_t offset, Bytes data, nbd::Place place) override;
   Task<> zero(uint64_t offset, uint64_t length) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
-  void flushed() override { use_->note_flush(); }
-  Task<> revoked() override { return use_->until_ousted_or(follow_record()); }
+  Task<> revoked() override { return use_->until_dropped_or(follow_record()); }
   void disconnected(nbd::Parting parting) override;
 
  private:
@@ -43,22 +41,20 @@ class Visit : public nbd::Export {
   Task<Result<Reply>> call_while_owner(rpc::Method<pb::VisitOrder, Reply> method,
                                        pb::VisitOrder order);
   Task<std::string> find_owner();
+  Task<> await_confirmation();
   Task<> arrive();
   Task<> arrive_with(ByteSpan data);
-  Task<> fetch(pb::Disk disk);
   Task<> follow_record();
 
   rpc::Network& network_;
   const meta::Client meta_;
-  Attachments& attachments_;
+  OwnedDisks& disks_;
   const DiskId disk_;
   const uint64_t migration_;
-  const uint64_t size_;
-  const pb::Client visitor_;
-  const std::shared_ptr<Holds::Use> use_;
-  const Arrive arrive_;
+  const std::shared_ptr<Clients::Use> use_;
+  const nbd::ExportInfo info_;
+  const Serve serve_;
 
-  bool had_source_;    // a source with no hold may be on a host of 0.2.0, and still run
   std::string owner_;  // its address, or empty if it must be looked up
   Semaphore arriving_;
   Promise<> arrived_;
@@ -67,7 +63,7 @@ class Visit : public nbd::Export {
 };
 
 // The owner's side.
-Task<pb::VisitData> read_for_visitor(Attachments& attachments, pb::VisitOrder order);
-Task<pb::VisitRuns> allocation_for_visitor(Attachments& attachments, pb::VisitOrder order);
+Task<pb::VisitData> read_for_visitor(OwnedDisks& disks, pb::VisitOrder order);
+Task<pb::VisitRuns> allocation_for_visitor(OwnedDisks& disks, pb::VisitOrder order);
 
 }  // namespace millpond::host

@@ -1,37 +1,36 @@
 // What a disk's record says about its migration. host/role/visit.h describes how one goes.
 #pragma once
 
-#include "protocol/meta/holds.h"
-#include "runtime/base/error.h"
+#include "protocol/meta/attachments.h"
 
 namespace millpond::meta {
 
-// How long a destination has to open the disk. Once it has, it may take any time.
-inline constexpr int64_t kLeaveSeconds = 120;
+// How long a destination that comes by the disk's plain name has to open it.
+inline constexpr int64_t kSecondsToComeByName = 120;
 
 inline bool is_pending(const pb::Disk& disk, uint64_t migration) {
-  return disk.migration().id() == migration && !disk.migration().to().empty();
+  return migration != 0 && disk.migration().id() == migration && !disk.migration().to().empty();
 }
 
-inline bool is_visited(const pb::Disk& disk) {
-  const pb::Hold* visitor = find_hold(disk, disk.migration().client());
-  return visitor != nullptr && visitor->state() == pb::Hold::VISITING &&
-         is_pending(disk, visitor->migration());
-}
+// The live attachment that was made for `migration`, if there is one.
+const pb::Attachment* find_destination(const pb::Disk& disk, uint64_t migration);
+// The one that is next, if there is one.
+const pb::Attachment* find_next(const pb::Disk& disk);
+// Whether the destination of `migration` may read the disk.
+bool admits(const pb::Disk& disk, uint64_t migration);
+// Whether a client may still become the destination by the disk's name, at that Unix time there.
+bool awaits_client_by_name(const pb::Disk& disk, int64_t now);
+// Whether a client that `next` is to follow may still be using the disk.
+bool has_source(const pb::Disk& disk, const pb::Attachment& next);
 
-// Whether a client on the destination may still use the leave, at the Unix time `now`.
-inline bool has_leave(const pb::Disk& disk, int64_t now) {
-  const pb::Migration& leave = disk.migration();
-  return !leave.to().empty() && (leave.lapses() == 0 || now < leave.lapses() || is_visited(disk));
-}
-
-// Whether the clients that came under `migration` may read the disk.
-inline bool admits(const pb::Disk& disk, uint64_t migration) {
-  return is_pending(disk, migration) ||
-         std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-           return hold.migration() == migration && hold.state() == pb::Hold::HELD;
-         });
-}
+// All three call off any earlier migration.
+void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);
+void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,
+                             int64_t now_there);
+void cancel_migration(pb::Disk& disk);
+// Makes the destination active, unless it is already, and ends all other attachments. Throws
+// migration_over if there is none.
+void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last);
 
 inline Error migration_over(const pb::Disk& disk) {
   return {Code::kBusy, "the migration of disk {} has been cancelled, or is over", disk.name()};

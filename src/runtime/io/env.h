@@ -123,6 +123,8 @@ class Env : public Scheduler {
   virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
   // Whether a Peer's socket is known to be open still, though its connection may have ended.
   virtual bool is_open(uint64_t socket) const = 0;
+  // The pid that a file of this machine holds, or zero.
+  virtual uint32_t read_pid_file(const std::string& path) const = 0;
 
   // An address is "HOST:PORT", or the path of a unix socket if it starts with '/'. A unix socket is
   // private to its owner, and to `group` if one is named.

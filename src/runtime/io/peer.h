@@ -17,7 +17,7 @@ struct Peer {
   std::string address;  // of a TCP peer, with no port
   ProcessName process;  // of a unix socket's
   std::string program;
-  bool starts_afresh = false;  // its arguments can be read, and QEMU's -incoming is not among them
+  uint32_t user = 0;  // of a unix socket's
   uint64_t socket = 0;         // names its end of a unix socket, if that can be seen
 };
 

@@ -27,13 +27,6 @@ std::vector<std::string> arguments_of(pid_t pid) {
   return words;
 }
 
-bool starts_afresh(const std::vector<std::string>& arguments) {
-  const auto is_incoming = [](const std::string& word) {
-    return word == "-incoming" || word == "--incoming";
-  };
-  return !arguments.empty() && std::ranges::none_of(arguments, is_incoming);
-}
-
 // QEMU's `-name process=` replaces the name that the kernel took from its command.
 std::string program_of(const ProcessStat& stat, const std::vector<std::string>& arguments) {
   constexpr size_t kKernelsLength = 15;
@@ -109,16 +102,22 @@ Peer peer_of(int socket) {
   socklen_t size = sizeof credentials;
   // The pid is zero for a process outside this one's namespace.
   getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  if (credentials.pid <= 0) return {};
+  if (credentials.pid <= 0) return {.user = credentials.uid};
   const ProcessStat stat = stat_of(credentials.pid).value_or(ProcessStat());
   const std::vector<std::string> arguments = arguments_of(credentials.pid);
   return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
           .program = program_of(stat, arguments),
-          .starts_afresh = starts_afresh(arguments),
+          .user = credentials.uid,
           .socket = far_end_of(socket)};
 }
 
 bool is_open(uint64_t socket) { return peer_inode(socket).has_value(); }
+
+uint32_t read_pid_file(const std::string& path) {
+  uint32_t pid = 0;
+  std::ifstream(path) >> pid;
+  return pid;
+}
 
 std::optional<Duration> age_of(const ProcessName& process, Time now) {
   const auto pid = static_cast<pid_t>(process.pid);

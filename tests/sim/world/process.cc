@@ -42,6 +42,11 @@ std::optional<Duration> Loop::age_of(const ProcessName& program) const {
 
 bool Loop::is_open(uint64_t socket) const { return world_.wires().is_open(socket); }
 
+uint32_t Loop::read_pid_file(const std::string& path) const {
+  const auto& files = world_.wires().pid_files;
+  return files.contains(path) ? files.at(path) : 0;
+}
+
 Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
   return world_.wires().connect(process_, std::move(address));
 }

@@ -12,7 +12,7 @@
 
 namespace millpond::host {
 
-class Attachment {
+class OwnedDisk {
  public:
   enum class State : uint8_t {
     kOpening,
@@ -48,6 +48,7 @@ class Attachment {
   bool awaits_image = false;  // why `opened` failed: it is to be tried again
   int connections = 0;
   Seq orphaned_through = 0;  // the records of connections that have closed end here
+  Semaphore choosing_writer;  // held through each commit that may change who writes
   Condition changed;         // the state, or `connections`
   // The last revision of its record from which a rename may take each of these names.
   std::map<std::string, Revision> doubtful_names;

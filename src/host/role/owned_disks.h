@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "host/role/attachment.h"
+#include "host/role/owned_disk.h"
 #include "host/role/handover.h"
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
@@ -14,7 +14,13 @@ namespace millpond::host {
 // A client that has just hung up may not have been noticed yet.
 inline constexpr Duration kClientGrace = 500ms;
 
-class Attachments {
+// The disk has changed hands, or its record has changed, so the work must begin again.
+inline bool is_lost_race(const Error& error) {
+  const Code code = error.code();
+  return code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
+}
+
+class OwnedDisks {
  public:
   using Edit = std::function<void(pb::Disk&)>;
 
@@ -27,49 +33,51 @@ class Attachments {
     Edit edit;
   };
 
-  Attachments(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
+  OwnedDisks(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
       : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
 
   size_t size() const { return held_.size(); }
   void add_figures(pb::Figures& figures) const;
   // Null unless the disk is serving here.
-  std::shared_ptr<Attachment> find(DiskId disk) const;
-  std::shared_ptr<Attachment> find(const std::string& name) const;
+  std::shared_ptr<OwnedDisk> find(DiskId disk) const;
+  std::shared_ptr<OwnedDisk> find(const std::string& name) const;
 
   // The number of a disk's last record, unless its log is elsewhere or still to be recovered.
   std::optional<Seq> last_record(const pb::Disk& disk) const;
 
   // Gives the disk, serving. The work goes on if the caller is cancelled.
-  Task<std::shared_ptr<Attachment>> attach(pb::AttachOrder order, Wish wish = {});
+  Task<std::shared_ptr<OwnedDisk>> attach(pb::AttachOrder order, Wish wish = {});
+  // As attach, for the destination of `migration`, which it finishes.
+  Task<std::shared_ptr<OwnedDisk>> take_by_migration(DiskId disk, uint64_t migration,
+                                                     Promise<> unwanted = {});
   // As attach, but throws kStale unless the metadata names this host as the owner.
-  Task<std::shared_ptr<Attachment>> owned(DiskId disk);
+  Task<std::shared_ptr<OwnedDisk>> require_owned(DiskId disk);
   Task<> detach(pb::DetachOrder order);
-  // As owned, but throws kBusy unless the disk admits the clients of `migration`.
-  Task<std::shared_ptr<Attachment>> visited(DiskId disk, uint64_t migration);
+  // As require_owned, but throws kBusy unless the disk admits the destination of `migration`.
+  Task<std::shared_ptr<OwnedDisk>> visited(DiskId disk, uint64_t migration);
 
   // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
   // them sent may be applied at any later time.
   Task<> keep_reclaiming();
 
-  // Commits a change to any disk's holds or migration, and gives the record if there is one. If
+  // Commits a change to any disk's attachments or migration, and gives the record if there is one. If
   // there is nothing to change, only `surely` makes sure that no earlier commit is still to come.
   Task<std::optional<pb::Disk>> edit(DiskId disk, Edit change, bool surely = false);
 
-  // Runs a call on an attachment's disk to its end, even if the caller is cancelled.
-  Task<> see_through(std::shared_ptr<Attachment> attachment, Task<> call);
+  // Runs a call on a disk to its end, even if the caller is cancelled.
+  Task<> see_through(std::shared_ptr<OwnedDisk> owned, Task<> call);
 
  private:
-  Task<> give_way(pb::DetachOrder order);
-  Task<> close_connections(std::shared_ptr<Attachment> attachment, const pb::DetachOrder& order);
+  Task<> give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order);
+  Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
   Task<bool> abandon_unopened(const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);
-  Task<> keep(std::shared_ptr<Attachment> attachment, pb::AttachOrder order, Wish wish);
+  Task<> keep(std::shared_ptr<OwnedDisk> owned, pb::AttachOrder order, Wish wish);
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,
                                                   const Edit& edit);
-  Task<> keep_timing_leaves();
-  Task<> end_leave(std::shared_ptr<Attachment> attachment, uint64_t migration);
+  Task<> reclaim_after_silences();
   Task<> outlast_loss(DiskId disk);
   Task<> outlast_stuck_image(DiskId disk);
   Task<> reclaim();
@@ -78,7 +86,7 @@ class Attachments {
   rpc::Network& network_;
   cluster::Uplink& uplink_;
   disk::Context& context_;
-  std::map<DiskId, std::shared_ptr<Attachment>> held_;
+  std::map<DiskId, std::shared_ptr<OwnedDisk>> held_;
   std::set<DiskId> down_;      // those that outlast_loss is at work on
   std::set<DiskId> unopened_;  // and outlast_stuck_image
   TaskGroup tasks_;

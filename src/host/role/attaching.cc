@@ -1,0 +1,245 @@
+#include "host/role/attaching.h"
+
+#include "host/role/pins.h"
+#include "protocol/meta/migration.h"
+#include "protocol/meta/stopped_vms.h"
+#include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+Task<pb::Disk> read_disk(meta::Client meta, std::string name) {
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  co_return (co_await meta::find_disk(reader, std::move(name))).record;
+}
+
+bool is_for_vm(const pb::Attachment& attachment, const std::string& host,
+               const pb::VmOrder& order) {
+  return attachment.client().host() == host && attachment.pid_file() == order.pid_file();
+}
+
+// The VM's own, once its process has opened it.
+const pb::Attachment* find_in_use(const pb::Disk& disk, const std::string& host,
+                                  const pb::VmOrder& order) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (is_for_vm(attachment, host, order) && meta::is_in_use(disk, attachment)) return &attachment;
+  }
+  return nullptr;
+}
+
+void erase_unused(pb::Disk& disk, const std::string& host, const pb::VmOrder& order) {
+  meta::erase_attachments(disk, [&](const pb::Attachment& attachment) {
+    return is_for_vm(attachment, host, order) && !meta::is_in_use(disk, attachment);
+  });
+}
+
+void check_order(const pb::VmOrder& order) {
+  if (order.pid_file().empty()) throw Error(Code::kInvalid, "the VM has no pid file");
+}
+
+void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
+  if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
+}
+
+// Only the source of a migration is still active by now.
+void check_fits(const pb::Disk& disk, const pb::VmOrder& order, meta::LastRecord last) {
+  if (!order.has_resumes()) return;
+  const auto is_it = std::bind_front(meta::is_same_process, std::cref(order.resumes()));
+  const auto is_source = [&](const pb::Attachment& attachment) {
+    return order.migrating() && meta::is_active(disk, attachment) &&
+           is_it(attachment.client().process());
+  };
+  if (std::ranges::any_of(meta::stopped_vms(disk, last), is_it)) return;
+  if (std::ranges::any_of(disk.attachments(), is_source)) return;
+  probe("host.unfit_memory_refused");
+  throw Error(Code::kExists,
+              "disk {} has been written, reset, rolled back or replaced since this VM last used it",
+              disk.name());
+}
+
+// Gives the id of the attachment, which for a tool may be an earlier one's.
+std::string add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastRecord last) {
+  const bool is_tool = attachment.kind() == pb::Attachment::TOOL;
+  for (pb::Attachment& other : *disk.mutable_attachments()) {
+    const pb::Client& client = other.client();
+    if (client.id() == attachment.client().id()) return client.id();
+    if (is_tool && other.kind() == pb::Attachment::TOOL && !client.id().empty() &&
+        client.host() == attachment.client().host() &&
+        meta::state_of(disk, other) == pb::Attachment::IDLE) {
+      other.clear_route();
+      return client.id();
+    }
+  }
+  if (must_write) {
+    check_room_for(disk, attachment, last);
+  } else if (!is_tool && find_firm_writer(disk, last) != nullptr) {
+    if (!last) throw Error(Code::kStale, "the disk's log has not been recovered");
+    attachment.set_role(pb::Attachment::READER);
+  }
+  return meta::add_attachment(disk, std::move(attachment)).client().id();
+}
+
+}  // namespace
+
+// `edit` joins the commit that claims the disk, if there is one, and is run again afterwards.
+Task<pb::Disk> Attaching::bring(pb::AttachOrder order, OwnedDisks::Edit edit) {
+  const OwnedDisks::Edit tidied = clients_.tidying(std::move(edit));
+  const std::shared_ptr<OwnedDisk> owned = co_await disks_.attach(order, {.edit = tidied});
+  co_await clients_.update(owned, tidied, meta::era_of(order));
+  co_return owned->disk->record();
+}
+
+Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const auto seen = co_await reader.get(meta::disks() / order.disk());
+  if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
+  // A client that may be connected here is cut off only by a detach.
+  const auto is_meant = [meant = order.meant(), this](const pb::Attachment& attachment) {
+    const pb::Client& client = attachment.client();
+    return (client.host() != context_.host || attachment.state() == pb::Attachment::IDLE) &&
+           std::ranges::any_of(meant.clients(), std::bind_front(meta::is_same, std::cref(client)));
+  };
+  pb::Disk rest = seen->record;
+  meta::end_attachments(rest, is_meant);
+  pb::UnusedOrder question;
+  question.set_overtaken(order.forced());
+  const Silent silent = co_await ask_about_clients(
+      network_, uplink_, rest, hosts_in_the_way(rest, context_.host, true), question);
+  if (order.attachment().must_write()) co_await clients_.await_departures(order.disk());
+
+  const auto id = std::make_shared<std::string>();
+  const pb::Attachment fresh =
+      meta::new_attachment(context_.env, context_.host, order.attachment().kind());
+  const pb::Disk disk = co_await bring(order, [=, this](pb::Disk& record) {
+    const meta::LastRecord last = disks_.last_record(record);
+    meta::end_attachments(record, is_meant, last);
+    clear_the_way(record, context_.host, true, silent, last);
+    if (order.has_attachment()) *id = add(record, fresh, order.attachment().must_write(), last);
+  });
+  pb::Attached attached;
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (id->empty() || attachment.client().id() != *id) continue;
+    attached.set_export_name(meta::export_name(disk, attachment));
+    attached.set_is_reader(attachment.role() == pb::Attachment::READER);
+  }
+  co_return attached;
+}
+
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
+  check_order(order);
+  const meta::Path path = meta::parse_path(order.name());
+  if (!path.snapshot.empty()) {
+    const pb::Disk disk = co_await read_disk(context_.meta, path.disk);
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    const LayerId layer = (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
+    co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), layer);
+    co_return {};
+  }
+  pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
+  attachment.set_pid_file(order.pid_file());
+  if (order.read_only()) attachment.set_role(pb::Attachment::READER);
+  for (;;) {
+    Result<pb::VmAttached> done = co_await attempt(try_attach_vm(order, attachment));
+    if (done || !is_lost_race(done.error())) co_return unwrap(std::move(done));
+  }
+}
+
+Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
+                                              const pb::Attachment& attachment) {
+  const std::string host = context_.host;
+  pb::Disk disk = co_await read_disk(context_.meta, order.name());
+  co_await clients_.await_departures(disk.id());
+  clients_.tidy(disk);
+  pb::VmAttached attached;
+  if (const pb::Attachment* own = find_in_use(disk, host, order);
+      own != nullptr && context_.env.read_pid_file(order.pid_file()) == own->client().process().pid()) {
+    attached.set_is_next(own->unconfirmed());
+    co_return attached;
+  }
+  if (order.migrating() && !hosts_in_the_way(disk, host, true).empty()) {
+    co_await make_next(std::move(disk), order, attachment);
+    attached.set_is_next(true);
+    co_return attached;
+  }
+  const Silent silent =
+      co_await ask_about_clients(network_, uplink_, disk, hosts_in_the_way(disk, host, false), {});
+  // The disk may only seem to be here, if this host has been out of touch.
+  if (const std::shared_ptr<OwnedDisk> here = disks_.find(disk.id())) {
+    co_await disks_.see_through(here, here->disk->refresh());
+  }
+  pb::AttachOrder fetch;
+  fetch.set_disk(disk.id());
+  co_await bring(fetch, [=, this](pb::Disk& record) {
+    if (meta::find_attachment(record, attachment.client()) != nullptr) return;
+    const meta::LastRecord last = disks_.last_record(record);
+    check_still_named(record, order);
+    clear_the_way(record, host, false, silent, last);
+    check_room_for(record, attachment, last);
+    check_fits(record, order, last);
+    erase_unused(record, host, order);
+    meta::add_attachment(record, attachment);
+  });
+  co_return attached;
+}
+
+// An earlier destination that is still there may be running already.
+Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment) {
+  const std::string host = context_.host;
+  Silent silent;
+  if (const pb::Attachment* next = meta::find_next(disk)) {
+    if (next->client().host() == host) throw in_use(disk, host, next, /*connected=*/true);
+    silent = co_await ask_about_clients(network_, uplink_, disk, {next->client().host()}, {});
+  }
+  attachment.set_unconfirmed(!order.read_only());
+  const auto begin = [=, id = meta::new_id(context_.env), this](pb::Disk& record) {
+    if (meta::find_attachment(record, attachment.client()) != nullptr) return;
+    const pb::Attachment* next = meta::find_next(record);
+    if (hosts_in_the_way(record, host, true).empty() ||
+        (next != nullptr && !silent.contains(next->client().host()))) {
+      throw Error(Code::kStale, "the disk's attachments have changed");
+    }
+    check_still_named(record, order);
+    check_fits(record, order, disks_.last_record(record));
+    erase_unused(record, host, order);
+    meta::begin_migration(record, id, attachment);
+  };
+  const auto record = co_await disks_.edit(disk.id(), clients_.tidying(begin), true);
+  if (!record) throw meta::no_such_disk(order.name());
+  co_await nudge_owner(network_, context_.meta, *record);
+}
+
+Task<> Attaching::confirm_vm(pb::VmOrder order) {
+  check_order(order);
+  while (!order.name().contains('@')) {
+    const pb::Disk disk = co_await read_disk(context_.meta, order.name());
+    const pb::Attachment* own = find_in_use(disk, context_.host, order);
+    if (own == nullptr) co_return;
+    if (own->unconfirmed()) {
+      const Result<> done = co_await attempt(disks_.take_by_migration(disk.id(), own->migration()));
+      if (!done && is_lost_race(done.error())) continue;
+      unwrap(done);
+    }
+    co_return clients_.note_confirmed(disk.id(), own->client());
+  }
+}
+
+Task<> Attaching::release_vm(pb::VmOrder order) {
+  check_order(order);
+  const meta::Path path = meta::parse_path(order.name());
+  if (!path.snapshot.empty()) {
+    co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());
+  }
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  if (!disk) throw Error(disk.error());
+  if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
+    co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
+  }
+  const auto erase = [host = context_.host, order](pb::Disk& record) {
+    erase_unused(record, host, order);
+  };
+  co_await disks_.edit(disk->id(), clients_.tidying(erase), true);
+}
+
+}  // namespace millpond::host

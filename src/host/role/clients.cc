@@ -1,0 +1,364 @@
+#include "host/role/clients.h"
+
+#include "protocol/cluster/level.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
+
+namespace millpond::host {
+namespace {
+
+// Whether both use one attachment, at once or in turn.
+bool share_attachment(const pb::Client& a, const pb::Client& b) {
+  return a.id().empty() ? meta::is_same(a, b) : a.id() == b.id();
+}
+
+Task<> update_alone(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, meta::Era era) {
+  const Semaphore::Permit turn = co_await owned->choosing_writer.acquire();
+  co_await owned->disk->update(std::move(edit), era);
+}
+
+// Whoever opens it next is a new client.
+void free_for_next_tool(pb::Attachment& attachment) {
+  attachment.mutable_client()->clear_process();
+  attachment.clear_program();
+  attachment.clear_role();
+  attachment.clear_unwritten_at();
+}
+
+}  // namespace
+
+Clients::Use::Use(Clients& clients, DiskId disk, const pb::Attachment& attachment, uint64_t socket)
+    : clients_(clients),
+      disk_(disk),
+      attachment_(attachment),
+      socket_(socket),
+      presence_(clients.find(disk, attachment.client())) {
+  if (!presence_) {
+    presence_ = clients.present_[disk].emplace_back(std::make_shared<Presence>(attachment.client()));
+  }
+  presence_->uses.push_back(this);
+  presence_->sockets.insert(socket);
+}
+
+Clients::Use::~Use() {
+  presence_->uses.remove(this);
+  clients_.changed_.notify_all();
+  if (!presence_->uses.empty()) return;
+  if (presence_->outcome == Outcome::kStays) return clients_.forget(disk_, presence_);
+  clients_.tasks_.spawn(clients_.commit_parting(disk_, presence_));
+}
+
+void Clients::Use::note_opening(const pb::Disk& disk) {
+  const pb::Attachment* own = meta::find_attachment(disk, attachment_.client());
+  if (own != nullptr && meta::is_in_use(disk, *own)) return;
+  const bool keeps_it = own != nullptr || takes_one_connection(attachment_);
+  presence_->outcome = keeps_it ? Outcome::kIdle : Outcome::kLetsGo;
+  presence_->is_unsure = true;
+}
+
+// A relayed client's connection may have been closed only by its proxy. A process's can seem lost
+// only if this host has failed. A VM that hangs up and runs on may come back.
+void Clients::Use::note_parting(nbd::Parting parting) {
+  using enum nbd::Parting;
+  const pb::Attachment::Kind kind = meta::kind_of(attachment_);
+  const bool leaves = parting == kGoodbye ||
+                      parting == (kind == pb::Attachment::RELAYED ? kLost : kHungUp);
+  const bool may_return =
+      kind == pb::Attachment::RELAYED || (kind == pb::Attachment::VM && parting == kHungUp);
+  presence_->is_unsure = false;
+  presence_->outcome = !leaves ? Outcome::kStays : may_return ? Outcome::kIdle : Outcome::kLetsGo;
+  if (!leaves) presence_->sockets.erase(socket_);
+}
+
+Task<> Clients::Use::until_dropped_or(Task<> event) {
+  const Promise<> over;
+  TaskGroup watchers(clients_.context_.env);
+  watchers.spawn(relay(std::move(event), over));
+  watchers.spawn(relay(dropped_.get(), over));
+  co_await over.get();
+}
+
+bool Clients::has_old_peers() const {
+  const uint32_t level = context_.links.directory().view().level();
+  return level != 0 && level < cluster::kAttachmentsLevel;
+}
+
+std::shared_ptr<Clients::Presence> Clients::find(DiskId disk, const pb::Client& client) const {
+  const auto here = present_.find(disk);
+  if (here == present_.end()) return nullptr;
+  for (const auto& presence : here->second) {
+    if (meta::is_same(presence->client, client)) return presence;
+  }
+  return nullptr;
+}
+
+void Clients::forget(DiskId disk, const std::shared_ptr<Presence>& presence) {
+  present_.at(disk).remove(presence);
+  if (present_.at(disk).empty()) present_.erase(disk);
+  changed_.notify_all();
+}
+
+bool Clients::has_exited(const pb::Client& client) const {
+  return client.has_process() && !context_.env.age_of(meta::from_record(client.process()));
+}
+
+pb::Whereabouts::Answer Clients::whereabouts(DiskId disk, const pb::Client& client) const {
+  const std::shared_ptr<Presence> presence = find(disk, client);
+  if (presence && !presence->uses.empty()) return pb::Whereabouts::CONNECTED;
+  return has_exited(client) ? pb::Whereabouts::GONE : pb::Whereabouts::AWAY;
+}
+
+// A drive keeps the socket of a connection that has broken, until it has a request to make.
+Clients::Outcome Clients::outcome_of(DiskId disk, const pb::Attachment& attachment) const {
+  const pb::Client& client = attachment.client();
+  if (client.host() != context_.host) return Outcome::kStays;
+  const std::shared_ptr<Presence> presence = find(disk, client);
+  if (presence && !presence->uses.empty()) return Outcome::kStays;
+  const bool is_unseen_tool = !takes_one_connection(attachment) && !client.has_process();
+  if (has_exited(client) || (is_unseen_tool && !client.id().empty())) return Outcome::kLetsGo;
+  const auto is_kept = [&](uint64_t socket) {
+    return !presence->sockets.contains(socket) && context_.env.is_open(socket);
+  };
+  if (!presence || std::ranges::any_of(attachment.sockets(), is_kept)) return Outcome::kStays;
+  return presence->outcome;
+}
+
+void Clients::tidy_connected(pb::Disk& disk) const {
+  for (pb::Attachment& attachment : *disk.mutable_attachments()) {
+    const std::shared_ptr<Presence> presence = find(disk.id(), attachment.client());
+    if (!presence || presence->uses.empty() || !meta::is_in_use(disk, attachment)) continue;
+    if (presence->wrote && attachment.role() == pb::Attachment::WRITER) {
+      attachment.clear_unwritten_at();
+    }
+    auto& sockets = *attachment.mutable_sockets();
+    const auto is_closed = [&](uint64_t socket) { return !context_.env.is_open(socket); };
+    sockets.erase(std::remove_if(sockets.begin(), sockets.end(), is_closed), sockets.end());
+  }
+}
+
+void Clients::tidy(pb::Disk& disk) const {
+  const meta::LastRecord last = disks_.last_record(disk);
+  tidy_connected(disk);
+  meta::Processes unpinned;
+  std::vector<pb::Client> gone;
+  for (pb::Attachment& attachment : *disk.mutable_attachments()) {
+    const pb::Client& client = attachment.client();
+    const Outcome outcome = outcome_of(disk.id(), attachment);
+    if (!meta::is_live(disk, attachment)) {
+      // A pinned process may have hung up only because its host had stopped answering.
+      const bool is_needed = client.has_process()
+                                 ? outcome == Outcome::kStays || !has_exited(client)
+                                 : has_old_peers() && meta::token_fits(disk, client.token());
+      if (!is_needed || !client.id().empty()) gone.push_back(client);
+      continue;
+    }
+    if (outcome == Outcome::kStays) continue;
+    const bool is_reused = !client.id().empty() && attachment.kind() == pb::Attachment::TOOL;
+    const bool is_next = attachment.state() == pb::Attachment::NEXT;
+    if (is_next || (outcome == Outcome::kLetsGo && !is_reused)) {
+      gone.push_back(client);
+      if (client.has_process()) *unpinned.Add() = client.process();
+      continue;
+    }
+    if (attachment.state() == pb::Attachment::ACTIVE) meta::make_idle(disk, attachment, last);
+    if (is_reused) free_for_next_tool(attachment);
+  }
+  const auto is_gone = [&](const pb::Attachment& attachment) {
+    return std::ranges::any_of(gone, std::bind_front(meta::is_same, std::cref(attachment.client())));
+  };
+  meta::erase_attachments(disk, is_gone, last);
+  meta::unpin(disk, unpinned);
+}
+
+OwnedDisks::Edit Clients::tidying(OwnedDisks::Edit edit) const {
+  return [this, edit = std::move(edit)](pb::Disk& disk) {
+    tidy(disk);
+    edit(disk);
+  };
+}
+
+Task<> Clients::update(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, meta::Era era) {
+  return disks_.see_through(owned, update_alone(owned, std::move(edit), era));
+}
+
+bool Clients::is_parting(DiskId disk, const pb::Client& client) const {
+  const auto here = present_.find(disk);
+  return here != present_.end() && std::ranges::any_of(here->second, [&](const auto& presence) {
+           return presence->uses.empty() && share_attachment(presence->client, client);
+         });
+}
+
+Task<> Clients::outlast_parting(DiskId disk, pb::Client client) {
+  while (is_parting(disk, client)) co_await changed_.wait();
+}
+
+void Clients::check_may_connect(const pb::Disk& disk, const pb::Attachment& attachment) const {
+  const auto here = present_.find(disk.id());
+  if (here == present_.end()) return;
+  for (const auto& presence : here->second) {
+    if (!share_attachment(presence->client, attachment.client())) continue;
+    if (!takes_one_connection(attachment) && meta::is_same(presence->client, attachment.client())) {
+      continue;
+    }
+    probe("host.second_connection_refused");
+    throw Error(Code::kBusy,
+                "that name of disk {0} has a connection already, and takes one at a time. If that "
+                "one is dead, drop it with `millpond disk disconnect {0}`",
+                disk.name());
+  }
+}
+
+Task<> Clients::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) {
+  const OwnedDisks::Edit edit = tidying([this](pb::Disk& record) {
+    const meta::LastRecord last = disks_.last_record(record);
+    if (last && hosts_in_the_way(record, context_.host, false).empty()) {
+      prefer_lone_client(record, *last);
+    }
+  });
+  for (Backoff backoff(10ms, 2s); !co_await attempt(disks_.edit(disk, edit, presence->is_unsure));) {
+    co_await backoff.wait(context_.env);
+  }
+  forget(disk, presence);
+}
+
+bool Clients::try_begin_writing(const Use& use, const OwnedDisk& owned) {
+  Presence& presence = *use.presence_;
+  const pb::Disk& record = owned.disk->record();
+  const Seq last = owned.disk->numbered();
+  const pb::Attachment* own = meta::find_attachment(record, presence.client);
+  if (presence.refused || own == nullptr || !is_writer(record, *own, last)) return false;
+  // A commit that is under way may be counting on this client to yield.
+  const bool may_yield = !presence.wrote && find_firm_writer(record, last) != own;
+  if (may_yield && owned.choosing_writer.held() > 0) return false;
+  presence.wrote = true;
+  return true;
+}
+
+Task<> Clients::begin_writing(const Use& use, std::shared_ptr<OwnedDisk> owned) {
+  return disks_.see_through(owned, choose_writer(use.presence_, owned));
+}
+
+// kBusy if it may pass, and else kDenied. `disk` is tidy.
+std::optional<Error> Clients::objection_to_write(const pb::Disk& disk, const Presence& presence,
+                                                 Seq last) const {
+  const pb::Attachment* own = meta::find_attachment(disk, presence.client);
+  if (presence.uses.empty() || own == nullptr || !meta::is_active(disk, *own)) {
+    throw Error(Code::kStale, "the client's attachment has ended");
+  }
+  const bool may_write = !presence.refused && may_become_writer(*own, last);
+  const pb::Attachment* writer = find_firm_writer(disk, last);
+  if (writer != nullptr && writer != own) {
+    return Error(may_write ? Code::kBusy : Code::kDenied,
+                 "disk {0} is being written by {1}. If that has closed it or gone, run `millpond "
+                 "disk detach {0} --force`, and start this client afresh",
+                 disk.name(), meta::client_text(*writer));
+  }
+  if (may_write) return std::nullopt;
+  return Error(Code::kDenied, "another client was writing disk {}: start this one afresh",
+               disk.name());
+}
+
+// It is not cancelled with the write, since the recorded writer must wait for its commit.
+Task<> Clients::choose_writer(std::shared_ptr<Presence> presence, std::shared_ptr<OwnedDisk> owned) {
+  disk::Disk& disk = *owned->disk;
+  const Time deadline = context_.env.now() + kClientGrace;
+  for (;; co_await changed_.wait_until(deadline)) {
+    const Semaphore::Permit turn = co_await owned->choosing_writer.acquire();
+    if (!owned->serving()) throw Error(Code::kStale, "the disk is leaving this host");
+    pb::Disk tidied = disk.record();
+    tidy(tidied);
+    if (const std::optional<Error> why = objection_to_write(tidied, *presence, disk.numbered())) {
+      if (why->code() == Code::kBusy && context_.env.now() < deadline) continue;
+      probe("host.second_writer_refused");
+      if (!std::exchange(presence->refused, true)) {
+        tasks_.spawn(commit_refusal(tidied.id(), presence->client));
+      }
+      throw Error(Code::kDenied, "{}", why->what());
+    }
+    const pb::Attachment* own = meta::find_attachment(disk.record(), presence->client);
+    if (!is_writer(disk.record(), *own, disk.numbered())) {
+      probe("host.writer_changed");
+      co_await disk.amend(tidying([&](pb::Disk& record) {
+        if (objection_to_write(record, *presence, disk.numbered())) {
+          throw Error(Code::kStale, "the clients of disk {} have changed", record.name());
+        }
+        make_writer(record, presence->client, disk.numbered());
+      }));
+    }
+    presence->wrote = true;
+    co_return;
+  }
+}
+
+// What it believes of the disk is wrong from now on, on any later connection too.
+Task<> Clients::commit_refusal(DiskId disk, pb::Client client) {
+  co_await attempt(disks_.edit(disk, [client](pb::Disk& record) {
+    pb::Attachment* own = meta::find_attachment(record, client);
+    if (own != nullptr && own->role() == pb::Attachment::CANDIDATE) {
+      own->set_role(pb::Attachment::READER);
+    }
+  }));
+}
+
+void Clients::note_confirmed(DiskId disk, const pb::Client& client) {
+  if (const std::shared_ptr<Presence> presence = find(disk, client)) {
+    for (const Use* use : presence->uses) use->confirmed.set();
+  }
+}
+
+Task<> Clients::disconnect(DiskId disk) {
+  const auto any_use = [&](const std::function<bool(const Use*)>& test) {
+    return present_.contains(disk) && std::ranges::any_of(present_.at(disk), [&](const auto& each) {
+             return std::ranges::any_of(each->uses, test);
+           });
+  };
+  any_use([](const Use* use) {
+    use->dropped_.set();
+    return false;
+  });
+  while (any_use(&Use::is_dropped)) co_await changed_.wait();
+}
+
+Task<> Clients::await_departures(DiskId disk, std::function<bool(const pb::Client&)> awaited) {
+  const auto is_there = [&](const auto& presence) {
+    return !presence->uses.empty() && (!awaited || awaited(presence->client));
+  };
+  const Time deadline = context_.env.now() + kClientGrace;
+  while (present_.contains(disk) && std::ranges::any_of(present_.at(disk), is_there) &&
+         co_await changed_.wait_until(deadline)) {
+  }
+}
+
+Task<> Clients::require_unused(pb::UnusedOrder order) {
+  const DiskId id = order.disk();
+  co_await await_departures(id);
+  const auto is_connected = [this, id](const pb::Attachment& attachment) {
+    return whereabouts(id, attachment.client()) == pb::Whereabouts::CONNECTED;
+  };
+  const auto excuse = [this, order, is_connected](pb::Disk& record) {
+    for (pb::Attachment& each : *record.mutable_attachments()) {
+      if (each.client().host() == context_.host && meta::is_active(record, each) &&
+          !is_connected(each) && meta::is_among(each.client(), order.askers())) {
+        meta::make_idle(record, each, disks_.last_record(record));
+      }
+    }
+  };
+  const std::optional<pb::Disk> disk = co_await disks_.edit(id, tidying(excuse), true);
+  if (!disk) co_return;
+  for (const pb::Attachment& each : disk->attachments()) {
+    if (each.client().host() != context_.host || !meta::is_in_use(*disk, each)) continue;
+    if (!is_connected(each)) probe("host.absent_client_in_the_way");
+    throw in_use(*disk, context_.host, &each, is_connected(each), order.overtaken());
+  }
+}
+
+// Only a tool's role can change, and what a client is told must not.
+nbd::ExportInfo export_info(const pb::Disk& disk, const pb::Attachment& attachment) {
+  return {.size = disk.size(),
+          .read_only = attachment.kind() != pb::Attachment::TOOL &&
+                       attachment.role() == pb::Attachment::READER,
+          .id = disk.id(),
+          .exclusive = takes_one_connection(attachment)};
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,339 @@
+#include "host/role/opening.h"
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/meta/migration.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+constexpr int kMostSockets = 4;
+
+// A tool may have many connections, and through these an old one could deliver a late write, or be
+// another client's. The kernel keeps 15 characters of a program's name.
+constexpr auto kProxies = std::to_array<std::string_view>(
+    {"socat",    "socat1",   "ssh",     "sshd",       "sshd-session", "dropbear", "dbclient",
+     "nc",       "netcat",   "ncat",    "nc.openbsd", "stunnel",      "stunnel4", "spiped",
+     "haproxy",  "nginx",    "envoy",   "ghostunnel", "websocat",     "systemd-socket-",
+     "qemu-storage-da"});
+
+std::string route_of(const Peer& peer) {
+  return peer.address.empty() ? std::to_string(peer.user) : "tcp";
+}
+
+// A process chooses its own name, and a record holds only valid text.
+std::string printable(std::string text) {
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
+bool is_named_by(const pb::Attachment& attachment, const Caller& caller) {
+  const pb::Client& client = attachment.client();
+  if (!caller.name.id.empty()) return client.id() == caller.name.id && attachment.pid_file().empty();
+  if (caller.name.token != 0) return client.token() == caller.name.token;
+  return (meta::came_by_name(attachment) || !attachment.pid_file().empty()) &&
+         caller.is_process_of(attachment);
+}
+
+const pb::Attachment* find_named(const pb::Disk& disk, const Caller& caller) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (attachment.client().host() == caller.host && meta::is_live(disk, attachment) &&
+        is_named_by(attachment, caller)) {
+      return &attachment;
+    }
+  }
+  return nullptr;
+}
+
+// One that has itself taken the disk to another host is pinned only on the host that it left.
+void check_not_pinned(const pb::Disk& disk, const Caller& caller) {
+  const bool has_another = std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& each) {
+    return meta::is_live(disk, each) && is_named_by(each, caller);
+  });
+  for (const pb::Attachment& pin : disk.attachments()) {
+    if (meta::is_live(disk, pin) || !is_named_by(pin, caller)) continue;
+    if (has_another && pin.client().host() != caller.host) continue;
+    probe("host.former_client_refused");
+    throw Error(Code::kDenied,
+                "the disk that {0} knew as {1} has been taken from it, reset, renamed or removed. "
+                "Start the client afresh, with what `millpond disk attach {1} --host {2}` prints",
+                meta::client_text(pin), disk.name(), caller.host);
+  }
+}
+
+pb::Attachment make_by_name(const pb::Disk& disk, const Caller& caller) {
+  const uint64_t token = caller.name.token;
+  const bool may_come = token != 0 ? caller.may_bring_token && meta::token_fits(disk, token)
+                                   : caller.may_come_by_name && caller.name.id.empty();
+  if (!may_come) throw caller.refusal();
+  check_not_pinned(disk, caller);
+  pb::Attachment attachment;
+  attachment.set_state(pb::Attachment::IDLE);
+  attachment.set_incarnation(disk.intent());
+  attachment.mutable_client()->set_host(caller.host);
+  attachment.mutable_client()->set_token(token);
+  if (disk.migration().to() == caller.host &&
+      meta::awaits_client_by_name(disk, caller.env->unix_seconds())) {
+    attachment.set_migration(disk.migration().id());
+  }
+  return attachment;
+}
+
+// Its process must stand for the client.
+void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
+                       const Caller& caller) {
+  const Peer& peer = caller.peer;
+  const bool is_hidden = peer.program.empty() && meta::came_by_name(attachment);
+  const bool is_proxy =
+      attachment.kind() == pb::Attachment::TOOL && std::ranges::count(kProxies, peer.program) != 0;
+  // Only its import has that name, and a relayed attachment would outlive one that is killed.
+  const bool is_import = disk.made_temporary() && disk.name().starts_with("importing-") &&
+                         peer.address.empty() && !meta::came_by_name(attachment);
+  if (!is_proxy && !is_hidden && (peer.process.pid != 0 || is_import)) return;
+  probe("host.unseen_client_refused");
+  const std::string who = !peer.address.empty() ? "a client at " + peer.address
+                          : is_proxy            ? "a client behind " + peer.program
+                                                : "an unknown process";
+  throw Error(Code::kDenied,
+              "{0} cannot be told from other VMs, so it needs a token. Open the name that "
+              "`millpond disk attach {1} --host {2} --token` prints, or a snapshot",
+              who, disk.name(), caller.host);
+}
+
+void bind_process(const pb::Disk& disk, pb::Attachment& attachment, const Caller& caller) {
+  const bool is_free = attachment.state() == pb::Attachment::IDLE &&
+                       (attachment.kind() == pb::Attachment::TOOL || !attachment.client().has_process());
+  if (!is_free && (caller.is_process_of(attachment) || !attachment.client().has_process())) return;
+  check_can_be_seen(disk, attachment, caller);
+  if (!is_free) {
+    probe("host.second_process_refused");
+    throw Error(Code::kBusy,
+                "that name of disk {0} is in use on {1} by {2}. Stop that first, or get another "
+                "from `millpond disk attach {0}`",
+                disk.name(), caller.host, meta::client_text(attachment));
+  }
+  attachment.mutable_client()->clear_process();
+  if (caller.peer.process.pid == 0) return;
+  *attachment.mutable_client()->mutable_process() = meta::to_record(caller.peer.process);
+}
+
+// It is the writer from the moment that it opens the disk.
+bool opens_as_writer(const pb::Attachment& attachment) {
+  return attachment.kind() != pb::Attachment::TOOL && attachment.role() != pb::Attachment::READER;
+}
+
+bool is_in_the_way(const pb::Disk& disk, const pb::Attachment& other, const std::string& host,
+                   bool active) {
+  return other.client().host() != host &&
+         (active ? meta::is_active(disk, other) : meta::is_in_use(disk, other));
+}
+
+// A destination that has yet to come follows whoever writes.
+bool ends_at_a_write(const pb::Disk& disk, const pb::Attachment& other) {
+  return meta::state_of(disk, other) == pb::Attachment::IDLE && other.migration() == 0;
+}
+
+const pb::Attachment* find_writer(const pb::Disk& disk) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (attachment.role() == pb::Attachment::WRITER && meta::is_active(disk, attachment)) {
+      return &attachment;
+    }
+  }
+  return nullptr;
+}
+
+// The others that are here may have read what the new writer is going to change.
+void displace_others(pb::Disk& disk, const pb::Client& client, Seq last) {
+  meta::end_attachments(disk, std::bind_front(ends_at_a_write, std::cref(disk)), last);
+  for (pb::Attachment& other : *disk.mutable_attachments()) {
+    if (!meta::is_active(disk, other)) continue;
+    const bool is_own = meta::is_same(other.client(), client);
+    other.set_role(is_own ? pb::Attachment::WRITER : pb::Attachment::READER);
+  }
+}
+
+void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
+  meta::make_idle(disk, attachment, last);
+  const bool may_write = may_become_writer(attachment, last);
+  const bool is_first = find_writer(disk) == nullptr;
+  attachment.set_state(pb::Attachment::ACTIVE);
+  if (!may_write) return attachment.set_role(pb::Attachment::READER);
+  attachment.set_unwritten_at(last);
+  if (opens_as_writer(attachment)) {
+    const pb::Client client = attachment.client();
+    meta::cancel_migration(disk);
+    displace_others(disk, client, last);
+  } else if (is_first) {
+    attachment.set_role(pb::Attachment::WRITER);
+  }
+}
+
+}  // namespace
+
+bool Caller::is_process_of(const pb::Attachment& attachment) const {
+  if (peer.process.pid == 0) return false;
+  if (attachment.client().has_process()) {
+    return meta::is_same_process(attachment.client().process(), meta::to_record(peer.process));
+  }
+  return !attachment.pid_file().empty() &&
+         env->read_pid_file(attachment.pid_file()) == peer.process.pid;
+}
+
+Error Caller::refusal() const {
+  probe("host.unattached_client_refused");
+  const meta::Path& path = name.path;
+  return {Code::kDenied,
+          "{1} has no attachment of {0} for this client. One ends when its VM exits, when another "
+          "client writes, and when its disk is taken, reset, renamed or removed. Start the client "
+          "afresh, with what `millpond disk attach {0} --host {1}` prints",
+          path.snapshot.empty() ? path.disk : path.disk + "@" + path.snapshot, host};
+}
+
+pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {
+  const pb::Attachment* found = find_named(disk, caller);
+  pb::Attachment attachment = found != nullptr ? *found : make_by_name(disk, caller);
+  // A process stays the same client though it gives up its privileges, as QEMU can.
+  const bool is_known = attachment.client().has_process() && caller.is_process_of(attachment);
+  if (!is_known && !attachment.route().empty() && attachment.route() != route_of(caller.peer)) {
+    probe("host.other_route_refused");
+    throw Error(Code::kDenied,
+                "that name of disk {0} was first opened {1}, and is for no other way in. "
+                "`millpond disk attach {0}` prints another",
+                disk.name(),
+                attachment.route() == "tcp" ? "over TCP" : "by the user " + attachment.route());
+  }
+  if (meta::kind_of(attachment) != pb::Attachment::RELAYED) bind_process(disk, attachment, caller);
+  return attachment;
+}
+
+bool takes_one_connection(const pb::Attachment& attachment) {
+  return meta::kind_of(attachment) != pb::Attachment::TOOL;
+}
+
+void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta::LastRecord last) {
+  if (attachment.state() != pb::Attachment::IDLE || attachment.migration() != 0) return;
+  const pb::Attachment* rival = meta::find_next(disk);
+  const std::string& host = attachment.client().host();
+  if ((rival == nullptr || rival->client().host() != host) && opens_as_writer(attachment)) {
+    rival = find_firm_writer(disk, last);
+  }
+  if (rival == nullptr || rival->client().host() != host) return;
+  probe("host.second_vm_refused");
+  throw in_use(disk, host, rival, /*connected=*/true);
+}
+
+std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const std::string& host, bool active) {
+  std::set<std::string> hosts;
+  for (const pb::Attachment& other : disk.attachments()) {
+    if (is_in_the_way(disk, other, host, active)) hosts.insert(other.client().host());
+  }
+  return hosts;
+}
+
+void clear_the_way(pb::Disk& disk, const std::string& host, bool active, const Silent& silent,
+                   meta::LastRecord last) {
+  for (const std::string& other : hosts_in_the_way(disk, host, active)) {
+    if (!silent.contains(other)) throw Error(Code::kStale, "the disk is in use on {}", other);
+    probe("host.ended_attachment_of_silent_host");
+  }
+  meta::end_attachments(
+      disk, [&](const pb::Attachment& other) { return is_in_the_way(disk, other, host, active); },
+      last);
+}
+
+void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment& expected,
+                     const Silent& silent, meta::LastRecord last) {
+  const pb::Attachment own = find_for(disk, caller);
+  const bool is_idle = own.state() == pb::Attachment::IDLE;
+  const bool visits = meta::is_pending(disk, own.migration());
+  if (!meta::is_same(own.client(), expected.client()) || own.migration() != expected.migration()) {
+    throw Error(Code::kStale, "the disk's attachments have changed");
+  }
+  if (!visits) {
+    if (is_idle && !last) throw Error(Code::kStale, "the disk's log has not been recovered");
+    clear_the_way(disk, caller.host, !is_idle, silent, last);
+    check_room_for(disk, own, last);
+  }
+  auto* found = const_cast<pb::Attachment*>(find_named(disk, caller));
+  pb::Attachment& attachment = found != nullptr ? (*found = own) : meta::add_attachment(disk, own);
+  if (attachment.route().empty()) attachment.set_route(route_of(caller.peer));
+  attachment.clear_went_back();
+  if (is_idle) {
+    attachment.set_program(printable(caller.peer.program));
+    if (visits) {
+      attachment.set_state(pb::Attachment::NEXT);
+      *disk.mutable_migration()->mutable_client() = own.client();
+    } else {
+      activate(disk, attachment, *last);
+    }
+  }
+  auto& sockets = *meta::find_attachment(disk, own.client())->mutable_sockets();
+  const uint64_t socket = caller.peer.socket;
+  if (own.client().has_process() && socket != 0 && sockets.size() < kMostSockets &&
+      std::ranges::count(sockets, socket) == 0) {
+    sockets.Add(socket);
+  }
+}
+
+const pb::Attachment* find_firm_writer(const pb::Disk& disk, meta::LastRecord last) {
+  const pb::Attachment* writer = find_writer(disk);
+  if (writer == nullptr) return nullptr;
+  return opens_as_writer(*writer) || meta::may_have_written(*writer, last) ? writer : nullptr;
+}
+
+// Records that were never acknowledged can be lost with their host, and their numbers used again.
+bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last) {
+  return meta::is_active(disk, attachment) && meta::may_have_written(attachment, last + 1) &&
+         (find_firm_writer(disk, last) == &attachment ||
+          std::ranges::none_of(disk.attachments(),
+                               std::bind_front(ends_at_a_write, std::cref(disk))));
+}
+
+bool may_become_writer(const pb::Attachment& attachment, Seq last) {
+  if (attachment.role() != pb::Attachment::CANDIDATE) {
+    return attachment.role() == pb::Attachment::WRITER;
+  }
+  return !attachment.has_unwritten_at() || last <= attachment.unwritten_at();
+}
+
+void make_writer(pb::Disk& disk, const pb::Client& client, Seq last) {
+  displace_others(disk, client, last);
+  meta::find_attachment(disk, client)->clear_unwritten_at();
+}
+
+void prefer_lone_client(pb::Disk& disk, Seq last) {
+  const auto is_live = std::bind_front(meta::is_live, std::cref(disk));
+  if (std::ranges::count_if(disk.attachments(), is_live) != 1) return;
+  pb::Attachment& lone = *std::ranges::find_if(*disk.mutable_attachments(), is_live);
+  if (!meta::is_active(disk, lone) || lone.role() != pb::Attachment::CANDIDATE ||
+      !may_become_writer(lone, last)) {
+    return;
+  }
+  lone.set_role(pb::Attachment::WRITER);
+  lone.set_unwritten_at(last);
+}
+
+Error in_use(const pb::Disk& disk, const std::string& host, const pb::Attachment* attachment,
+             bool connected, bool overtaken) {
+  if (overtaken) {
+    return {Code::kBusy,
+            "disk {} changed hands during the command, and is in use on {}. To cut that client "
+            "off, run it again",
+            disk.name(), host};
+  }
+  const std::string by = attachment == nullptr ? "" : " by " + meta::client_text(*attachment);
+  if (connected) {
+    return {Code::kBusy,
+            "disk {0} is in use on {1}{2}. Stop its client there first, or cut it off with "
+            "`millpond disk detach {0} --force`",
+            disk.name(), host, by};
+  }
+  return {Code::kBusy,
+          "disk {0} is in use on {1}{2}, which may reconnect at any time. Stop that client first, "
+          "or release the disk with `millpond disk detach {0} --force`",
+          disk.name(), host, by};
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,83 @@
+// Who may use a disk, as its record tells. An attachment lets one client in, on one host. It
+// outlasts that client's connections if we ended them, and its host's process, since QEMU
+// reconnects only at its next request. All active attachments of a disk are on one host.
+//
+// Only that host can see a client let go or exit, so whoever finds an attachment in the way asks
+// it. If it is silent, the attachment may be ended. One that has ended never returns. If its client
+// came by the disk's plain name, it stays as a pin for as long as that client may run, and follows
+// the name to the next disk that has it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/meta/records.pb.h"
+#include "runtime/base/error.h"
+#include "runtime/base/ids.h"
+#include "runtime/io/env.h"
+
+namespace millpond::meta {
+
+using Processes = google::protobuf::RepeatedPtrField<pb::Process>;
+using AttachmentFilter = std::function<bool(const pb::Attachment&)>;
+// The number of a disk's last record. Only its owner knows it, once it has recovered the log.
+using LastRecord = std::optional<Seq>;
+
+inline constexpr size_t kAttachmentIdBytes = 16;
+
+pb::Process to_record(const ProcessName& process);
+ProcessName from_record(const pb::Process& process);
+
+bool is_same_process(const pb::Process& a, const pb::Process& b);
+bool is_same(const pb::Client& a, const pb::Client& b);
+bool is_among(const pb::Client& client, const Processes& processes);
+// As "qemu-io (pid 7)".
+std::string client_text(const pb::Attachment& attachment);
+
+// An idle one, with a fresh id. `add_attachment` puts it in a record.
+pb::Attachment new_attachment(Env& env, const std::string& host, pb::Attachment::Kind kind);
+pb::Attachment::Kind kind_of(const pb::Attachment& attachment);
+// It has neither an id nor a token.
+bool came_by_name(const pb::Attachment& attachment);
+std::string export_name(const pb::Disk& disk, const pb::Attachment& attachment);
+
+// Null if there is none, ended or not.
+const pb::Attachment* find_attachment(const pb::Disk& disk, const pb::Client& client);
+pb::Attachment* find_attachment(pb::Disk& disk, const pb::Client& client);
+
+// ACTIVE, NEXT, IDLE or ENDED. New contents end all, and a migration's end those that it left.
+pb::Attachment::State state_of(const pb::Disk& disk, const pb::Attachment& attachment);
+inline bool is_live(const pb::Disk& disk, const pb::Attachment& attachment) {
+  return state_of(disk, attachment) != pb::Attachment::ENDED;
+}
+inline bool is_active(const pb::Disk& disk, const pb::Attachment& attachment) {
+  return state_of(disk, attachment) == pb::Attachment::ACTIVE;
+}
+// It is active or next, so it keeps others away while its host answers for it.
+inline bool is_in_use(const pb::Disk& disk, const pb::Attachment& attachment) {
+  return state_of(disk, attachment) <= pb::Attachment::NEXT;
+}
+// False of the writer only if the disk is known to have had no record since it came.
+bool may_have_written(const pb::Attachment& attachment, LastRecord last);
+
+// The oldest idle ones make way once there are many.
+pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment);
+// For an active one.
+void make_idle(pb::Disk& disk, pb::Attachment& attachment, LastRecord last);
+// These also end the migration of one that is next. The second leaves no pins.
+void end_attachments(pb::Disk& disk, const AttachmentFilter& doomed = {}, LastRecord last = {});
+void erase_attachments(pb::Disk& disk, const AttachmentFilter& doomed, LastRecord last = {});
+// For a forced detach, after which only a client that came by name may return.
+void cut_off(pb::Disk& disk, const AttachmentFilter& doomed = {}, LastRecord last = {});
+
+// Of a disk whose attachments have ended: those whom the next disk of its name must keep out.
+pb::Pins pins_of(const pb::Disk& disk);
+void inherit(pb::Disk& disk, const pb::Pins& pins);
+void unpin(pb::Disk& disk, const Processes& processes);
+
+// A token of 0.6.0 is `chance` and a check that ties it to the disk's present incarnation.
+uint64_t make_token(const pb::Disk& disk, uint32_t chance);
+bool token_fits(const pb::Disk& disk, uint64_t token);
+
+}  // namespace millpond::meta

@@ -1,0 +1,89 @@
+#include "protocol/meta/migration.h"
+
+#include <algorithm>
+
+namespace millpond::meta {
+namespace {
+
+pb::Migration& renew(pb::Disk& disk, uint64_t id, const std::string& host) {
+  cancel_migration(disk);
+  pb::Migration& migration = *disk.mutable_migration();
+  migration.Clear();
+  migration.set_id(id);
+  migration.set_to(host);
+  return migration;
+}
+
+}  // namespace
+
+const pb::Attachment* find_destination(const pb::Disk& disk, uint64_t migration) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (migration != 0 && attachment.migration() == migration && is_live(disk, attachment)) {
+      return &attachment;
+    }
+  }
+  return nullptr;
+}
+
+const pb::Attachment* find_next(const pb::Disk& disk) {
+  const pb::Attachment* found = find_destination(disk, disk.migration().id());
+  return found != nullptr && found->state() == pb::Attachment::NEXT ? found : nullptr;
+}
+
+bool admits(const pb::Disk& disk, uint64_t migration) {
+  return is_pending(disk, migration) || find_destination(disk, migration) != nullptr;
+}
+
+bool awaits_client_by_name(const pb::Disk& disk, int64_t now) {
+  const pb::Migration& migration = disk.migration();
+  return !migration.to().empty() && !migration.for_attachment() && !migration.has_client() &&
+         now <= migration.lapses_there();
+}
+
+// A writer follows the writer. Where clients come by name, that may not have shown itself yet.
+bool has_source(const pb::Disk& disk, const pb::Attachment& next) {
+  return std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& other) {
+    const bool may_write = other.role() == pb::Attachment::WRITER ||
+                           (other.role() == pb::Attachment::CANDIDATE && other.client().id().empty());
+    return other.client().host() != next.client().host() && is_active(disk, other) &&
+           (may_write || next.role() == pb::Attachment::READER);
+  });
+}
+
+void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination) {
+  renew(disk, migration, destination.client().host()).set_for_attachment(true);
+  destination.set_migration(migration);
+  add_attachment(disk, std::move(destination));
+}
+
+void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,
+                             int64_t now_there) {
+  renew(disk, migration, host).set_lapses_there(now_there + kSecondsToComeByName);
+}
+
+void cancel_migration(pb::Disk& disk) {
+  end_attachments(disk, [&](const pb::Attachment& attachment) {
+    return is_pending(disk, attachment.migration());
+  });
+  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+}
+
+void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last) {
+  const pb::Attachment* found = find_destination(disk, migration);
+  if (found == nullptr || !is_in_use(disk, *found)) throw migration_over(disk);
+  if (is_active(disk, *found)) return;
+  const pb::Client client = found->client();
+  end_attachments(
+      disk, [&](const pb::Attachment& other) { return !is_same(other.client(), client); }, last);
+  disk.mutable_migration()->clear_to();
+  pb::Attachment& next = *find_attachment(disk, client);
+  next.set_state(pb::Attachment::ACTIVE);
+  next.clear_unconfirmed();
+  next.clear_unwritten_at();
+  if (next.role() == pb::Attachment::READER) return;
+  next.set_role(pb::Attachment::WRITER);
+  // The source may write until its host has heard of this, and no tool may then pass for unwritten.
+  if (last && !client.id().empty()) next.set_unwritten_at(*last);
+}
+
+}  // namespace millpond::meta

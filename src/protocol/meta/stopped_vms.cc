@@ -1,0 +1,50 @@
+#include "protocol/meta/stopped_vms.h"
+
+#include <algorithm>
+
+namespace millpond::meta {
+namespace {
+
+constexpr int kMostStoppedVms = 64;
+
+}  // namespace
+
+Processes stopped_vms(const pb::Disk& disk, LastRecord last) {
+  const auto has_written = [&](const pb::Attachment& attachment) {
+    return attachment.incarnation() == disk.intent() && may_have_written(attachment, last);
+  };
+  const bool is_void = disk.stopped_vms().incarnation() != disk.intent() ||
+                       std::ranges::any_of(disk.attachments(), has_written);
+  return is_void ? Processes() : disk.stopped_vms().processes();
+}
+
+void set_stopped_vms(pb::Disk& disk, Processes processes) {
+  disk.clear_stopped_vms();
+  if (processes.empty()) return;
+  if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
+  disk.mutable_stopped_vms()->set_incarnation(disk.intent());
+  *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
+}
+
+void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
+  if (attachment.incarnation() != disk.intent()) return;
+  Processes processes = stopped_vms(disk, last);
+  // One that came by name may be a VM that has run since 0.6.0.
+  const bool may_be_vm = attachment.kind() == pb::Attachment::VM ||
+                         (came_by_name(attachment) && may_have_written(attachment, last));
+  const pb::Client& client = attachment.client();
+  if (may_be_vm && client.has_process() && !attachment.went_back() &&
+      !is_among(client, processes)) {
+    *processes.Add() = client.process();
+  }
+  set_stopped_vms(disk, std::move(processes));
+}
+
+void note_went_back(pb::Disk& disk) {
+  disk.clear_stopped_vms();
+  for (pb::Attachment& attachment : *disk.mutable_attachments()) {
+    if (is_in_use(disk, attachment)) attachment.set_went_back(true);
+  }
+}
+
+}  // namespace millpond::meta

@@ -1,0 +1,17 @@
+// Whose saved memory fits a disk. A VM's caches and journals fit only the contents that it left, so
+// the record lists the VMs that have let go since the last write. Writes commit nothing: the list
+// is void while a writer may have written, and is cleared when that writer lets go.
+#pragma once
+
+#include "protocol/meta/attachments.h"
+
+namespace millpond::meta {
+
+Processes stopped_vms(const pb::Disk& disk, LastRecord last);
+void set_stopped_vms(pb::Disk& disk, Processes processes);
+// For an attachment that is ceasing to be active.
+void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
+// The disk may have lost writes, so no save fits it, even of a VM that is still recorded as running.
+void note_went_back(pb::Disk& disk);
+
+}  // namespace millpond::meta
