@@ -23,13 +23,16 @@ add_link_options(-fuse-ld=lld-19)
 if(MILLPOND_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
-  # Most of a file's cost is its headers, so this build and clang-tidy take each folder as one unit.
+  # Most of a file's cost is its headers, so this build and clang-tidy take files eight at a time.
   # The files of a folder must therefore not share a name, even in unnamed namespaces.
   set(CMAKE_UNITY_BUILD ON)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 8)
+  # Precompiled headers would save little then, and this build shows that the code needs none.
+  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/precompiled.cmake)
 include(cmake/library.cmake)
 
 enable_testing()
