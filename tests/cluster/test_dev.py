@@ -139,7 +139,9 @@ def test_processes_outlast_their_terminal(cluster: Cluster) -> None:
     cluster.kill("host1")
     master, slave = os.openpty()
     script = '"$0" dev start "$1" host1 >/dev/null && echo started && exec sleep 600'
-    command = ["setsid", "--ctty", "sh", "-c", script, MILLPOND, cluster.dir]
+    # A suite that a script starts in the background ignores Ctrl-C, and so would its children.
+    terminal = ["env", "--default-signal=INT", "setsid", "--ctty"]
+    command = [*terminal, "sh", "-c", script, MILLPOND, cluster.dir]
     with subprocess.Popen(command, stdin=slave, stdout=subprocess.PIPE, text=True) as shell:
         os.close(slave)
         assert shell.stdout and shell.stdout.readline() == "started\n"
