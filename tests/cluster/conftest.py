@@ -17,6 +17,29 @@ SMALL: dict[str, object] = {
 }
 
 
+def shares_a_fixture(item: pytest.Item) -> bool:
+    fixtures = item._fixtureinfo.name2fixturedefs.values()
+    return any(overrides[-1].scope in ("module", "class") for overrides in fixtures)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    """For `--dist loadgroup`: the tests of a file that share a fixture run on one worker, in their
+    order, and any other on whichever is free. The longest start first."""
+    if not config.getoption("loadgroup", False):
+        return
+    lines = Path(__file__).with_name("longest.txt").read_text().splitlines()
+    places = {name: place for place, name in enumerate(lines)}
+    for item in filter(shares_a_fixture, items):
+        item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+    def place(item: pytest.Item) -> int:
+        name = item.path.name if shares_a_fixture(item) else item.originalname
+        return places.get(name, len(places))
+
+    items.sort(key=place)
+
+
 @pytest.fixture
 def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
     """Starts a cluster: small, unless flags of `dev up` say otherwise."""

@@ -13,7 +13,7 @@ import pytest
 
 from cluster import MIB, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests
-from test_setup import free_ports
+from ports import free_ports
 from watching import fetch, setting
 
 

@@ -13,6 +13,7 @@ from urllib.parse import urlencode
 import pytest
 
 from cluster import MIB, Cluster, run, wait_until
+from ports import free_ports
 from watching import busy, fetch, setting
 
 ALERTS = Path(__file__).parents[2] / "packaging" / "prometheus" / "alerts.yml"
@@ -31,8 +32,7 @@ class Prometheus:
             ],
         }
         (directory / "prometheus.yml").write_text(json.dumps(settings))
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        self.address = f"127.0.0.1:{free_ports(1)}"
         self.process = subprocess.Popen(
             [
                 "prometheus",

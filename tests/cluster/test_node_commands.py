@@ -5,7 +5,7 @@ from typing import Callable
 import pytest
 
 from cluster import Cluster, wait_until
-from test_setup import free_ports
+from ports import free_ports
 from watching import fetch, setting
 
 

@@ -17,14 +17,14 @@ import nbd
 import pytest
 
 from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
+from ports import free_ports
 
 
 class Port:
     """Has host0 serve remote clients, with a key that is in a folder as QEMU wants it."""
 
     def __init__(self, cluster: Cluster) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.number = probe.getsockname()[1]
+        self.number = free_ports(1)
         self.key = cluster.dir / "keys.psk"
         self.key.touch(0o600)
         self.key.write_text(f"desks:{os.urandom(32).hex()}\n")
@@ -191,8 +191,11 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
 
 
 def test_a_paused_qemu_keeps_its_connection_and_holds_nobody_up(
-    cluster: Cluster, port: Port
+    make_cluster: Callable[..., Cluster]
 ) -> None:
+    cluster = make_cluster(hosts=1)  # Another would take over if the freeze lasted too long.
+    cluster.create("d", "40M")
+    port = Port(cluster)
     cluster.create("other", "40M")
     cluster.write("d", 0, b"a" * (32 * MIB))
     command = port.qemu_io(port.named("d"), "reconnect-delay=0")

@@ -3,26 +3,15 @@
 import contextlib
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
 from pathlib import Path
 from typing import Iterator
 
 from cluster import MIB, MILLPOND, PATIENCE, Cluster, assert_same, run, wait_until
+from ports import free_ports
 
 PORTS_A_MACHINE = 6
-
-
-def free_ports(count: int) -> int:
-    """The first of a run, below those of outgoing connections and of `dev up`."""
-    while True:
-        first = random.randrange(8000, 12000 - count)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for port in range(first, first + count):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
 
 
 class Site:
