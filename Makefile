@@ -1,12 +1,15 @@
 # Each target installs the Debian 12 packages that it lacks. CMake and Ninja do the building.
 
 JOBS ?= $(shell nproc)
-# Each cluster test runs about ten processes.
-CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-PYTHON := /usr/bin/python3
+# Each cluster test runs about ten processes, which mostly wait.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# A command that returns once other work on this machine has ended.
+WAIT_FOR_QUIET ?= true
+PYTEST := /usr/bin/python3 -m pytest -q --durations 30 --durations-min 5
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 
 .PHONY: all run test sanitize lint format package guest clean everything releases
+.PHONY: test-unit test-cluster test-promises sanitized-programs
 .NOTPARALLEL:
 
 all: build/build.ninja ## the program, at build/millpond, and its manual
@@ -18,15 +21,24 @@ run: all ## a synthetic boot storm and one of real boots, each on a temporary cl
 	@scripts/storm build/millpond --workload recorded
 
 test: everything releases ## unit tests, the simulator, and tests of real clusters
+	@scripts/steps test-unit test-cluster test-promises
+
+test-unit: everything
 	@scripts/install-packages run test
 	$(CTEST) --test-dir build
-	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) --dist loadfile tests/cluster
-	$(PYTHON) -m pytest -q -n $(CLUSTER_JOBS) tests/fixtures
-	$(PYTHON) -m pytest -q tests/promises
 
-sanitize: build-asan/build.ninja ## unit tests and the simulator under ASan and UBSan
+test-cluster: everything releases
+	@scripts/install-packages run test
+	$(PYTEST) -n $(CLUSTER_JOBS) --dist loadgroup tests/cluster tests/fixtures
+
+# These judge how long things take, so they run alone.
+test-promises: everything
+	@scripts/install-packages run test
+	@$(WAIT_FOR_QUIET)
+	$(PYTEST) tests/promises
+
+sanitize: sanitized-programs ## unit tests and the simulator under ASan and UBSan
 	@scripts/install-packages run sanitize
-	ninja -C build-asan -j $(JOBS)
 	$(CTEST) --test-dir build-asan
 
 lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck and the tree's structure
@@ -51,6 +63,9 @@ clean:
 
 everything: build/build.ninja
 	ninja -C build -j $(JOBS)
+
+sanitized-programs: build-asan/build.ninja
+	ninja -C build-asan -j $(JOBS)
 
 releases: build/build.ninja
 	scripts/build-release -j $(JOBS)
