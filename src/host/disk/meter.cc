@@ -36,6 +36,7 @@ void Meter::Request::finish(uint64_t bytes) {
   meter_.total_ += took;
   meter_.bytes_ += bytes;
   const bool write = &traffic_ == &meter_.host_writes_;
+  if (write) meter_.written_bytes_ += bytes;
   if (meter_.slow_ != nullptr && meter_.slow_->would_keep(write, took)) {
     meter_.slow_->keep(meter_.disk_, write, bytes, began_, began_ + took);
   }
@@ -49,6 +50,7 @@ pb::DiskFigures Meter::figures() const {
   figures.set_reads(reads_);
   figures.set_writes(writes_);
   figures.set_bytes(bytes_);
+  figures.set_written_bytes(written_bytes_);
   figures.set_total_ns(total_.count());
   figures.set_held(held_);
   return figures;

@@ -63,6 +63,7 @@ class Meter {
   uint64_t reads_ = 0;
   uint64_t writes_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   uint64_t held_ = 0;
   Duration total_{};
 };

@@ -84,9 +84,8 @@ List nodes_of(std::vector<monitor::NodeActivity> nodes) {
 }
 
 List hosts_of(std::vector<monitor::HostActivity> hosts) {
-  std::ranges::stable_sort(hosts, {}, [](const auto& host) {
-    return std::pair(host.up, -host.reads.requests - host.writes.requests);
-  });
+  monitor::sort_by_load(hosts);
+  std::ranges::stable_sort(hosts, {}, &monitor::HostActivity::up);
   List list{{"HOST", "STATE", ">DISKS", ">WR/S", ">P99 MS", ">RD/S", ">P99 MS", ">HITS", ">WARM"}};
   for (const auto& host : hosts) {
     list.rows.push_back({host.name, host.up ? "up" : "down", std::to_string(host.disks),

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/base/histogram.h"
 
@@ -88,6 +89,7 @@ void add_disks(std::vector<DiskActivity>& disks, const Interval& interval) {
                      .reads = interval.rate(was.reads(), now.reads()),
                      .writes = interval.rate(was.writes(), now.writes()),
                      .bytes = interval.rate(was.bytes(), now.bytes()),
+                     .written_bytes = interval.rate(was.written_bytes(), now.written_bytes()),
                      .mean_ms = in_ms(mean),
                      .held = interval.rate(was.held(), now.held())});
   }
@@ -97,6 +99,38 @@ std::vector<DiskActivity> foremost(const std::vector<DiskActivity>& disks, auto 
   std::vector<DiskActivity> top(std::min(disks.size(), Activity::kDisksListed));
   std::ranges::partial_sort_copy(disks, top, std::greater(), measure, measure);
   return top;
+}
+
+// Requests and bytes, in all and of writes alone, which cost far more than reads from a cache.
+using Load = std::array<double, 4>;
+
+Load load_of(const DiskActivity& disk) {
+  return {disk.reads + disk.writes, disk.bytes, disk.writes, disk.written_bytes};
+}
+
+Load load_of(const HostActivity& host) {
+  return {host.reads.requests + host.writes.requests, host.reads.bytes + host.writes.bytes,
+          host.writes.requests, host.writes.bytes};
+}
+
+// The leaders of the measures come first, and then the others by how near they come to one.
+template <class T>
+void rank(std::vector<T>& all) {
+  Load most{};
+  for (const T& each : all) {
+    std::ranges::transform(most, load_of(each), most.begin(), std::ranges::max);
+  }
+  std::ranges::stable_sort(all, std::greater(), [&](const T& each) {
+    Load shares = load_of(each);
+    for (size_t i = 0; i < shares.size(); ++i) shares[i] = most[i] > 0 ? shares[i] / most[i] : 0;
+    return std::ranges::max(shares);
+  });
+  // Many may tie for one lead, as disks do under one limit.
+  for (size_t i = 0; i < most.size(); ++i) {
+    const auto leader =
+        std::ranges::find(all, most[i], [&](const T& each) { return load_of(each)[i]; });
+    if (leader != all.end()) std::rotate(all.begin(), leader, leader + 1);
+  }
 }
 
 Fill add_fill(Fill& total, const pb::Space& space, double device_bytes) {
@@ -120,6 +154,8 @@ Caching add_caching(Caching& total, const Interval& interval) {
 }
 
 }  // namespace
+
+void sort_by_load(std::vector<HostActivity>& hosts) { rank(hosts); }
 
 Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after,
                  const std::vector<std::string>& chosen_disks) {
@@ -166,7 +202,10 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
     activity.chosen.push_back(found == disks.end() ? DiskActivity{.name = name} : *found);
   }
   std::erase_if(disks, [](const DiskActivity& d) { return d.reads + d.writes + d.held == 0; });
-  activity.busiest = foremost(disks, [](const DiskActivity& d) { return d.reads + d.writes; });
+  rank(disks);
+  activity.busiest.assign(
+      disks.begin(),
+      disks.begin() + std::min<ptrdiff_t>(std::ssize(disks), Activity::kDisksListed));
   std::erase_if(disks, [](const DiskActivity& disk) { return disk.held == 0; });
   activity.throttled_disks = disks.size();
   activity.throttled = foremost(disks, &DiskActivity::held);

@@ -69,6 +69,7 @@ struct DiskActivity {
   double reads = 0;
   double writes = 0;
   double bytes = 0;
+  double written_bytes = 0;
   double mean_ms = 0;
   double held = 0;  // requests
 };
@@ -91,6 +92,9 @@ struct Activity {
   std::vector<DiskActivity> busiest;
   std::vector<DiskActivity> throttled;  // those with the most requests held
 };
+
+// Puts the busiest first, as disks are ranked.
+void sort_by_load(std::vector<HostActivity>& hosts);
 
 // A member that is missing from either sample, or restarted between them, counts as idle.
 Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sample& after,

@@ -60,6 +60,27 @@ TEST(Activity, CoversOnlyTheInterval) {
   EXPECT_EQ(compare(one_host(), FakeHost().sample(), before).throttled_disks, 1);
 }
 
+TEST(Activity, ListsTheHeaviestWriterBeforeManyReaders) {
+  for (const uint64_t read_bytes : {4 * kKiB, kMiB}) {
+    FakeHost host;
+    const Sample before = host.sample();
+    host.time += 1s;
+    host.meter.begin_write().finish(kMiB);
+    host.record.set_name("writer");
+    Sample after = host.sample();
+    for (int id = 1; id <= 12; ++id) {
+      pb::DiskFigures& other = *after["there"].add_disks();
+      other.set_id(id);
+      other.set_reads(20);
+      other.set_writes(2);
+      other.set_bytes(20 * read_bytes);
+    }
+    const std::vector<DiskActivity> busiest = compare(one_host(), before, after).busiest;
+    EXPECT_EQ(busiest.size(), Activity::kDisksListed);
+    EXPECT_EQ(busiest.at(0).name, "writer");
+  }
+}
+
 TEST(Activity, ARestartedOrSilentHostIsIdle) {
   FakeHost old;
   for (int i = 0; i < 9; ++i) old.write(0ms, 1ms);
