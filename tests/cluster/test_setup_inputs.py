@@ -3,6 +3,7 @@
 import os
 import ssl
 import tempfile
+import tomllib
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -42,6 +43,35 @@ def test_init_refuses_a_place_that_the_units_cannot_keep(
     option: str, place: str, cause: str
 ) -> None:
     assert cause in refusal("init", "a=127.0.0.1", option, place)
+
+
+@pytest.mark.parametrize("option", ["--pool", "--log", "--drives"])
+def test_init_takes_no_size_for_a_path(option: str) -> None:
+    assert "looks like a size" in refusal("init", "a=127.0.0.1", option, "2T")
+
+
+def test_a_backup_of_the_metadata_makes_no_file_named_dash(tmp_path: Path) -> None:
+    assert "name a file" in refusal("metadata", "backup", "-", cwd=tmp_path)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
+@pytest.mark.parametrize("option", ["--drives", "--pool"])
+def test_init_keeps_a_pool_within_the_largest_file(tmp_path: Path, option: str) -> None:
+    """With blocks of 1 KiB and no extents that is 16 GiB, where it is usually 16 TiB."""
+    image, drive, config = tmp_path / "ext4", tmp_path / "drive", tmp_path / "etc" / "pond.toml"
+    drive.mkdir()
+    run("truncate", "-s", "40G", image)
+    lean = ["-N", "1000", "-O", "^extent,^64bit,^has_journal,^resize_inode,sparse_super2"]
+    run("mkfs.ext4", "-q", "-b", "1024", *lean, image)
+    mounted = ["unshare", "-m", "sh", "-c", f'mount -o loop,noinit_itable {image} {drive} && "$@"']
+    if run(*mounted, "sh", "true", status=None).returncode != 0:
+        pytest.skip("loop devices cannot be mounted")
+    init = [*mounted, "sh", MILLPOND, "--config", config, "init", "a=127.0.0.1", "--no-host"]
+    init += ["--data", tmp_path / "data", option, drive]
+    assert "can hold only 16G" in run(*init, "--pool-size", "20G", status=1).stderr
+    assert "stays unused" in run(*init).stderr
+    node = tomllib.loads(config.read_text())["node"]["a"]
+    assert node.get("drive", {"1": node})["1"]["pool_size"] == "16G"
 
 
 def test_a_socket_that_guests_would_not_find() -> None:

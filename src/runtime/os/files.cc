@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "runtime/base/units.h"
+#include "runtime/base/wording.h"
 #include "runtime/os/descriptor.h"
 
 namespace millpond::os {
@@ -25,7 +26,14 @@ void create(const std::filesystem::path& path, std::string_view contents, uint64
       contents.remove_prefix(
           must(::write(fd.get(), contents.data(), contents.size()), "write", name));
     }
-    must(ftruncate(fd.get(), static_cast<off_t>(size)), "set the size of", name);
+    const int resized = ftruncate(fd.get(), static_cast<off_t>(size));
+    if (resized != 0 && errno == EFBIG) {
+      throw Error(Code::kIo,
+                  "cannot set the size of {}: {} is too large for one file there. Lower its "
+                  "pool_size, log_size or cache_size",
+                  name, human_size(size));
+    }
+    must(resized, "set the size of", name);
     must(fsync(fd.get()), "sync", name);
     must(::link(draft.c_str(), name.c_str()), "create", name);
   }

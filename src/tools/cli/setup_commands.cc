@@ -149,8 +149,8 @@ void add_init(CLI::App& app, Context& context) {
                   "Write a new cluster's configuration, key and certificates, on its first machine",
                   {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
                    "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --drives /dev/nvme0n1 /dev/nvme1n1"});
-  add_operands(command, "NAME=ADDRESS", founders,
-               "The 1, 3 or 5 machines that run etcd and a manager, this one among them");
+  add_operands(command, "MACHINE", founders,
+               "As NAME=ADDRESS: the 1, 3 or 5 that run etcd and a manager, this one among them");
   add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies,
             "Copies of all data: 2, the default, or 3");
   add_machine(command, machine);
@@ -233,6 +233,8 @@ void add_backups(CLI::App& app, Context& context) {
                   "With no quorum left: read the folder of this stopped member, on its machine")
       ->type_name("NAME");
   backup.callback([&] {
+    if (file == "-")
+      throw Error(Code::kInvalid, "the metadata cannot go to standard output: name a file");
     const config::Config& config = context.config();
     if (stopped.empty()) return setup::back_up(config.etcd, file);
     setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped), file);

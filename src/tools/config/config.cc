@@ -90,7 +90,7 @@ class Loader {
   static std::string http_address(const Section& section, std::string_view key, int usual_port,
                                   Wildcard wildcard) {
     if (!section.has(key)) return fmt::format("127.0.0.1:{}", usual_port);
-    return section.text(key) == "off" ? "" : section.address(key, wildcard);
+    return section.is_off(key) ? "" : section.address(key, wildcard);
   }
 
   void read_metrics_address(const Section& section, const char* role, int usual_port) {
@@ -175,7 +175,7 @@ class Loader {
       if (folder != nullptr) host.cache_path = fs::path(folder) / ("cache-" + host.name);
       return;
     }
-    if (section.text("cache") == "off") return;
+    if (section.is_off("cache")) return;
     host.cache_path = store_path(section, "cache", "cache-" + host.name, examined_.caches);
     // A drive that was not examined may be that very file.
     const auto is_cache = [&](const fs::path& path) {

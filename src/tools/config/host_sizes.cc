@@ -66,6 +66,18 @@ uint64_t free_bytes(fs::path path) {
   return fs::space(path).available;
 }
 
+// pathconf gives only a number of bits, but a file refuses a seek past what it could hold.
+uint64_t largest_file(fs::path path) {
+  while (!fs::is_directory(path)) path = path.parent_path();
+  const os::Descriptor fd(::open(path.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!fd) return UINT64_MAX;
+  uint64_t most = 0;
+  for (uint64_t step = uint64_t{1} << 62; step >= kGiB; step /= 2) {
+    if (lseek(fd.get(), static_cast<off_t>(most + step), SEEK_SET) >= 0) most += step;
+  }
+  return most;
+}
+
 void prepare_cache(host::Options& host) {
   const fs::path path = host.cache_path;
   if (path.empty()) return;

@@ -5,6 +5,7 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <optional>
 
@@ -55,6 +56,19 @@ Duration parse_duration(std::string_view text) {
                 text);
   }
   return absl::ToChronoNanoseconds(duration);
+}
+
+void require_path(std::string_view text) {
+  constexpr std::array kWords{"off",     "on",       "no",     "yes",    "false",
+                              "true",    "none",     "null",   "auto",   "default",
+                              "disable", "disabled", "enable", "enabled"};
+  const std::string word = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+  const size_t digits = std::min(word.find_first_not_of("0123456789. "), word.size());
+  const bool is_size = absl::ascii_isdigit(word[0]) && unit_of(word.substr(digits));
+  if (!is_size && std::ranges::count(kWords, word) == 0) return;
+  throw Error(Code::kInvalid,
+              "expected a path, and '{0}' looks like {1}. For a file of that name, write ./{0}",
+              text, is_size ? "a size" : "a switch");
 }
 
 std::string exact_size(uint64_t bytes) {

@@ -1,6 +1,7 @@
 #include "tools/config/section.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -70,7 +71,18 @@ std::string Section::text(std::string_view key, const std::optional<std::string>
 }
 
 std::string Section::path(std::string_view key, const std::optional<std::string>& fallback) const {
-  return file_.parent_path() / text(key, fallback);
+  const std::string written = text(key, fallback);
+  try {
+    require_path(written);
+  } catch (const Error& error) {
+    refuse(key, error.what());
+  }
+  return file_.parent_path() / written;
+}
+
+bool Section::is_off(std::string_view key) const {
+  if (!has(key)) return false;
+  return table_->get(key)->value_exact<bool>() == false || absl::EqualsIgnoreCase(text(key), "off");
 }
 
 std::string Section::address(std::string_view key, Wildcard wildcard) const {

@@ -38,6 +38,8 @@ class Section {
   // With no `fallback`, the key is required.
   std::string text(std::string_view key, const std::optional<std::string>& fallback = {}) const;
   std::string path(std::string_view key, const std::optional<std::string>& fallback = {}) const;
+  // Whether it is "off", in any case, or false.
+  bool is_off(std::string_view key) const;
   std::string address(std::string_view key, Wildcard wildcard = Wildcard::kRefused) const;
   std::vector<std::string> addresses(std::string_view key) const;
   bool flag(std::string_view key, bool fallback) const;

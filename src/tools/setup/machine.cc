@@ -1,6 +1,7 @@
 #include "tools/setup/machine.h"
 
 #include <grp.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -8,6 +9,7 @@
 
 #include "node/role/division.h"
 #include "runtime/base/address.h"
+#include "runtime/base/wording.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
 #include "tools/config/config.h"
@@ -37,6 +39,20 @@ uint64_t room_at(const fs::path& path, double share) {
   return round_down(room, room > 4 * kGiB ? kGiB : kMiB);
 }
 
+// The size that was `asked` for, or else as much of `room` as one file at `path` can hold.
+uint64_t file_size_at(const fs::path& path, std::optional<uint64_t> asked, uint64_t room) {
+  const uint64_t most = config::largest_file(fs::absolute(path));
+  if (asked.value_or(room) <= most) return asked.value_or(room);
+  const std::string limit =
+      fmt::format("a file at {} can hold only {}", path.string(), config::exact_size(most));
+  const std::string_view remedy = "give --drives several directories of that file system";
+  if (asked) {
+    throw Error(Code::kInvalid, "{}: lower --pool-size or --log-size, or {}", limit, remedy);
+  }
+  spdlog::warn("{}, so {} stays unused. To use it, {}", limit, human_size(room - most), remedy);
+  return most;
+}
+
 dev_t file_system_of(fs::path path) {
   struct stat status{};
   for (path = fs::absolute(path); stat(path.c_str(), &status) != 0;) path = path.parent_path();
@@ -63,11 +79,11 @@ void add_log_and_pool(std::vector<Setting>& settings, const Machine& machine) {
   const uint64_t pool_bytes =
       fs::is_block_file(pool)
           ? std::max<int64_t>(std::ifstream(pool, std::ios::ate).tellg(), 16 * kGiB)
-          : machine.pool_bytes.value_or(room_at(pool, 0.7));
+          : file_size_at(pool, machine.pool_bytes, room_at(pool, 0.7));
   const uint64_t log_bytes = std::min(node::usual_log_bytes(pool_bytes), room_at(log, 0.1));
   settings.push_back({"log", log.string(), "a file, a directory or a block device"});
   if (!fs::is_block_file(log)) {
-    settings.push_back(size_setting("log_size", machine.log_bytes.value_or(log_bytes)));
+    settings.push_back(size_setting("log_size", file_size_at(log, machine.log_bytes, log_bytes)));
   }
   settings.push_back({"pool", pool.string(), "likewise"});
   if (!fs::is_block_file(pool)) settings.push_back(size_setting("pool_size", pool_bytes));
@@ -79,7 +95,7 @@ std::vector<Setting> drive_settings(const fs::path& path, const Machine& machine
   if (!as_named(path).has_filename()) {
     const auto sharers = std::ranges::count(machine.drives, file_system_of(path), file_system_of);
     const uint64_t room = room_at(path, 0.8 / static_cast<double>(sharers));
-    settings.push_back(size_setting("pool_size", machine.pool_bytes.value_or(room)));
+    settings.push_back(size_setting("pool_size", file_size_at(path, machine.pool_bytes, room)));
   }
   if (machine.log_bytes) settings.push_back(size_setting("log_size", *machine.log_bytes));
   return settings;
@@ -119,6 +135,10 @@ std::vector<Setting> host_settings(const Place& place, const Machine& machine) {
 }
 
 void require_fit_places(const fs::path& file, const Machine& machine, bool runs_etcd) {
+  for (const fs::path& path : {machine.data, machine.log, machine.pool, machine.socket}) {
+    config::require_path(path.native());
+  }
+  for (const fs::path& path : machine.drives) config::require_path(path.native());
   if (runs_etcd) config::require_lasting(machine.data, file);
   if (machine.runs_host) config::require_reachable(machine.socket, file);
   if (!machine.runs_node) return;

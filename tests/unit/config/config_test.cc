@@ -52,6 +52,32 @@ std::string mistake(const std::string& from, const std::string& to) {
   return "accepted";
 }
 
+TEST(Config, TakesOffInAnyCase) {
+  for (const char* off : {R"("off")", R"("Off")", R"("OFF")", "false"}) {
+    const Config config =
+        parse(fmt::format("{0}cache = {1}\nmetrics_address = {1}\n", kSample, off), kFile);
+    EXPECT_EQ(config.hosts.at(0).cache_path, "") << off;
+    EXPECT_EQ(config.metrics_addresses.at({"host", "a"}), "") << off;
+  }
+}
+
+TEST(Config, TakesNoSizeOrSwitchForAPath) {
+  const auto with_cache = [](const std::string& value) {
+    return mistake("[host.a]", fmt::format("[host.a]\ncache = \"{}\"", value));
+  };
+  for (const char* size : {"16G", "0", "1.5 TiB"}) {
+    EXPECT_THAT(with_cache(size), HasSubstr("looks like a size"));
+  }
+  for (const char* word : {"none", "False", "on", "off "}) {
+    EXPECT_THAT(with_cache(word), HasSubstr("looks like a switch"));
+  }
+  for (const char* path : {"./16G", "none/", "cache", "2nd", "g", "."}) {
+    EXPECT_EQ(with_cache(path), "accepted");
+  }
+  EXPECT_THAT(mistake("/dev/sdb", "2T"), HasSubstr("[node.a] pool: expected a path"));
+  EXPECT_THAT(mistake("data/", "off"), HasSubstr("[node.a] log: expected a path"));
+}
+
 TEST(Config, FillsEachRolesOptions) {
   const Config config = parse(kSample, kFile);
   EXPECT_EQ(config.key_file, "/nowhere/cluster.key");
