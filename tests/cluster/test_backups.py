@@ -6,6 +6,7 @@ import json
 import os
 import random
 import subprocess
+import time
 from pathlib import Path
 from typing import Callable
 
@@ -222,3 +223,30 @@ def test_a_refused_backup_changes_nothing(
         cluster.cli("disk", "attach", copy, "--host", "host0")
         cluster.cli("disk", "import-diff", copy, diff)
         assert_same(cluster.read(copy), cluster.read(disk))
+
+
+def test_a_clone_is_restored_by_one_command_with_its_date(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster, diff = shared_cluster, tmp_path / "mon.diff"
+    cluster.create("stock", 2000 * BLOCK)
+    change(cluster, "stock@v1")
+    cluster.cli("clone", "stock@v1", "pc")
+    change(cluster, "pc@mon")
+    cluster.cli("disk", "export-diff", "pc@mon", diff, "--from", "stock@v1")
+    contents, taken = cluster.read("pc"), cluster.json("snapshot", "ls", "pc")[0]["created"]
+    cluster.cli("snapshot", "rm", "pc@mon")
+    cluster.cli("disk", "rm", "pc")
+    wait_until(lambda: time.time() > taken + 1, "a later second")
+
+    cluster.cli("disk", "import-diff", "pc", diff)
+    assert_same(cluster.read("pc"), contents)
+    assert cluster.json("disk", "info", "pc")["parent"] == "stock@v1"
+    assert cluster.json("snapshot", "ls", "pc")[0]["created"] == taken
+
+    cluster.create("unrelated", 2000 * BLOCK)
+    assert "a clone of stock@v1" in cluster.refused("disk", "import-diff", "unrelated", diff)
+    cluster.cli("disk", "rename", "stock", "moved")
+    cluster.create("stock", 2000 * BLOCK)
+    cluster.cli("snapshot", "create", "stock@v1")
+    assert "millpond clone" in cluster.refused("disk", "import-diff", "pc2", diff)

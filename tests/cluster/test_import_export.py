@@ -163,3 +163,21 @@ def test_transfers_read_no_snapshots_of_other_disks(cluster: Cluster, tmp_path: 
     assert "exists" in cluster.refused("disk", "import", "d", tmp_path / "d.raw")
     cluster.cli("disk", "export-diff", "d@s", tmp_path / "d.diff")
     cluster.cli("disk", "import-diff", "copy", tmp_path / "d.diff")
+
+
+def test_an_export_to_a_pipe(shared_cluster: Cluster, tmp_path: Path) -> None:
+    cluster, data = shared_cluster, os.urandom(MIB)
+    cluster.create("piped", 40 * MIB + 512)
+    cluster.write("piped", 32 * MIB - 512, data)
+    command = [MILLPOND, "disk", "export", "piped", "-"]
+    sent = subprocess.run(command, env=cluster.env, cwd=tmp_path, check=True, capture_output=True)
+    assert_same(sent.stdout, bytes(32 * MIB - 512) + data + bytes(7 * MIB + 1024))
+    assert not list(tmp_path.iterdir())
+    assert "one pass" in cluster.refused(*command[1:], "--format", "qcow2")
+
+    with subprocess.Popen(command, env=cluster.env, stdout=subprocess.PIPE) as unread:
+        assert unread.stdout and unread.stdout.read(1)
+        unread.stdout.close()
+        assert unread.wait(PATIENCE) == 1
+    assert cluster.json("snapshot", "ls", "piped") == []
+    cluster.cli("disk", "rm", "piped")

@@ -74,7 +74,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   disk.set_size(source.size());
   if (target) begin_incarnation(disk, intent);
   meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,
-                     request.identity());
+                     {.identity = request.identity(), .created = request.created()});
   finish_layer(transaction, contents);
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);

@@ -159,16 +159,16 @@ void next_term(pb::Layer& layer) {
 }
 
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent, uint64_t identity) {
+                       const std::string& name, uint64_t intent, Provenance provenance) {
   pb::Snapshot snapshot;
   snapshot.set_name(name);
   snapshot.set_disk(disk.id());
   snapshot.set_layer(top.id());
   snapshot.set_size(disk.size());
-  snapshot.set_created(env.unix_seconds());
+  snapshot.set_created(provenance.created != 0 ? provenance.created : env.unix_seconds());
   snapshot.set_intent(intent);
   // Not the layer's id, which a restore of the metadata would give to other contents again.
-  snapshot.set_identity(identity != 0 ? identity : new_id(env));
+  snapshot.set_identity(provenance.identity != 0 ? provenance.identity : new_id(env));
   pb::Origin& origin = *snapshot.mutable_origin();
   origin.set_path(disk.origin());
   origin.set_layer(disk.origin_layer());

@@ -69,11 +69,17 @@ void give_up_name(Transaction& transaction, const pb::Disk& disk);
 // Ends the term of the layer's writer: its uncommitted segments become garbage.
 void next_term(pb::Layer& layer);
 
+// What a snapshot keeps when a backup brings it here. Each is zero for a new one.
+struct Provenance {
+  uint64_t identity = 0;
+  int64_t created = 0;
+};
+
 // Adds a snapshot of `disk`, whose writable layer is `top`, to `transaction`: puts the snapshot's
 // record, which it expects to be absent, and a new writable layer, which it returns and sets in
 // `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent = 0, uint64_t identity = 0);
+                       const std::string& name, uint64_t intent = 0, Provenance provenance = {});
 
 // Names a snapshot's contents, in every cluster that a backup has brought it to.
 inline uint64_t identity_of(const pb::Snapshot& snapshot) {

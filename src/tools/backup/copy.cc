@@ -3,6 +3,7 @@
 #include <libnbd.h>
 
 #include <algorithm>
+#include <ostream>
 
 #include "tools/backup/client.h"
 
@@ -94,6 +95,27 @@ uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
     });
   }
   return saver.finish();
+}
+
+void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnProgress& on_progress,
+            const std::function<void()>& check) {
+  Client snapshot(uri, LIBNBD_CONTEXT_BASE_ALLOCATION);
+  check();
+  for (uint64_t offset = 0; offset < size;) {
+    std::vector<Change> batch;
+    for (; offset < size && batch.size() < kBatchChanges; offset += batch.back().length) {
+      const uint64_t length = std::min(size - offset, kMaxDataBytes);
+      batch.push_back({offset, length, Bytes::allocate(length)});
+    }
+    snapshot.read(batch);
+    for (const Change& piece : batch) {
+      on_progress(static_cast<double>(piece.offset) / static_cast<double>(size));
+      if (!(out << piece.data.text() << std::flush)) {
+        throw Error(Code::kIo, "cannot write the image: {}",
+                    std::generic_category().message(errno));
+      }
+    }
+  }
 }
 
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress) {

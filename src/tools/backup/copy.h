@@ -10,10 +10,13 @@ namespace millpond::backup {
 // Is given the share of the disk that is done, and may throw.
 using OnProgress = std::function<void(double)>;
 
-// Both return how many bytes of data the backup holds. `uri` is the snapshot that `label`
-// describes. `check` is called once its connections are open: each stays with its snapshot.
+// This and `apply` return how many bytes of data the backup holds. `uri` is the snapshot that
+// `label` describes. `check` is called once its connections are open: each stays with its snapshot.
 uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
               const OnProgress& on_progress, const std::function<void()>& check);
+// Likewise, but writes every one of the snapshot's `size` bytes as it is.
+void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnProgress& on_progress,
+            const std::function<void()>& check);
 // `uri` is a copy of the base, or zeros. A failure leaves it partly changed.
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress);
 

@@ -22,10 +22,12 @@ struct Header {
   uint64_t identity = 0;
   uint64_t base_identity = 0;
   std::array<char, 104> snapshot{};
-  std::array<char, 208> base{};
+  std::array<char, 204> base{};
+  uint32_t created = 0;
 };
 static_assert(sizeof(Header) == 352);
 static_assert(meta::kMaxNameLength < sizeof(Header::snapshot));
+static_assert(2 * meta::kMaxNameLength + 1 < sizeof(Header::base));
 
 enum Kind : uint8_t { kData = 1, kZeros = 2, kEnd = 3 };
 
@@ -50,8 +52,10 @@ std::string text_of(std::span<const char> field) {
 }  // namespace
 
 Writer::Writer(std::ostream& out, const Label& label) : out_(out) {
-  Header header{
-      .size = label.size, .identity = label.identity, .base_identity = label.base_identity};
+  Header header{.size = label.size,
+                .identity = label.identity,
+                .base_identity = label.base_identity,
+                .created = label.created};
   label.snapshot.copy(header.snapshot.data(), header.snapshot.size());
   label.base.copy(header.base.data(), header.base.size());
   checksum_ = header.checksum = checksum_of(header, {}, 0);
@@ -91,8 +95,8 @@ Reader::Reader(std::istream& in) : in_(in) {
   }
   checksum_ = checksum_of(header, {}, 0);
   if (checksum_ != header.checksum) refuse("is damaged");
-  label_ = {header.size, header.identity, header.base_identity, text_of(header.snapshot),
-            text_of(header.base)};
+  label_ = {header.size,          header.identity, header.base_identity, text_of(header.snapshot),
+            text_of(header.base), header.created};
   meta::check_size(label_.size);
   meta::check_name(label_.snapshot);
   if (label_.base_identity != 0) meta::parse_path(label_.base);

@@ -20,7 +20,8 @@ struct Label {
   uint64_t identity = 0;
   uint64_t base_identity = 0;  // zero in a full backup
   std::string snapshot;        // the name that it gets, without its disk's
-  std::string base;            // for people to read
+  std::string base;            // its name where the backup was made
+  uint32_t created = 0;  // when the snapshot was taken, in Unix time; zero if that is not known
 
   bool operator==(const Label&) const = default;
 };

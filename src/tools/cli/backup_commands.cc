@@ -15,8 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kPipe = "-";
-
 struct BackupArguments {
   std::string name;
   std::string file;
@@ -31,8 +29,10 @@ backup::Label label_of(Context& context, const BackupArguments& arguments) {
                 path.disk);
   }
   const pb::SnapshotInfo snapshot = snapshot_info(context, path);
-  backup::Label label{
-      .size = snapshot.size(), .identity = snapshot.identity(), .snapshot = path.snapshot};
+  backup::Label label{.size = snapshot.size(),
+                      .identity = snapshot.identity(),
+                      .snapshot = path.snapshot,
+                      .created = static_cast<uint32_t>(snapshot.created())};
   if (arguments.base.empty()) return label;
   const meta::Path from = meta::parse_sibling(path, arguments.base);
   const pb::SnapshotInfo base = snapshot_info(context, from);
@@ -60,7 +60,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
   const Progress whole;
   uint64_t bytes = 0;
   if (arguments.file == kPipe) {
-    bytes = save(std::cout);
+    bytes = save(binary_output());
   } else {
     const fs::path file = fs::weakly_canonical(fs::absolute(arguments.file));
     if (fs::is_block_file(file)) throw Error(Code::kInvalid, "a backup goes to a file, or to -");
@@ -76,14 +76,11 @@ void export_diff(Context& context, const BackupArguments& arguments) {
              whole.elapsed_seconds());
 }
 
-// The DISK@SNAPSHOT with that identity, among the disk's own and those of the disk that it is a
-// clone of. Empty if there is none.
-std::string find_by_identity(Context& context, const std::string& name, uint64_t identity,
-                             bool in_origin) {
+// The DISK@SNAPSHOT with that identity, among those of the disk in `path`. Empty if there is none.
+std::string find_by_identity(Context& context, const std::string& path, uint64_t identity) {
+  if (path.empty()) return "";
   try {
-    const std::string origin = in_origin ? disk_info(context, name).parent() : name;
-    if (origin.empty()) return "";
-    const std::string disk = meta::parse_path(origin).disk;
+    const std::string disk = meta::parse_path(path).disk;
     const pb::SnapshotList list = snapshots_of(context, disk);
     const auto found = std::ranges::find(list.snapshots(), identity, &pb::SnapshotInfo::identity);
     return found == list.snapshots().end() ? "" : disk + "@" + found->name();
@@ -93,33 +90,58 @@ std::string find_by_identity(Context& context, const std::string& name, uint64_t
   }
 }
 
+struct ImportPlan {
+  pb::AdoptRequest adoption;
+  std::string base;  // the snapshot to lay the backup over, if it is not a full one
+};
+
+// `found` is the base, if a disk that has nothing to do with `name` has it.
+Error lack_of_base(const std::string& name, const backup::Label& label, bool exists,
+                   const std::string& found) {
+  std::string advice = "Import the backups before this one first";
+  if (!found.empty()) {
+    advice += fmt::format(", or give a new name, which is then made a clone of {}", found);
+  } else if (!exists) {
+    advice += fmt::format(
+        ". If that snapshot is here under another disk's name, run `millpond clone DISK@SNAP {}` "
+        "first",
+        name);
+  }
+  return {Code::kNotFound,
+          "the backup holds the changes since {} (identity {:016x}), and {} has no copy of that "
+          "snapshot. {}",
+          label.base,
+          label.base_identity,
+          name,
+          advice};
+}
+
 // Refuses what the last step would, before any data is moved.
-pb::AdoptRequest plan_import(Context& context, const std::string& name,
-                             const backup::Label& label) {
+ImportPlan plan_import(Context& context, const std::string& name, const backup::Label& label) {
   pb::AdoptRequest request;
   request.set_snapshot(name + "@" + label.snapshot);
   request.set_identity(label.identity);
+  request.set_created(label.created);
   request.set_base_identity(label.base_identity);
   if (label.base_identity == 0) {
     require_free_name(context, name);
-    return request;
+    return {request, ""};
   }
-  for (const bool in_origin : {false, true}) {
-    request.set_base(find_by_identity(context, name, label.base_identity, in_origin));
+  const std::optional<pb::DiskInfo> disk = find_disk(context, name);
+  for (const std::string& holder : {name, disk ? disk->parent() : ""}) {
+    request.set_base(find_by_identity(context, holder, label.base_identity));
     if (request.base().empty()) continue;
     context.call(admin::kAdopt, request);
-    return request;
+    return {request, request.base()};
   }
-  throw Error(
-      Code::kNotFound,
-      "the backup holds the changes since {} (identity {:016x}), and {} has no copy of that "
-      "snapshot. Import the backups before this one first",
-      label.base, label.base_identity, name);
+  const std::string base = find_by_identity(context, label.base, label.base_identity);
+  if (!disk && !base.empty()) return {request, base};
+  throw lack_of_base(name, label, disk.has_value(), base);
 }
 
-void create_staged(Context& context, const Temporary& staged, const pb::AdoptRequest& plan,
+void create_staged(Context& context, const Temporary& staged, const std::string& base,
                    uint64_t size) {
-  if (plan.base().empty()) {
+  if (base.empty()) {
     pb::CreateDiskRequest create;
     create.set_name(staged.name);
     create.set_size(size);
@@ -127,7 +149,7 @@ void create_staged(Context& context, const Temporary& staged, const pb::AdoptReq
     return;
   }
   pb::CloneRequest clone;
-  clone.set_snapshot(plan.base());
+  clone.set_snapshot(base);
   clone.set_name(staged.name);
   context.call(admin::kClone, staged.creating(clone));
 }
@@ -145,14 +167,14 @@ void import_diff(Context& context, const BackupArguments& arguments) {
   }
   backup::Reader reader(file.is_open() ? file : std::cin);
   const backup::Label& label = reader.label();
-  if (const std::string had = find_by_identity(context, arguments.name, label.identity, false);
+  if (const std::string had = find_by_identity(context, arguments.name, label.identity);
       !had.empty()) {
     // The answer must not vouch for a damaged file.
     while (reader.next()) {
     }
     return fmt::print(stderr, "{} is that snapshot already: nothing was imported.\n", had);
   }
-  pb::AdoptRequest plan = plan_import(context, arguments.name, label);
+  auto [plan, base] = plan_import(context, arguments.name, label);
   const Temporary staged("importing");
   plan.set_staged(staged.name);
   plan.set_made_by(staged.intent);
@@ -167,8 +189,12 @@ void import_diff(Context& context, const BackupArguments& arguments) {
     Progress progress;
     bytes = backup::apply(reader, uri, shown_on(progress, "Importing " + plan.snapshot()));
   };
-  const auto create = [&] { create_staged(context, staged, plan, label.size); };
+  const auto create = [&] { create_staged(context, staged, base, label.size); };
   with_temporary(context, staged, create, [&] {
+    // The manager compares the base only with a disk that exists.
+    if (!base.empty() && plan.base().empty()) {
+      require_same_snapshot(context, meta::parse_path(base), label.base_identity);
+    }
     while_holding(context, staged, uri, fill);
     context.call(admin::kAdopt, plan, "Destaging");
   });
@@ -193,8 +219,7 @@ void add_backup_commands(CLI::App& family, Context& context) {
   CLI::App& in =
       add_command(family, "import-diff", "Bring a disk to the snapshot in a backup, all or nothing",
                   {"disk import-diff alice mon.diff"});
-  add_operand(in, "NAME", arguments.name,
-              "A new disk for a full backup, else one that is at the backup's base");
+  add_operand(in, "NAME", arguments.name, "A new disk, or one that is at the backup's base");
   add_operand(in, "FILE", arguments.file, "The backup, or - for standard input");
   in.callback([&] { import_diff(context, arguments); });
 }

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_report.h"
@@ -16,6 +18,13 @@ pb::Outcomes call_for_each(Context& context, rpc::Method<Request, pb::Outcomes> 
   pb::Outcomes outcomes = context.call(method, request, activity);
   context.report_failures(outcomes);
   return outcomes;
+}
+
+// For a command whose only result is what became of each name.
+template <class Request>
+void change_each(Context& context, rpc::Method<Request, pb::Outcomes> method, Request request,
+                 const Names& names, const std::string& activity) {
+  print_outcomes(call_for_each(context, method, std::move(request), names, activity), context.json);
 }
 
 template <class Request>
@@ -47,8 +56,14 @@ void add_transfers(CLI::App& family, Context& context) {
   CLI::App& in = add_command(family, "import", "Make a disk from an image file or a block device",
                              {"disk import golden debian.qcow2", "disk import old /dev/vg/vm1"});
   add_operand(in, "NAME", transfer.name, "The new disk");
-  add_operand(in, "FILE", transfer.file, "The image");
+  add_operand(in, "FILE", transfer.file, "The image, or - for standard input");
   add_format(in, "By default the one that FILE's ending names, or else its contents");
+  in.add_option("--sha256", transfer.sha256, "Refuse FILE unless it has this checksum")
+      ->check([](const std::string& text) {
+        const bool is_one = text.size() == 64 && std::ranges::all_of(text, absl::ascii_isxdigit);
+        return is_one ? "" : "expected 64 hexadecimal digits, as sha256sum prints";
+      })
+      ->type_name("HEX");
   in.add_option("--with", transfer.consent.files, "A backing file or other part of the image")
       ->type_name("FILE")
       ->allow_extra_args(false);
@@ -60,7 +75,7 @@ void add_transfers(CLI::App& family, Context& context) {
       family, "export", "Write a disk, as of one instant, or a snapshot to an image file",
       {"disk export golden@v1 golden.qcow2", "disk export alice alice.img"});
   add_operand(out, "NAME[@SNAP]", transfer.name, "The disk or snapshot");
-  add_operand(out, "FILE", transfer.file, "The image");
+  add_operand(out, "FILE", transfer.file, "The image, or - for raw on standard output");
   add_format(out, "By default the one that FILE's ending names, or else raw");
   out.add_flag("--force", transfer.overwrite, "Replace FILE, or write over a block device");
   out.callback([&] { export_disk(context, transfer); });
@@ -161,7 +176,7 @@ void add_migrate(CLI::App& family, Context& context) {
   command.add_flag("--cancel", cancel, "Call the move off")->excludes(to->type_name("HOST"));
   command.callback([&] {
     if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
-    call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
+    change_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
   });
 }
 
@@ -173,12 +188,14 @@ void add_detach_and_remove(CLI::App& family, Context& context) {
       {"disk detach alice bob"});
   add_operands(detach, "NAME", names, "The disks");
   add_force(detach, request, "Cut off their clients");
-  detach.callback([&] { call_for_each(context, admin::kDetach, request, names, "Destaging"); });
+  add_json(detach, context);
+  detach.callback([&] { change_each(context, admin::kDetach, request, names, "Destaging"); });
 
   CLI::App& remove = add_command(family, "rm", "Remove disks that have no client and no snapshot",
                                  {"disk rm alice bob"});
   add_operands(*remove.alias("remove"), "NAME", names, "The disks");
-  remove.callback([&] { call_for_each(context, admin::kRemoveDisks, {}, names, "Removing"); });
+  add_json(remove, context);
+  remove.callback([&] { change_each(context, admin::kRemoveDisks, {}, names, "Removing"); });
 }
 
 void add_rename(CLI::App& family, Context& context) {
@@ -212,7 +229,8 @@ void add_restores(CLI::App& family, Context& context) {
       ->type_name("NAME@SNAP");
   add_force(reset, request,
             "Even if that cuts off a client, wipes a disk that is no clone, or shrinks one");
-  reset.callback([&] { call_for_each(context, admin::kReset, request, names, "Resetting"); });
+  add_json(reset, context);
+  reset.callback([&] { change_each(context, admin::kReset, request, names, "Resetting"); });
 }
 
 // Thousands of names must not each wait out the same outage.

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "protocol/admin/parent.h"
 #include "protocol/meta/holds.h"
+#include "runtime/base/outcome.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::cli {
@@ -86,6 +88,7 @@ Json disk_json(const pb::DiskInfo& disk) {
   return {{"name", disk.name()},
           {"size", disk.size()},
           {"parent", or_null(disk.parent())},
+          {"removed_parent", or_null(disk.removed_parent())},
           {"owner", or_null(disk.owner())},
           {"connected", std::ranges::any_of(disk.clients(), is_connected)},
           {"clients", clients_json(disk)},
@@ -111,8 +114,8 @@ void print_disks(const pb::DiskList& list, bool json) {
   Table table({"NAME", ">SIZE", ">USED", ">SNAPSHOTS", "PARENT", "OWNER", "CLIENT"});
   for (const pb::DiskInfo& disk : list.disks()) {
     table.add({disk.name(), human_size(disk.size()), human_size(disk.used_bytes()),
-               std::to_string(disk.snapshots()), or_dash(disk.parent()), or_dash(disk.owner()),
-               clients_text(disk)});
+               std::to_string(disk.snapshots()), or_dash(admin::parent_text(disk)),
+               or_dash(disk.owner()), clients_text(disk)});
   }
   table.print();
 }
@@ -124,7 +127,7 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.add({"Size", fmt::format("{} ({} bytes)", human_size(disk.size()), disk.size())});
   table.add({"Used", human_size(disk.used_bytes())});
   table.add({"Removal frees", exclusive_text(disk)});
-  table.add({"Parent", or_dash(disk.parent())});
+  table.add({"Parent", or_dash(admin::parent_text(disk))});
   table.add({"Owner", or_dash(disk.owner())});
   if (disk.clients().empty()) table.add({"Client", "-"});
   for (const pb::ClientInfo& client : disk.clients()) {
@@ -157,6 +160,19 @@ void print_limits(const std::vector<NamedLimits>& disks, bool json) {
     if (!json) fmt::print("{}: {}\n", name, limits_text(*limits));
   }
   if (json) print_json(all);
+}
+
+void print_outcomes(const pb::Outcomes& outcomes, bool json) {
+  if (!json) return;
+  Json all = Json::array();
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    const char* failure = says_left_open(outcome.error()) ? "unknown" : "failed";
+    all.push_back({{"name", outcome.name()},
+                   {"result", outcome.code() == 0 ? "done" : failure},
+                   {"error", or_null(outcome.error())},
+                   {"warning", or_null(outcome.warning())}});
+  }
+  print_json(all);
 }
 
 void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json) {

@@ -16,6 +16,8 @@ struct NamedLimits {
 
 // Leaves out the failures. A disk that was asked about alone is not named.
 void print_limits(const std::vector<NamedLimits>& disks, bool json);
+// What became of each name. People have been told of the failures already, and get nothing.
+void print_outcomes(const pb::Outcomes& outcomes, bool json);
 void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool json);
 
 }  // namespace millpond::cli

@@ -38,13 +38,17 @@ void add_list(CLI::App& family, Context& context) {
 
 void add_remove(CLI::App& family, Context& context) {
   auto& names = context.make<std::vector<std::string>>();
-  CLI::App& command = add_command(family, "rm", "Remove snapshots; their clones keep their data",
-                                  {"snapshot rm golden@v1"});
+  CLI::App& command = add_command(
+      family, "rm", "Remove snapshots; clones keep their data, but cannot be reset to them",
+      {"snapshot rm golden@v1"});
   add_operands(*command.alias("remove"), "NAME@SNAP", names, "The snapshots");
+  add_json(command, context);
   command.callback([&] {
     pb::RemoveRequest request;
     request.mutable_names()->Assign(names.begin(), names.end());
-    context.report_failures(context.call(admin::kRemoveSnapshots, request));
+    const pb::Outcomes outcomes = context.call(admin::kRemoveSnapshots, request);
+    context.report_failures(outcomes);
+    print_outcomes(outcomes, context.json);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <iostream>
 #include <random>
 #include <thread>
 
@@ -77,6 +78,13 @@ void copy_access(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
+std::ostream& binary_output() {
+  if (isatty(STDOUT_FILENO) == 1) {
+    throw Error(Code::kInvalid, "standard output is a terminal: redirect it, or name a file");
+  }
+  return std::cout;
+}
+
 void throw_if_interrupted() {
   if (interrupted != 0) throw Error(Code::kUnavailable, "interrupted");
 }
@@ -127,14 +135,18 @@ pb::DiskInfo disk_info(Context& context, const std::string& name) {
   return context.call(admin::kDiskInfo, briefly(name));
 }
 
-void require_free_name(Context& context, const std::string& name) {
-  meta::check_name(name);
+std::optional<pb::DiskInfo> find_disk(Context& context, const std::string& name) {
   try {
-    disk_info(context, name);
+    return disk_info(context, name);
   } catch (const Error& error) {
-    if (error.code() == Code::kNotFound) return;
+    if (error.code() == Code::kNotFound) return std::nullopt;
     throw;
   }
+}
+
+void require_free_name(Context& context, const std::string& name) {
+  meta::check_name(name);
+  if (!find_disk(context, name)) return;
   throw Error(Code::kExists, "a disk named {} exists: choose another name, or remove it first",
               name);
 }
@@ -175,7 +187,7 @@ pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path) {
 
 void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity) {
   if (snapshot_info(context, path).identity() == identity) return;
-  throw Error(Code::kStale, "the snapshot {}@{} was replaced during the export; run it again",
+  throw Error(Code::kStale, "the snapshot {}@{} was replaced during the command; run it again",
               path.disk, path.snapshot);
 }
 

@@ -10,6 +10,11 @@
 
 namespace millpond::cli {
 
+// In place of a file: standard input or output.
+inline constexpr std::string_view kPipe = "-";
+// Throws kInvalid if it is a terminal.
+std::ostream& binary_output();
+
 // Lets the work unwind at its next throw_if_interrupted. A second signal ends the process.
 void defer_interrupts();
 void throw_if_interrupted();
@@ -25,6 +30,8 @@ void call_once_idle(const std::function<pb::Outcomes()>& call);
 pb::DiskInfo disk_info(Context& context, const std::string& name);
 pb::SnapshotList snapshots_of(Context& context, const std::string& disk);
 pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
+// Nothing if there is no such disk.
+std::optional<pb::DiskInfo> find_disk(Context& context, const std::string& name);
 // NBD knows snapshots only by name, so whoever has read one asks this afterwards.
 void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity);
 

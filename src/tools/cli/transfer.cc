@@ -2,6 +2,7 @@
 
 #include "protocol/meta/catalog.h"
 #include "runtime/base/wording.h"
+#include "tools/backup/copy.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
 #include "tools/cli/staging.h"
@@ -45,8 +46,8 @@ void import_disk(Context& context, const Transfer& transfer) {
   const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
   const image::Source source = [&] {
     Progress progress;
-    return image::Source(transfer.file, transfer.format, transfer.consent,
-                         shown_on(progress, "Unpacking " + transfer.file));
+    return image::Source(transfer.file, transfer.format, transfer.sha256, transfer.consent,
+                         shown_on(progress, "Reading " + transfer.file));
   }();
   const auto create = [&] {
     pb::CreateDiskRequest request;
@@ -75,9 +76,15 @@ void import_disk(Context& context, const Transfer& transfer) {
 void export_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
   const meta::Path path = meta::parse_path(transfer.name);
+  std::ostream* const pipe = transfer.file == kPipe ? &binary_output() : nullptr;
   const fs::path file = fs::weakly_canonical(fs::absolute(transfer.file));
   const std::string format = image::export_format(transfer.file, transfer.format);
-  require_writable(file, transfer.overwrite);
+  if (pipe == nullptr) {
+    require_writable(file, transfer.overwrite);
+  } else if (format != "raw") {
+    throw Error(Code::kInvalid, "{} cannot be written in one pass: name a file, or export raw",
+                format);
+  }
   const std::string socket = local_socket(context);
   const auto write_from = [&](const std::string& snapshot) {
     const meta::Path read = meta::parse_path(snapshot);
@@ -85,9 +92,14 @@ void export_disk(Context& context, const Transfer& transfer) {
     const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
                       .format = "raw",
                       .size = info.size()};
+    const std::string activity = "Exporting " + transfer.name;
+    const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
+    if (pipe != nullptr) {
+      Progress progress;
+      return backup::stream(image.location, image.size, *pipe, shown_on(progress, activity), check);
+    }
     try {
-      write_image("Exporting " + transfer.name, image, file, format, transfer.overwrite,
-                  [&] { require_same_snapshot(context, read, info.identity()); });
+      write_image(activity, image, file, format, transfer.overwrite, check);
     } catch (const Error& error) {
       // qemu-img drops the reason that the host gives with an error.
       if (!std::string_view(error.what()).contains("error while reading")) throw;

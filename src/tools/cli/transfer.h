@@ -14,6 +14,7 @@ struct Transfer {
   std::string name;
   std::string file;
   std::string format;
+  std::string sha256;
   image::Consent consent;
   bool overwrite = false;
 };

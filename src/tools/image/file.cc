@@ -54,6 +54,18 @@ FilePtr File::scratch(fs::path path, std::string name) {
   return std::make_shared<File>(std::move(fd), std::move(path), std::move(name));
 }
 
+FilePtr File::from_standard_input() {
+  if (isatty(STDIN_FILENO) == 1) throw Error(Code::kInvalid, "standard input is a terminal");
+  FilePtr file = scratch(fs::absolute("-"), "standard input");
+  std::string piece(kMiB, '\0');
+  while (const size_t size = std::fread(piece.data(), 1, piece.size(), stdin)) {
+    file->append({piece.data(), size});
+  }
+  if (std::ferror(stdin) != 0) throw os::failure(errno, "read", file->name());
+  file->sync();
+  return file;
+}
+
 FilePtr File::in_memory(std::string_view contents, uint64_t size) {
   os::Descriptor fd(os::must(memfd_create("image", MFD_CLOEXEC), "make", "a file in memory"));
   auto file = std::make_shared<File>(std::move(fd), "", "a file in memory");

@@ -19,6 +19,8 @@ class File {
   static std::shared_ptr<File> open(const std::filesystem::path& path, std::string name);
   // An empty file in $TMPDIR or /var/tmp, which has no name there and so cannot be left behind.
   static std::shared_ptr<File> scratch(std::filesystem::path path, std::string name);
+  // All of standard input, in a scratch file.
+  static std::shared_ptr<File> from_standard_input();
   static std::shared_ptr<File> in_memory(std::string_view contents, uint64_t size);
 
   File(os::Descriptor fd, std::filesystem::path path, std::string name);

@@ -11,6 +11,7 @@
 #include "runtime/base/units.h"
 #include "runtime/process/spawn.h"
 #include "tools/image/chain.h"
+#include "tools/image/checksums.h"
 #include "tools/image/unpack.h"
 
 namespace millpond::image {
@@ -125,6 +126,7 @@ Found unwrap(Found found, const std::string& format, const OnProgress& on_progre
       found.file = decompress(*found.file, *wrapper, on_progress);
     } else {
       found.members = extract(*found.file, *wrapper, on_progress);
+      verify_manifests(found.members, on_progress);
       found.file = disk_among(found.members, *found.file);
     }
   }
@@ -173,11 +175,12 @@ uint64_t size_of(nlohmann::json graph) {
 
 }  // namespace
 
-Source::Source(const std::filesystem::path& path, const std::string& format, const Consent& consent,
-               const OnProgress& on_unpacking)
-    : given_name_(path.string()) {
-  auto [file, members] =
-      unwrap({.file = File::open(absolute(path), given_name_)}, format, on_unpacking);
+Source::Source(const std::filesystem::path& path, const std::string& format,
+               const std::string& sha256, const Consent& consent, const OnProgress& on_unpacking) {
+  FilePtr given = path == "-" ? File::from_standard_input() : File::open(absolute(path), path);
+  given_name_ = given->name();
+  if (!sha256.empty()) require_sha256(*given, sha256, on_unpacking);
+  auto [file, members] = unwrap({.file = std::move(given)}, format, on_unpacking);
   if (file->size() == 0) throw Error(Code::kInvalid, "{} is empty", file->name());
   const Kind kind = settle_kind(*file, format);
   Chain::Reach reach = consent.any_file ? Chain::Reach::kAnywhere : Chain::Reach::kOwn;

@@ -21,10 +21,11 @@ struct Consent {
 
 class Source {
  public:
-  // An empty `format` is taken from the file's ending and contents. Throws kInvalid or kNotFound
-  // unless the image can be read whole.
-  Source(const std::filesystem::path& path, const std::string& format, const Consent& consent,
-         const OnProgress& on_unpacking);
+  // The path "-" is standard input. An empty `format` is taken from the file's ending and contents.
+  // Throws kInvalid or kNotFound unless the image can be read whole, and the file has `sha256`, if
+  // that is not empty.
+  Source(const std::filesystem::path& path, const std::string& format, const std::string& sha256,
+         const Consent& consent, const OnProgress& on_unpacking);
 
   // Of the disk, in whole sectors.
   uint64_t size() const { return size_; }

@@ -1,5 +1,6 @@
 #include "tools/monitor/page.h"
 
+#include "protocol/admin/parent.h"
 #include "tools/monitor/activity_json.h"
 
 namespace millpond::monitor {
@@ -55,8 +56,8 @@ Task<std::string> Page::disks() {
   const pb::DiskList list = co_await client_.call(admin::kListDisks, {});
   Json rows = Json::array();
   for (const pb::DiskInfo& disk : list.disks()) {
-    rows.push_back(
-        Json::array({disk.name(), disk.parent(), disk.owner(), disk.size(), disk.used_bytes()}));
+    rows.push_back(Json::array(
+        {disk.name(), admin::parent_text(disk), disk.owner(), disk.size(), disk.used_bytes()}));
   }
   co_return compact(rows);
 }

@@ -26,12 +26,24 @@ class BackupFormat : public testing::Test {
     return found;
   }
 
-  Label label{.size = kTiB, .identity = 2, .base_identity = 1, .snapshot = "b", .base = "d@a"};
+  Label label{.size = kTiB,
+              .identity = 2,
+              .base_identity = 1,
+              .snapshot = "b",
+              .base = "d@a",
+              .created = 1234};
   std::vector<Change> changes{
       {512, 512, Bytes::copy(std::string(512, 'x'))}, {kMiB, 512, {}}, {kGiB, kTiB - kGiB, {}}};
 };
 
 TEST_F(BackupFormat, ReadsWhatWasWritten) { EXPECT_EQ(read(write()), changes); }
+
+// Earlier releases write zeros there, and read the base's name only up to its first zero.
+TEST_F(BackupFormat, KeepsTheDateBehindTheLongestBase) {
+  label.base = std::string(100, 'd') + "@" + std::string(100, 's');
+  EXPECT_EQ(read(write()), changes);
+  EXPECT_EQ(write().substr(144, 208), label.base + std::string("\0\0\0\xd2\x04\0\0", 7));
+}
 
 TEST_F(BackupFormat, RefusesEveryTruncationAndEveryFlippedByte) {
   const std::string file = write();
