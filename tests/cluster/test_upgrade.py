@@ -1,4 +1,4 @@
-"""From each release, which scripts/build-release builds, to this version."""
+"""From the last release, which scripts/build-release builds, to this version."""
 
 import random
 import signal
@@ -7,10 +7,10 @@ from typing import Iterator
 
 import pytest
 
-from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, wait_until
+from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests, stream
 
-RELEASES = Path(__file__).parents[2] / "build" / "release"
+RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.6.0" / "millpond"
 MACHINES = 3
 
 
@@ -20,14 +20,13 @@ def sizes() -> dict[str, str]:
     return {"log_size": "16M", "host_memory": "32M"}
 
 
-@pytest.fixture(params=["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
-def old(request: pytest.FixtureRequest, tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
+@pytest.fixture
+def old(tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
     """Machine N is etcdN, managerN, nodeN and hostN."""
-    program = RELEASES / request.param / "millpond"
-    if not program.exists():
+    if not RELEASE.exists():
         pytest.skip("run scripts/build-release")
     cluster = Cluster(tmp_path / "pond")
-    cluster.program = str(program)
+    cluster.program = str(RELEASE)
     try:
         counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
         cluster.up(**counts, **sizes, pool_size="1G", node_cache="8M")
@@ -112,6 +111,19 @@ def upgrade(cluster: Cluster, *names: str) -> None:
     cluster.kill(*names, number=signal.SIGTERM)
     cluster.start(*names)
     cluster.wait_for_health("ok")
+
+
+@pytest.mark.parametrize("role", ["node", "host"])
+def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str) -> None:
+    old.kill_all()
+    old.program = MILLPOND
+    old.up()
+    old.wait_for_health("ok")
+    old.kill(f"{role}0")
+    error = run(RELEASE, "--config", old.config, role, f"--name={role}0", status=1).stderr
+    assert f"{role} {role}0 runs an older millpond" in error and "upgrade it" in error
+    old.start(f"{role}0")
+    old.wait_for_health("ok")
 
 
 def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:

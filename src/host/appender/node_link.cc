@@ -98,7 +98,7 @@ bool NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed,
   const bool passes =
       is_light && express_->connected() && express_->unanswered() < line_.unanswered();
   if (passes) probe("appender.passed_queue");
-  const bool packs = unpacks_ && !packed.empty();
+  const bool packs = !packed.empty();
   (passes ? *express_ : line_)
       .append((packs ? log::kAppendPacked : log::kAppend).id, preamble, packs ? packed : data);
   return passes;
@@ -147,7 +147,6 @@ Task<> NodeLink::renew() {
   boot_ = reply.boot();
   log_id_ = reply.log();
   accepting_ = reply.accepting();
-  unpacks_ = reply.unpacks();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
   const admission::Grant grant{.share = reply.share(), .burst = reply.burst()};

@@ -88,7 +88,6 @@ class NodeLink {
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
-  bool unpacks_ = false;
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;

@@ -63,7 +63,6 @@ bool Library::is_wanted(const Image& image) const {
          (is_at_home(image) || (file && std::ranges::any_of(image.record.boots(), is_settled)));
 }
 
-// A manager of an earlier release refuses, and the clones are then read as any disk is.
 Task<> Library::ask_managers(std::vector<std::string> managers) {
   admin::Client client(network, std::move(managers));
   for (;;) {

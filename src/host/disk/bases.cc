@@ -15,7 +15,6 @@ constexpr size_t kWindowsAtOnce = 3;
 // A lookup waits only if a page of a map must be read.
 constexpr size_t kLookupsAtOnce = 8;
 constexpr uint64_t kLongestRun = 16;
-// A node of an older version gives a read that has failed as a damaged block.
 constexpr int kSalvageRounds = 6;
 constexpr Duration kSalvagePause = 1s;
 
@@ -103,8 +102,7 @@ Task<std::vector<Remains>> read_with_losses(const Below& below, const Ground& gr
 // Nothing if they are to stay where they are.
 Task<std::optional<std::vector<Remains>>> read_data(const Below& below, const Ground& ground) {
   Result<Rope> data = co_await attempt(below.pool.read_scattered(ground.reads));
-  if (data || !below.may_patch ||
-      (data.error().code() == Code::kStale && below.missing == Missing::kStale)) {
+  if (data || (data.error().code() == Code::kStale && below.missing == Missing::kStale)) {
     std::vector<Remains> blocks;
     for (Bytes& block : unwrap(std::move(data))) blocks.push_back({std::move(block)});
     co_return blocks;
@@ -176,13 +174,9 @@ Task<> require_proof_of_loss(const Below& below, map::Extent patch) {
               map::patched_by(patch.blocks).first * kBlockBytes, describe(address.segment));
 }
 
-// With patches, a block is lost only with the patch that it has: nothing else says which sectors
+// A block is lost only with the patch that it has: nothing else says which sectors
 // that replaced.
 Task<> salvage_into(const Below& below, uint64_t block, Remains& base) {
-  if (!below.may_patch) {
-    base = co_await salvage_block(below.pool, below.view, block, below.missing);
-    co_return;
-  }
   const Result<> read = co_await attempt(read_window(below, {&block, 1}, {&base, 1}));
   if (read) co_return;
   if (!means_lost(read.error(), below.missing)) throw Error(read.error());

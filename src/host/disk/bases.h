@@ -14,8 +14,9 @@ struct Below {
   Env& env;
   pool::Client& pool;
   const LayerView& view;
-  const map::Chain& image;  // blocks that are still as it has them are left unread
-  bool may_patch;           // so is any block that cannot be read, since that may pass
+  // Blocks that are still as it has them are left unread. So is any block that cannot be read,
+  // since that may pass.
+  const map::Chain& image;
   Missing missing;
 };
 

@@ -7,7 +7,6 @@
 #include "host/disk/patches.h"
 #include "host/disk/pointer.h"
 #include "host/disk/whereabouts.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -290,13 +289,11 @@ Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& wri
 // it is still the present one afterwards, since no segment is deleted while a map names it.
 Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks) {
   const std::shared_ptr<const LayerView> view = stack_.view();
-  const bool may_patch = context_.directory.view().level() >= cluster::kSectorsLevel;
-  const map::Chain image = view->below.from(may_patch ? tenure_.record().origin_layer() : 0);
+  const map::Chain image = view->below.from(tenure_.record().origin_layer());
   const bool again = met_stale_;
-  std::vector<Remains> bases =
-      co_await read_bases({context_.env, context_.pool, *view, image, may_patch,
-                           again ? Missing::kLost : Missing::kStale},
-                          blocks);
+  std::vector<Remains> bases = co_await read_bases(
+      {context_.env, context_.pool, *view, image, again ? Missing::kLost : Missing::kStale},
+      blocks);
   const auto is_missed = [](const Remains& base) { return base.lost != 0 || base.is_unread; };
   if (again && std::ranges::any_of(bases, is_missed)) {
     meta::Reader reader = meta::Reader::certain(context_.meta);

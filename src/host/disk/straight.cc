@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "host/disk/pointer.h"
-#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -54,8 +53,7 @@ Straight::Share Straight::note_write(uint64_t offset, uint64_t length) {
 bool Straight::is_streaming() const {
   const Time now = context_.env.now();
   return run_bytes_ >= context_.budget.batch && now < run_ends_ && now >= resting_until_ &&
-         late_drafts_ == 0 && pauses_ == 0 && tenure_.record().cuts().empty() &&
-         context_.links.directory().view().level() >= cluster::kStraightLevel;
+         late_drafts_ == 0 && pauses_ == 0 && tenure_.record().cuts().empty();
 }
 
 Duration Straight::patience() const { return std::max(kLateAfter * usual_wait_, kLeastPatience); }

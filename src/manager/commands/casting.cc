@@ -90,7 +90,7 @@ Task<std::vector<Piece>> unmade_pieces(meta::Reader& reader, const Casting& cast
     if (pieces.empty() || pieces.back().index != index) pieces.push_back({.index = index});
     pieces.back().names.push_back(casting.names[place]);
   }
-  // A manager of an earlier release leaves no receipts.
+  // The disk outlasts its receipt.
   const uint64_t intent = casting.mould.intent();
   for (const auto& disk : co_await reader.get_all(std::move(taken))) {
     if (disk && (intent == 0 || disk->record.intent() != intent)) {

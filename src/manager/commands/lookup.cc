@@ -151,7 +151,7 @@ Task<bool> has_taken(meta::Reader& reader, uint64_t intent, pb::Disk disk, std::
       {meta::receipt(intent).text, (meta::snapshots(disk.id()) / snapshot).text});
   if (entries[0]) co_return true;
   if (!entries[1]) co_return false;
-  // A host of an earlier release leaves no receipt.
+  // The snapshot outlasts its receipt.
   pb::Snapshot existing;
   meta::decode_value(*entries[1], existing);
   if (intent != 0 && existing.intent() == intent) co_return true;

@@ -166,8 +166,7 @@ Task<> fence_log(rpc::Network& network, pb::Node node, pb::Leap leap,
        co_await env.sleep(50ms)) {
     const Result<pb::Leap> done = co_await attempt(
         network.peer(node.log_address()).call(log::kFenceBefore, leap, kFenceTimeout));
-    // An earlier release knows no such call, and fences by itself.
-    if (done || done.error().code() == Code::kInvalid) co_return;
+    if (done) co_return;
   }
   unfenced.emplace(node.domain(), node.name());
 }

@@ -93,11 +93,9 @@ Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients)
   }
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
-  // A host that would misread a detour must not find one, so the cuts are then destaged first.
-  const auto knows = [](const auto& host) { return host.second.takes_detours(); };
-  order.set_discard(std::ranges::all_of(context.roster.records().hosts, knows));
+  order.set_discard(true);
   co_await give_order(context, disk.owner(), control::kDetach, order);
-  if (order.discard()) term_ = disk.term();
+  term_ = disk.term();
   co_return true;
 }
 

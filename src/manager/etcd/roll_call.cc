@@ -101,7 +101,7 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
 }
 
 bool RollCall::yields_tie_to(const pb::RollAnswer& other) const {
-  if (other.has_vain_starts() && other.vain_starts() != vain_starts_) {
+  if (other.vain_starts() != vain_starts_) {
     return other.vain_starts() < vain_starts_;
   }
   return other.name() < options_.name;

@@ -14,8 +14,7 @@ Task<> try_drive(rpc::Network& network, std::string node, std::string address,
                  pb::ClusterStatus& found) {
   const Result<pb::Echo> tried = co_await attempt(
       network.peer(address, cluster::kQuietLane).call(cluster::kTryDrive, {}, kDriveTrialTimeout));
-  // An earlier release knows no such call.
-  if (tried || tried.error().code() == Code::kInvalid) co_return;
+  if (tried) co_return;
   add(found, pb::Problem::DEGRADED, fmt::format("node {} has failed a trial write", node),
       tried.error().what(), "check its drive, and that managers can reach its ports");
 }

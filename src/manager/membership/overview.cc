@@ -121,13 +121,12 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse, SessionId session) {
   reply.set_groups_tag(groups_tag_);
   pb::ClusterView& view = *reply.mutable_view() = head_;
   view.set_revision(revision_);
-  if (!pulse.takes_changed_nodes() || !nodes_.add_changes(pulse.nodes_tag(), reply)) {
+  if (!nodes_.add_changes(pulse.nodes_tag(), reply)) {
     cluster::add_to_view(reply, encoded_nodes_);
   }
   for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
   if (!lacks_groups) return reply;
-  const std::string* changes =
-      pulse.takes_changed_groups() ? groups_since(pulse.groups_tag()) : nullptr;
+  const std::string* changes = groups_since(pulse.groups_tag());
   reply.set_changed_groups_only(changes != nullptr);
   cluster::add_to_view(reply, changes != nullptr ? *changes : encoded_groups_);
   lists_sent_by_ = std::max(lists_sent_by_, env_.now()) +

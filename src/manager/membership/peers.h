@@ -25,6 +25,7 @@ class Peers {
     Time answered = Time::min();
     bool fit = true;     // it reaches etcd and hears the nodes
     uint32_t level = 0;  // when it last answered
+    bool is_too_old = false;
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
     std::string repair_trouble;
@@ -48,6 +49,8 @@ class Peers {
   void announce(Revision revision);
   // Leaves out this manager, and any that does not answer. One that is late has `grace` more.
   Task<std::vector<pb::ChangeList>> ask_ledgers(pb::ChangeQuery query, Duration grace);
+  // Throws once most managers are too old for this one, which must then not act in their cluster.
+  Task<> fail_among_old_managers();
 
  private:
   Task<> watch(Peer& peer);
@@ -58,6 +61,7 @@ class Peers {
   std::vector<Peer> peers_;
   Revision announced_ = 0;
   Condition news_;
+  Condition found_old_;
   TaskGroup tasks_;
 };
 

@@ -8,10 +8,12 @@
 #include "manager/commands/lost_groups.h"
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
+#include "manager/health/problems.h"
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
 #include "manager/membership/notaries.h"
+#include "manager/membership/old_programs.h"
 #include "manager/membership/strays.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
@@ -20,6 +22,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/receipts.h"
 #include "runtime/base/pieces.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::manager {
 namespace {
@@ -78,7 +81,7 @@ class Manager {
  public:
   Manager(rpc::Network& network, meta::Store& store, const Options& options);
 
-  Task<> run() { return tasks_.join(); }
+  Task<> run() { return peers_.fail_among_old_managers(); }
 
  private:
   template <class Request, class Reply>
@@ -92,6 +95,7 @@ class Manager {
   }
   void add_routes();
 
+  Task<pb::CommitReply> commit(pb::CommitRequest request);
   Task<pb::PulseReply> pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
@@ -114,6 +118,7 @@ class Manager {
   Notaries notaries_;
   Peers peers_;
   Overview overview_;
+  OldPrograms old_programs_;
   Hosts hosts_;
   Failover failover_;
   cleaner::Cleaner cleaner_;
@@ -141,6 +146,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
+      old_programs_(network, roster_, overview_),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
       cleaner_(network, overview_.directory(), meta_,
@@ -191,7 +197,7 @@ Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_m
 
 void Manager::add_routes() {
   router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
-  router_.on(cluster::kCommit, std::bind_front(&WatchedStore::commit, &store_));
+  on(cluster::kCommit, &Manager::commit);
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
@@ -231,10 +237,24 @@ void Manager::add_routes() {
 Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
   pb::ClusterStatus status = co_await status_.answer(request);
   librarian_.describe(status);
+  std::set<std::string> too_old = old_programs_.refused();
+  for (const Peers::Peer& peer : peers_.all()) {
+    if (peer.is_too_old) too_old.insert("the manager at " + peer.address);
+  }
+  for (const std::string& name : too_old) {
+    add(status, pb::Problem::WARNING, name + " is refused", fmt::format("it {}", rpc::kOldRelease),
+        std::string(rpc::kOldReleaseRemedy));
+  }
   co_return status;
 }
 
+Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
+  old_programs_.check(request);
+  return store_.commit(std::move(request));
+}
+
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
+  old_programs_.check(pulse.heartbeat());
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
   liveness_.hear(std::move(*pulse.mutable_heartbeat()));
@@ -297,8 +317,7 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    const bool split = overview_.directory().view().level() >= cluster::kCalendarsLevel;
-    const uint32_t calendar = split ? (request.intent() >> 1) % meta::kCalendars : 0;
+    const uint32_t calendar = (request.intent() >> 1) % meta::kCalendars;
     reply.set_era(co_await meta::current_era(reader, calendar));
     reply.set_revision(reader.revision());
   }

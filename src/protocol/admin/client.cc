@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <optional>
 
-#include "protocol/meta/era.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::admin {
 namespace {
@@ -132,12 +132,8 @@ void Client::leave_failures_open(pb::Outcomes& outcomes) {
 Task<pb::HelloReply> Client::start_era(std::string manager, int64_t after) {
   pb::HelloRequest request;
   request.set_era(after);
-  auto reply = rpc::decode<pb::HelloReply>(
+  co_return rpc::decode<pb::HelloReply>(
       co_await call_while_alive(manager, kStartEra.id, rpc::encode(request)));
-  if (meta::calendar_of(reply.era()) != meta::calendar_of(after)) {
-    throw Error(Code::kUnavailable, "the manager at {} is of an earlier release", manager);
-  }
-  co_return reply;
 }
 
 Task<> Client::end_era(int64_t era) {
@@ -164,6 +160,8 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
     std::ranges::sort(poll.failures);
     // One stray among managers that are down must not end the wait for those.
     const Code code = 2 * poll.refusals > managers_.size() ? Code::kDenied : Code::kUnavailable;
+    const bool all_old = std::ranges::all_of(poll.failures, rpc::is_of_old_release);
+    if (all_old && !poll.failures.empty()) throw Error(code, "{}", poll.failures.front());
     throw Error(code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
   }

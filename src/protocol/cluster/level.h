@@ -8,12 +8,8 @@
 
 namespace millpond::cluster {
 
-// Pieced blocks in a write by reference, and patches in maps.
-inline constexpr uint32_t kSectorsLevel = 1;
-// Eras of more than one calendar.
-inline constexpr uint32_t kCalendarsLevel = 1;
-// Straight segments, and pointers to them in logs.
-inline constexpr uint32_t kStraightLevel = 2;
+// That of 0.6.0, the oldest release that this one works with.
+inline constexpr uint32_t kOldestLevel = 2;
 // Export names that say which snapshot of a name is meant.
 inline constexpr uint32_t kPinnedSnapshotsLevel = 2;
 // Attachments, and every other form that 0.6.0 cannot read.

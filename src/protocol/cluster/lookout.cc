@@ -249,9 +249,7 @@ Task<> Lookout::call(std::string address, size_t padding) {
   message.mutable_padding()->resize(padding);
   rpc::Caller& peer =
       network_.peer(address, padding <= kFullFrameBytes ? kQuietLane : kLongEchoLane);
-  const Result<pb::Echo> reply = co_await attempt(peer.call(kEcho, message, kEchoTimeout));
-  // To say that it knows no such call is an answer too.
-  if (!reply && reply.error().code() != Code::kInvalid) throw Error(reply.error());
+  co_await peer.call(kEcho, message, kEchoTimeout);
 }
 
 }  // namespace millpond::cluster

@@ -8,6 +8,7 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::cluster {
 namespace {
@@ -214,7 +215,9 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
   if (has_wrong_key()) {
     const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
-    throw Error(Code::kDenied, "{}; copy the cluster's key to this machine", refuser.refusal);
+    const bool is_old = rpc::is_of_old_release(refuser.refusal);
+    throw Error(Code::kDenied, "{}{}", refuser.refusal,
+                is_old ? "" : "; copy the cluster's key to this machine");
   }
   if (answer && !*answer && answer->error().code() == Code::kDenied) {
     answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "runtime/os/os.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::tls {
 
@@ -17,7 +18,10 @@ struct Terms {
   Plain plain = Plain::kRefused;
   // "CLIENT SERVER", as the sender sees their addresses. If the two ends disagree, something relays
   // between them, and could take a plain connection over once they had proved the key.
-  std::array<char, 126> route{};
+  std::array<char, 125> route{};
+  // Zero from 0.6.0 and earlier. They take this byte for the end of the route, and so find that
+  // the routes differ.
+  uint8_t is_after_0_6 = 1;
 };
 static_assert(sizeof(Terms) == 128);
 
@@ -64,11 +68,15 @@ Task<std::unique_ptr<Stream>> Handshake::agree(std::unique_ptr<Session> session,
     throw Error(Code::kDenied, "the peer's handshake has version {}, and this program's {}",
                 theirs.version, Terms::kVersion);
   }
-  const bool is_direct = ours.route == theirs.route;
+  const bool is_direct = theirs.is_after_0_6 != 0 && ours.route == theirs.route;
+  std::unique_ptr<Stream> stream;
   if (allows_plain(ours, is_direct) && allows_plain(theirs, is_direct)) {
-    co_return Session::unwrap(std::move(session));
+    stream = Session::unwrap(std::move(session));
+  } else {
+    stream = std::move(session);
   }
-  co_return std::move(session);
+  if (is_client && theirs.is_after_0_6 == 0) co_await rpc::refuse_old_release(*stream);
+  co_return stream;
 }
 
 }  // namespace millpond::tls

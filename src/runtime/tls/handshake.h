@@ -1,5 +1,5 @@
 // How cluster connections begin: both ends prove the cluster's key in a TLS session, and then agree
-// inside it whether to go on encrypting.
+// inside it whether to go on encrypting. A client refuses a server that is older than 0.6.0.
 #pragma once
 
 #include "runtime/rpc/network.h"

@@ -70,8 +70,7 @@ Task<> Herald::tell_all(ByHost news) {
 Task<> Herald::tell(std::string host, pb::LayersChanged news) {
   const Result<pb::LayersLoaded> loaded = co_await attempt(
       network_.peer(host, kOrderLane).call(kLayersChanged, std::move(news), kHostPatience));
-  // kInvalid is from a host that does not know this call, and never will.
-  if (loaded || loaded.error().code() == Code::kInvalid) co_return;
+  if (loaded) co_return;
   probe("cleaner.host_not_told");
   silent_.insert(std::move(host));
 }

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "protocol/cluster/level.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -123,27 +122,23 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parc
   if (log == nullptr) co_return false;
   std::vector<bool> named;
   named.reserve(parcel.blocks.size());
-  const pb::NodeView* node = peers.directory().node(transfer.node);
-  const bool takes_pieces = node != nullptr && node->node().level() >= cluster::kSectorsLevel;
   for (const Block& block : parcel.blocks) {
     const std::optional<Source>& source = block.source;
-    named.push_back(source && (takes_pieces || !source->is_pieced) && log->holds[source->record] &&
+    named.push_back(source && log->holds[source->record] &&
                     (!source->second || log->holds[*source->second]));
   }
   while (peers.env().now() >= health.by_value_until &&
          std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences)) {
-    Result<pb::PoolDone> answer = co_await attempt(
-        send(peers, kWriteByReference, transfer, name_blocks(parcel, named), parcel));
-    // A node that has yet to be upgraded does not know the method.
-    const bool unknown = !answer && answer.error().code() == Code::kInvalid;
-    if (unknown || unwrap(answer).log_is_full()) {
+    const pb::PoolDone answer =
+        co_await send(peers, kWriteByReference, transfer, name_blocks(parcel, named), parcel);
+    if (answer.log_is_full()) {
       probe("pool.references_refused");
       health.by_value_until = peers.env().now() + kByValueFor;
       break;
     }
-    if (answer->lacking().empty()) co_return true;
+    if (answer.lacking().empty()) co_return true;
     probe("pool.references_lacking");
-    for (const uint32_t slot : answer->lacking()) {
+    for (const uint32_t slot : answer.lacking()) {
       if (slot >= named.size() || !named[slot]) co_return false;
       named[slot] = false;
     }

@@ -38,7 +38,7 @@ Task<> warm_host(rpc::Network& network, pb::WarmOrder order, Warming& warming) {
     if (progress && progress->held_bytes() != warming.progress.held_bytes()) gained = env.now();
     if (progress) warming.progress = *progress;
     if (!progress && progress.error().code() != Code::kUnavailable) {
-      warming.failure = fmt::format("{}. It may need an upgrade", progress.error().what());
+      warming.failure = progress.error().what();
       co_return;
     }
     if (env.now() - gained < kWarmPatience) continue;

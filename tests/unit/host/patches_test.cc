@@ -129,18 +129,5 @@ TEST_P(Patches, OutlastMergesAndCleaningOfTheImage) {
   expect_right(late);
 }
 
-TEST_P(Patches, AreNotMadeWhileAHostOfAnOlderVersionIsOnRecord) {
-  pb::Host old;
-  old.set_name("old");
-  meta::Transaction transaction({stage.env, cluster.store()});
-  transaction.expect(meta::hosts() / old.name(), 0);
-  transaction.put(meta::hosts() / old.name(), old);
-  ASSERT_TRUE(world.run(stage.process, transaction.commit()));
-  world.run_for(15s);
-  write_across_blocks();
-  expect_right(destage());
-  EXPECT_EQ(patch_reads(), 0);
-}
-
 }  // namespace
 }  // namespace millpond::host

@@ -142,7 +142,7 @@ TEST_P(Refusals, OfARepeatedCommandAreLeftOpen) {
   restart(*cluster.members(sim::Role::kManager)[0], [&] {
     rename_at_once(record("e"), "f");
     rename_at_once(record("other"), "e");
-    // A manager of an earlier release leaves no receipt.
+    // As if the receipt had been swept.
     pb::CommitRequest commit;
     commit.add_erases(meta::receipt(intent).text);
     cluster.store().commit_now(commit);

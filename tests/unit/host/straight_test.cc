@@ -192,17 +192,5 @@ TEST_P(StraightWrites, AFrozenNodeCostsAStreamLittle) {
   expect_to_last(1);
 }
 
-TEST_P(StraightWrites, NoneIsMadeWhileAnOlderProgramCouldMeetIt) {
-  pb::Host old;
-  old.set_name("old");
-  meta::Transaction join({stage.env, cluster.store()});
-  join.put(meta::hosts() / old.name(), old);
-  ASSERT_TRUE(world.run(stage.process, join.commit()));
-  world.run_for(3s);
-  const ProbeCount pointer("straight.pointer");
-  begin_stream();
-  EXPECT_EQ(pointer(), 0);
-}
-
 }  // namespace
 }  // namespace millpond::host

@@ -33,7 +33,7 @@ class UnreadableBases : public Site {
   void fail_reads(bool failing) {
     for (sim::Member* node : nodes()) node->pool().read_error_rate = failing ? 1 : 0;
   }
-  // In every copy of the block. A node of 0.3.0 gives a read that has failed as such damage.
+  // In every copy of the block.
   void toggle_damage() {
     for (sim::Member* node : nodes()) {
       for (const auto& [index, data] : node->pool().save().blocks) {

@@ -131,10 +131,10 @@ TEST_F(Differences, AProcessWithARecentListOfNodesIsSentUsageAndThoseThatChanged
   process("n3").kill();
   world.run_for(5s);
 
-  // A process of the first release does not say that it takes changes.
-  const pb::PulseReply whole = ask(cluster::kPulse, pulse);
+  pb::Pulse newcomer = pulse;
+  newcomer.clear_nodes_tag();
+  const pb::PulseReply whole = ask(cluster::kPulse, newcomer);
   ASSERT_EQ(whole.view().nodes_size(), 12);
-  pulse.set_takes_changed_nodes(true);
   const pb::PulseReply changes = ask(cluster::kPulse, pulse);
   ASSERT_EQ(changes.view().nodes_size(), 1);
   EXPECT_EQ(changes.view().nodes(0).node().name(), "n3");

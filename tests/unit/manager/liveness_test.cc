@@ -126,11 +126,11 @@ TEST_F(View, AProcessWithARecentListOfGroupsIsSentOnlyThoseThatChanged) {
   world.run(process("operator"), transaction.commit());
   world.run_for(10s);
 
-  // A process of the first release does not say that it takes changes.
-  const pb::PulseReply whole = ask(cluster::kPulse, pulse);
+  pb::Pulse newcomer = pulse;
+  newcomer.clear_groups_tag();
+  const pb::PulseReply whole = ask(cluster::kPulse, newcomer);
   ASSERT_FALSE(whole.changed_groups_only());
   ASSERT_GT(whole.view().groups_size(), before);
-  pulse.set_takes_changed_groups(true);
   const pb::PulseReply changes = ask(cluster::kPulse, pulse);
   EXPECT_TRUE(changes.changed_groups_only());
   EXPECT_EQ(changes.view().groups_size(), whole.view().groups_size() - before + 1);
@@ -339,7 +339,12 @@ TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
   };
   poison = disk("desk-0007").id();
   process("h0").kill();
-  world.run_until([] { return probe_counts()["manager.disk_held_back"] > 0; });
+  // Disks that only kept it company are held back too, and perhaps sooner.
+  world.run_until([&] {
+    return std::ranges::any_of(records(meta::all_owned()), [&](const pb::DiskRef& owned) {
+      return owned.disk() == poison && owned.strikes() > 0;
+    });
+  });
   ASSERT_EQ(alive(), 4);
   for (const char* name : {"m0", "m1", "m2"}) {
     process(name).kill();

@@ -5,6 +5,8 @@
 #include "manager/role/manager.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/log/protocol.h"
 #include "sim/world/remote_store.h"
 
 namespace millpond::manager {
@@ -97,6 +99,8 @@ Task<> Site::run_node(Node& node, std::string name) {
     *figures.mutable_pool() = report().pool();
     return cluster::stamped(env, std::move(figures));
   });
+  router.on(cluster::kTryDrive, [](pb::Echo echo) -> Task<pb::Echo> { co_return echo; });
+  router.on(log::kFenceBefore, [](pb::Leap leap) -> Task<pb::Leap> { co_return leap; });
   const rpc::Server log(network, env.listen(record.log_address()), router);
   const rpc::Server pool(network, env.listen(record.pool_address()), router);
   const Result<> registered = co_await attempt(uplink.register_node(record));
