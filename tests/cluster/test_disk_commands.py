@@ -1,5 +1,6 @@
 """The commands for disks, snapshots and clones."""
 
+import json
 import os
 import shlex
 from concurrent.futures import ThreadPoolExecutor
@@ -206,6 +207,50 @@ def test_clones_are_apart_and_outlive_their_image(shared_cluster: Cluster) -> No
     assert cluster.read("desk-0001") == ONE[:512] + TWO + ONE[512:]
     assert cluster.read("desk-0002") == THREE + ONE
     assert cluster.read("desk-0003") == ONE + ONE
+
+
+def test_a_removed_image_is_told_from_the_next_of_its_name(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+
+    def parents(disk: str) -> tuple[str | None, str | None]:
+        listed, alone = cluster.json("disk", "ls", disk)[0], cluster.json("disk", "info", disk)
+        assert all(listed[key] == alone[key] for key in ("parent", "removed_parent"))
+        return listed["parent"], listed["removed_parent"]
+
+    cluster.create("remade", "16K")
+    cluster.cli("snapshot", "create", "remade@v2")
+    cluster.cli("clone", "remade@v2", "stale")
+    cluster.cli("snapshot", "create", "remade@spare")
+    assert cluster.cli("snapshot", "rm", "remade@spare").stderr == ""
+    assert "remade@v2 had 1 clone" in cluster.cli("snapshot", "rm", "remade@v2").stderr
+    assert parents("stale") == ("remade@v2", "remade@v2")
+
+    cluster.cli("snapshot", "create", "remade@v2")
+    cluster.cli("clone", "remade@v2", "fresh")
+    assert (parents("stale"), parents("fresh")) == ((None, "remade@v2"), ("remade@v2", None))
+    assert "remade@v2 (removed)" in cluster.cli("disk", "ls", "stale").stdout
+    assert "--to" in cluster.refused("disk", "reset", "stale")
+    cluster.cli("disk", "reset", "stale", "--to", "remade@v2")
+    assert parents("stale") == ("remade@v2", None)
+
+
+def test_json_says_what_became_of_each_name(shared_cluster: Cluster) -> None:
+    cluster = shared_cluster
+    cluster.create("each", "16K")
+    cluster.cli("snapshot", "create", "each@v1")
+    cluster.cli("clone", "each@v1", "each-clone")
+    for command, name, missing in [
+        ("disk reset", "each-clone", "missing"),
+        ("disk detach", "each-clone", "missing"),
+        ("disk rm", "each-clone", "missing"),
+        ("snapshot rm", "each@v1", "each@missing"),
+        ("node away --cancel", "node0", "missing"),
+    ]:
+        said = cluster.cli(*command.split(), missing, name, "--json", status=3).stdout
+        failed, done = json.loads(said)
+        assert done == {"name": name, "result": "done", "error": None, "warning": None}
+        assert (failed["name"], failed["result"]) == (missing, "failed")
+        assert missing in failed["error"]
 
 
 def test_two_thousand_clones(shared_cluster: Cluster) -> None:

@@ -31,6 +31,8 @@ struct Context {
   Hosts& hosts;
   cleaner::Cleaner& cleaner;
   Attempt attempt = {};
+  // How many disks are clones of the snapshot that has, or had, that layer. It scans nothing twice.
+  std::function<Task<int>(LayerId, Time since)> count_clones = {};
 
   Env& env() const { return meta.env; }
 };

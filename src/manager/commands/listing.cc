@@ -88,6 +88,35 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   return info;
 }
 
+Task<bool> names_a_snapshot(meta::Reader& reader, std::string text) {
+  const meta::Path path = meta::parse_path(text);
+  const auto ref = co_await reader.get(meta::disk_names() / path.disk);
+  if (!ref) co_return false;
+  co_return (co_await reader.get(meta::snapshots(ref->record.disk()) / path.snapshot)).has_value();
+}
+
+// Brings disks' parents up to date. A parent never names a snapshot other than the disk's own.
+class Parents {
+ public:
+  explicit Parents(meta::Reader& reader) : reader_(reader) {}
+
+  // `present` is the name that its snapshot has now, or empty.
+  Task<> update(pb::DiskInfo& disk, std::string present) {
+    const std::string former = std::exchange(*disk.mutable_parent(), present);
+    if (former.empty() || !present.empty()) co_return;
+    disk.set_removed_parent(former);
+    if (!reused_.contains(former)) {
+      const bool reused = co_await names_a_snapshot(reader_, former);
+      reused_[former] = reused;
+    }
+    if (!reused_[former]) disk.set_parent(former);
+  }
+
+ private:
+  meta::Reader& reader_;
+  absl::flat_hash_map<std::string, bool> reused_;  // by a removed snapshot's name
+};
+
 // Drops the clients that have exited, and adds the hosts that the others bar. Unless `ask`, all are
 // taken to be running.
 Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool ask) {
@@ -129,9 +158,10 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
     *list.add_disks() = describe(disk, usage, context.env().unix_seconds());
     origins.push_back(disk.origin_layer());
   });
-  const auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
+  auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
+  Parents parents(reader);
   for (int i = 0; i < list.disks_size(); ++i) {
-    if (paths.contains(origins[i])) list.mutable_disks(i)->set_parent(paths.at(origins[i]));
+    co_await parents.update(*list.mutable_disks(i), paths[origins[i]]);
   }
   std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
             [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
@@ -148,7 +178,8 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   if (!request.brief()) usage = co_await Usage::read(reader);
   pb::DiskInfo info = describe(disk, usage, context.env().unix_seconds());
   co_await locate_clients(context, {&info}, !request.brief());
-  info.set_parent(co_await present_origin(reader, disk));
+  Parents parents(reader);
+  co_await parents.update(info, co_await present_origin(reader, disk));
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()});
     if (freed) info.set_exclusive_bytes(freed->front());

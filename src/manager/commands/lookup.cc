@@ -115,10 +115,10 @@ Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk) {
     const auto image = co_await reader.get(meta::disks() / id);
     if (image) co_return image->record.name() + "@" + path.snapshot;
   }
-  if (disk.origin_disk() != 0) co_return disk.origin();
+  if (disk.origin_disk() != 0) co_return "";
   // Only a scan tells whether the image of a clone made by 0.1.0 was renamed or removed.
   const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
-  co_return paths.empty() ? disk.origin() : paths.begin()->second;
+  co_return paths.empty() ? "" : paths.begin()->second;
 }
 
 Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks) {

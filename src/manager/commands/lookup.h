@@ -44,7 +44,8 @@ Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer)
 // the name at the time of cloning, and its image may have been renamed since.
 Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader, std::set<LayerId> layers);
 
-// As snapshot_paths, for one disk's `origin`, and at the cost of a few records.
+// As snapshot_paths, for one disk's `origin`, and at the cost of a few records. Empty if it is
+// gone.
 Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk);
 
 // Brings the `origin` of resolved disks up to the time when the command began.

@@ -2,6 +2,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::manager {
 namespace {
@@ -76,13 +77,25 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t m
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks) {
+// The cleaner is about to free what none of its clones reads, so none can go back to it.
+Task<> warn_of_clones(Context& context, const Target& target, Time since, pb::Outcome& outcome) {
+  const Result<int> clones = co_await attempt(with_timeout(
+      context.env(), kOperatorPatience, context.count_clones(target.snapshot.layer(), since)));
+  if (clones.value_or(0) == 0) co_return;
+  outcome.set_warning(fmt::format(
+      "{} had {}. No data is lost, but `disk reset` now needs another snapshot, with --to",
+      target.path, count_text(*clones, "clone")));
+}
+
+Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks,
+                  Time began, pb::Outcome& outcome) {
   if (made_by != 0 && target.snapshot.intent() != made_by) {
     throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
                 target.path);
   }
   co_await converge(context, [&] { return try_remove(context, target.snapshot, made_by); });
   disks.insert(target.snapshot.disk());
+  if (made_by == 0) co_await warn_of_clones(context, target, began, outcome);
 }
 
 // What a rollback may do unasked, since the snapshot is the disk's own past, and a reset may not.
@@ -194,9 +207,10 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk see
   }
   const Target target = unwrap(found);
   if (to_origin && target.snapshot.layer() != seen.origin_layer()) {
-    throw Error(Code::kNotFound,
-                "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it",
-                seen.name(), seen.origin());
+    throw Error(
+        Code::kNotFound,
+        "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it with --to",
+        seen.name(), seen.origin());
   }
   const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
   co_await repoint(context, seen, target, request.intent().id(), how);
@@ -216,8 +230,10 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
   const Targets targets =
       co_await resolve_snapshots(context, request.intent(), {names.begin(), names.end()});
   std::set<DiskId> disks;
-  const auto work = [&](size_t i, pb::Outcome&) {
-    return remove_one(context, unwrap(targets.at(names[i])), request.made_by(), disks);
+  const Time began = context.env().now();
+  const auto work = [&](size_t i, pb::Outcome& outcome) {
+    return remove_one(context, unwrap(targets.at(names[i])), request.made_by(), disks, began,
+                      outcome);
   };
   pb::Outcomes outcomes = co_await for_each_name(context, names, work);
   // Any host may be exporting them.

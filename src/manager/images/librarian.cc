@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/admin/parent.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -102,6 +103,12 @@ Task<pb::ImagesDone> Librarian::find(pb::FindImagesRequest request) {
   co_return {};
 }
 
+Task<int> Librarian::count_clones(LayerId layer, Time since) {
+  const Semaphore::Permit turn = co_await counting_.acquire();
+  co_await clones_.count_unless_since(since);
+  co_return clones_.clones_of(layer);
+}
+
 Task<pb::Image> Librarian::name(pb::NameImageRequest request) {
   const meta::Path path = meta::parse_path(request.snapshot());
   if (path.snapshot.empty()) {
@@ -173,8 +180,9 @@ Task<> Librarian::look_after_all() {
     const LayerId layer = image.record.layer();
     // A layer outlasts its image while both its disk and a last clone lie on it.
     const bool retired = removed.contains(layer) && clones_.clones_of(layer) <= 1;
-    if (removed.contains(layer) && !retired && !image.record.memory_only()) {
-      co_await take_out_of_files(image);
+    if (removed.contains(layer) && !retired &&
+        !image.record.name().ends_with(admin::kRemovedMark)) {
+      co_await mark_removed(image);
     } else if (retired || (is_mine_(layer) && !current_.contains(layer))) {
       co_await look_after(reader, image, retired);
     }
@@ -207,9 +215,10 @@ Task<std::set<LayerId>> Librarian::find_removed(meta::Reader& reader) {
 }
 
 // Hosts erase from their files what is of an id that no image has.
-Task<> Librarian::take_out_of_files(meta::Versioned<pb::Image> image) {
+Task<> Librarian::mark_removed(meta::Versioned<pb::Image> image) {
   const meta::Key<pb::Image> key = images::records() / image.record.layer();
-  image.record.set_id(meta::new_id(meta_.env));
+  image.record.mutable_name()->append(admin::kRemovedMark);
+  if (!image.record.memory_only()) image.record.set_id(meta::new_id(meta_.env));
   image.record.set_memory_only(true);
   meta::Transaction transaction(meta_);
   transaction.expect(key, image.revision);

@@ -22,6 +22,9 @@ class Librarian {
 
   Task<> run();
 
+  // Of the snapshot that has or had `layer`, as of `since` or later.
+  Task<int> count_clones(LayerId layer, Time since);
+
   // Adds the images, and the hosts on which each is warm.
   void describe(pb::ClusterStatus& status) const;
 
@@ -31,7 +34,7 @@ class Librarian {
   Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
   Task<> look_after_all();
   Task<std::set<LayerId>> find_removed(meta::Reader& reader);
-  Task<> take_out_of_files(meta::Versioned<pb::Image> image);
+  Task<> mark_removed(meta::Versioned<pb::Image> image);
   Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image, bool retired);
 
   meta::Client meta_;

@@ -69,6 +69,7 @@ Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Co
         shared.overview, shared.hosts,
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
     context.attempt.asker = &asker;
+    context.count_clones = shared.count_clones;
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) asker.outlast_attempt();
     co_return unwrap(std::move(reply));
@@ -196,6 +197,7 @@ Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_m
 }
 
 void Manager::add_routes() {
+  context_.count_clones = std::bind_front(&Librarian::count_clones, &librarian_);
   router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
   on(cluster::kCommit, &Manager::commit);
   on(cluster::kPulse, &Manager::pulse);

@@ -19,6 +19,13 @@ CLI::Option* add_parsed(CLI::App& command, const std::string& flag, const std::s
   return command.add_option_function<std::string>(flag, take, help);
 }
 
+template <class Value>
+void add_required(CLI::App& command, const std::string& name, Value& value,
+                  const std::string& help) {
+  CHECK(!name.contains('='));  // CLI11 2.4 refuses it, and earlier ones do not
+  command.add_option(name, value, help)->required()->type_name("");
+}
+
 }  // namespace
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
@@ -32,12 +39,12 @@ CLI::App& add_family(CLI::App& parent, const std::string& name, const std::strin
 
 void add_operand(CLI::App& command, const std::string& name, std::string& value,
                  const std::string& help) {
-  command.add_option(name, value, help)->required()->type_name("");
+  add_required(command, name, value, help);
 }
 
 void add_operands(CLI::App& command, const std::string& name, std::vector<std::string>& values,
                   const std::string& help) {
-  command.add_option(name, values, help)->required()->type_name("");
+  add_required(command, name, values, help);
 }
 
 CLI::Option* add_size(CLI::App& command, const std::string& flag, uint64_t& bytes,

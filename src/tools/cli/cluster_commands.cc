@@ -5,6 +5,7 @@
 
 #include "runtime/base/address.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/disk_report.h"
 #include "tools/cli/status_report.h"
 #include "tools/monitor/observer.h"
 
@@ -106,6 +107,7 @@ void add_away_command(CLI::App& family, Context& context) {
   CLI::Option* time = add_duration(away, "--for", arguments.time,
                                    "Rebuild after this long anyway; an hour by default");
   away.add_flag("--cancel", arguments.cancel, "Rebuild after the usual delay")->excludes(time);
+  add_json(away, context);
   away.callback([&] {
     constexpr Duration kLongest = 7 * 24h;
     if (arguments.time > kLongest) {
@@ -115,7 +117,10 @@ void add_away_command(CLI::App& family, Context& context) {
     pb::MemberRequest request;
     request.set_cancel(arguments.cancel);
     request.set_seconds(arguments.time.value_or(1h) / 1s);
+    pb::Outcomes outcomes;
     for (const std::string& name : arguments.names) {
+      pb::Outcome& outcome = *outcomes.add_outcomes();
+      outcome.set_name(name);
       try {
         for (const std::string& drive : drive_names(status, name)) {
           request.set_name(drive);
@@ -125,8 +130,11 @@ void add_away_command(CLI::App& family, Context& context) {
       } catch (const Error& error) {
         if (error.code() != Code::kNotFound && error.code() != Code::kInvalid) throw;
         context.report_failure(name, error.what());
+        outcome.set_code(static_cast<uint32_t>(error.code()));
+        outcome.set_error(error.what());
       }
     }
+    print_outcomes(outcomes, context.json);
     if (!arguments.cancel && status.health() != "ok") {
       fmt::print(stderr, "Health is {}: stop no node until `millpond status` says ok.\n",
                  status.health());

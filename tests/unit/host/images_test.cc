@@ -450,6 +450,7 @@ TEST_F(Images, ARemovedSnapshotIsAnImageUntilOneCloneIsLeft) {
   for (int i = 3; i <= 9; ++i) remove(fmt::format("golden-000{}", i));
   world.run_for(1min);
   EXPECT_EQ(stage.cluster.store().records(images::records()).size(), 1);
+  EXPECT_EQ(command(admin::kStatus, {}).images(0).name(), "golden@v1 (removed)");
   boot(0, "golden-0002", boot_reads());
   world.run_for(1min);
   EXPECT_EQ(blocks_on_disk(0, 1), 0) << "it is kept in memory only";
