@@ -86,7 +86,7 @@ void begin_epoch(pb::Disk& disk, const pb::ClusterView& view) {
 }
 
 // One that had an owner takes two commits, as a takeover does.
-Task<pb::Done> take_disk(Host& host, DiskId id) {
+Task<pb::Attached> take_disk(Host& host, DiskId id) {
   meta::Reader reader(host.uplink.meta(), meta::Urgency::kUrgent);
   Held held{.disk = (co_await reader.get(meta::disks() / id)).value()};
   pb::Disk& disk = held.disk.record;

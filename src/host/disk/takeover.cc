@@ -7,8 +7,8 @@
 #include "host/appender/survey.h"
 #include "host/disk/casualties.h"
 #include "host/disk/pointer.h"
-#include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -154,7 +154,7 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
 }  // namespace
 
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era,
+                                 meta::Versioned<pb::Disk> seen, meta::Era era,
                                  const std::function<void(pb::Disk&)>& edit) {
   Claim claim{.disk = std::move(seen)};
   pb::Disk& disk = claim.disk.record;
@@ -166,13 +166,8 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   co_await context.links.wait_for_log_set();
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
-  if (!disk.owner().empty()) meta::displace(disk, disk.owner());
   if (!disk.owner().empty() && disk.owner() != context.host) {
     transaction.erase(meta::owned_by(disk.owner()) / disk.id());
-  }
-  if (by_operator) {
-    meta::reinstate(disk, context.host);
-    meta::bar_displaced(disk, context.host);
   }
   disk.set_term(disk.term() + 1);
   disk.set_owner(context.host);
@@ -217,6 +212,7 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta
         if (epoch.end() > mark) epoch.set_end(mark);
       }
       for (pb::Cut& cut : *disk.mutable_cuts()) cut.set_through(std::min(cut.through(), mark));
+      meta::note_went_back(disk);
     };
     if (!co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget)) {
       tenure.end(Error(Code::kUndecided, "the command that accepts the loss has been interrupted"));

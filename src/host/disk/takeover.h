@@ -16,11 +16,10 @@ struct Claim {
 };
 
 // Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit
-// nothing. Gives nothing if the records have changed, or `era` is over. With `by_operator`, this
-// host is no longer barred, and the old owner is barred at once. `edit` may add to the change.
-// Throws kBusy if the disk starts from a snapshot that is still in another disk's log.
+// nothing. Gives nothing if the records have changed, or `era` is over. `edit` may add to the
+// change. Throws kBusy if the disk starts from a snapshot that is still in another disk's log.
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
-                                 meta::Versioned<pb::Disk> seen, bool by_operator, meta::Era era,
+                                 meta::Versioned<pb::Disk> seen, meta::Era era,
                                  const std::function<void(pb::Disk&)>& edit);
 
 // An order to accept a loss lapses this long after it came or was last renewed, unless the logs

@@ -92,9 +92,12 @@ class Exports {
   virtual Task<std::unique_ptr<Export>> open(std::string name, Peer peer) = 0;
 
   // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
-  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/, Peer /*peer*/) { co_return {}; }
+  virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/, Peer /*peer*/) {
+    co_return {};
+  }
   // Null if the export has none.
-  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/, Peer /*peer*/) {
+  virtual Task<std::unique_ptr<Bitmap>> open_bitmap(std::string /*name*/, std::string /*base*/,
+                                                    Peer /*peer*/) {
     co_return nullptr;
   }
 };

@@ -151,7 +151,8 @@ class Handshake {
     fields.end();
 
     if (haggling_.option() == kOptGo) co_await open(name);
-    const ExportInfo info = served_ ? terms_.info : co_await or_reject(exports_.describe(name, stream_.peer()));
+    const ExportInfo info =
+        served_ ? terms_.info : co_await or_reject(exports_.describe(name, stream_.peer()));
     if (wants_name) haggling_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
     // A client that did not ask is served all the same, and gets errors if it misaligns.
     haggling_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
@@ -177,7 +178,8 @@ class Handshake {
              });
     };
     std::vector contexts{std::string(kAllocationContext)};
-    for (const std::string& base : co_await or_reject(exports_.list_bitmaps(name, stream_.peer()))) {
+    for (const std::string& base :
+         co_await or_reject(exports_.list_bitmaps(name, stream_.peer()))) {
       contexts.push_back(std::string(kBitmapContext) + base);
     }
     for (const std::string& context : contexts) {
@@ -188,7 +190,8 @@ class Handshake {
   // Null for a query that selects nothing, which is no error and leaves the others standing.
   Task<std::unique_ptr<Bitmap>> find_bitmap(const std::string& name, const std::string& query) {
     if (!query.starts_with(kBitmapContext)) co_return nullptr;
-    auto found = co_await attempt(exports_.open_bitmap(name, query.substr(kBitmapContext.size()), stream_.peer()));
+    auto found = co_await attempt(
+        exports_.open_bitmap(name, query.substr(kBitmapContext.size()), stream_.peer()));
     if (found) co_return std::move(*found);
     const Code code = found.error().code();
     if (code == Code::kNotFound || code == Code::kInvalid) co_return nullptr;
@@ -220,7 +223,8 @@ class Handshake {
     }
   }
 
-  // A client that has left by the time of the answer never had the export, and so has no claim on it.
+  // A client that has left by the time of the answer never had the export, and so has no claim on
+  // it.
   Task<> open(std::string name) {
     bool has_left = false;
     TaskGroup watcher(scheduler_);
@@ -242,7 +246,7 @@ class Handshake {
   ExportReply details(ExportInfo info) const {
     // Every write is durable when answered, so a flush on one connection covers all of them.
     uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendCache;
-    if (!info.exclusive) flags |= kCanMultiConn;
+    if (!info.exclusive && (info.read_only || !remote_)) flags |= kCanMultiConn;
     flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
     if (terms_.structured_replies) flags |= kSendDf;
     return {.size = info.size, .flags = flags};

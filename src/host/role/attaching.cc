@@ -132,7 +132,8 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
   if (!path.snapshot.empty()) {
     const pb::Disk disk = co_await read_disk(context_.meta, path.disk);
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    const LayerId layer = (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
+    const LayerId layer =
+        (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
     co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), layer);
     co_return {};
   }
@@ -153,7 +154,8 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
   clients_.tidy(disk);
   pb::VmAttached attached;
   if (const pb::Attachment* own = find_in_use(disk, host, order);
-      own != nullptr && context_.env.read_pid_file(order.pid_file()) == own->client().process().pid()) {
+      own != nullptr &&
+      context_.env.read_pid_file(order.pid_file()) == own->client().process().pid()) {
     attached.set_is_next(own->unconfirmed());
     co_return attached;
   }
@@ -216,9 +218,9 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
     const pb::Attachment* own = find_in_use(disk, context_.host, order);
     if (own == nullptr) co_return;
     if (own->unconfirmed()) {
-      const Result<> done = co_await attempt(disks_.take_by_migration(disk.id(), own->migration()));
+      const auto done = co_await attempt(disks_.take_by_migration(disk.id(), own->migration()));
       if (!done && is_lost_race(done.error())) continue;
-      unwrap(done);
+      if (!done) throw Error(done.error());
     }
     co_return clients_.note_confirmed(disk.id(), own->client());
   }

@@ -34,7 +34,8 @@ Clients::Use::Use(Clients& clients, DiskId disk, const pb::Attachment& attachmen
       socket_(socket),
       presence_(clients.find(disk, attachment.client())) {
   if (!presence_) {
-    presence_ = clients.present_[disk].emplace_back(std::make_shared<Presence>(attachment.client()));
+    presence_ =
+        clients.present_[disk].emplace_back(std::make_shared<Presence>(attachment.client()));
   }
   presence_->uses.push_back(this);
   presence_->sockets.insert(socket);
@@ -44,8 +45,11 @@ Clients::Use::~Use() {
   presence_->uses.remove(this);
   clients_.changed_.notify_all();
   if (!presence_->uses.empty()) return;
-  if (presence_->outcome == Outcome::kStays) return clients_.forget(disk_, presence_);
-  clients_.tasks_.spawn(clients_.commit_parting(disk_, presence_));
+  if (presence_->outcome == Outcome::kStays) {
+    clients_.forget(disk_, presence_);
+  } else {
+    clients_.tasks_.spawn(clients_.commit_parting(disk_, presence_));
+  }
 }
 
 void Clients::Use::note_opening(const pb::Disk& disk) {
@@ -61,8 +65,8 @@ void Clients::Use::note_opening(const pb::Disk& disk) {
 void Clients::Use::note_parting(nbd::Parting parting) {
   using enum nbd::Parting;
   const pb::Attachment::Kind kind = meta::kind_of(attachment_);
-  const bool leaves = parting == kGoodbye ||
-                      parting == (kind == pb::Attachment::RELAYED ? kLost : kHungUp);
+  const bool leaves =
+      parting == kGoodbye || parting == (kind == pb::Attachment::RELAYED ? kLost : kHungUp);
   const bool may_return =
       kind == pb::Attachment::RELAYED || (kind == pb::Attachment::VM && parting == kHungUp);
   presence_->is_unsure = false;
@@ -164,7 +168,8 @@ void Clients::tidy(pb::Disk& disk) const {
     if (is_reused) free_for_next_tool(attachment);
   }
   const auto is_gone = [&](const pb::Attachment& attachment) {
-    return std::ranges::any_of(gone, std::bind_front(meta::is_same, std::cref(attachment.client())));
+    return std::ranges::any_of(gone,
+                               std::bind_front(meta::is_same, std::cref(attachment.client())));
   };
   meta::erase_attachments(disk, is_gone, last);
   meta::unpin(disk, unpinned);
@@ -215,7 +220,8 @@ Task<> Clients::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) 
       prefer_lone_client(record, *last);
     }
   });
-  for (Backoff backoff(10ms, 2s); !co_await attempt(disks_.edit(disk, edit, presence->is_unsure));) {
+  for (Backoff backoff(10ms, 2s);
+       !co_await attempt(disks_.edit(disk, edit, presence->is_unsure));) {
     co_await backoff.wait(context_.env);
   }
   forget(disk, presence);
@@ -259,7 +265,8 @@ std::optional<Error> Clients::objection_to_write(const pb::Disk& disk, const Pre
 }
 
 // It is not cancelled with the write, since the recorded writer must wait for its commit.
-Task<> Clients::choose_writer(std::shared_ptr<Presence> presence, std::shared_ptr<OwnedDisk> owned) {
+Task<> Clients::choose_writer(std::shared_ptr<Presence> presence,
+                              std::shared_ptr<OwnedDisk> owned) {
   disk::Disk& disk = *owned->disk;
   const Time deadline = context_.env.now() + kClientGrace;
   for (;; co_await changed_.wait_until(deadline)) {

@@ -51,7 +51,8 @@ class Clients {
   Clients(disk::Context& context, OwnedDisks& disks)
       : context_(context), disks_(disks), tasks_(context.env) {}
 
-  // Whether a program of 0.6.0 may be in the cluster, and give its users names that are not recorded.
+  // Whether a program of 0.6.0 may be in the cluster, and give its users names that are not
+  // recorded.
   bool has_old_peers() const;
 
   // Brings the attachments of this host's clients up to date.
@@ -61,7 +62,8 @@ class Clients {
   // Commits an edit that may open an attachment or add one, unless it changes nothing.
   Task<> update(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, meta::Era era = {});
 
-  // Whether the end of its last client's use is still being committed. No new one begins until then.
+  // Whether the end of its last client's use is still being committed. No new one begins until
+  // then.
   bool is_parting(DiskId disk, const pb::Client& client) const;
   Task<> outlast_parting(DiskId disk, pb::Client client);
   // Throws kBusy if the attachment takes no further connection.

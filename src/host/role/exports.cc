@@ -38,7 +38,9 @@ void check_same_snapshot(const meta::Path& path, const pb::Snapshot& snapshot, L
               path.disk, path.snapshot);
 }
 
-bool is_qemu(const Peer& peer) { return peer.program.starts_with("qemu-") || peer.program == "kvm"; }
+bool is_qemu(const Peer& peer) {
+  return peer.program.starts_with("qemu-") || peer.program == "kvm";
+}
 
 }  // namespace
 
@@ -137,8 +139,7 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
 
 Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  const Duration patience =
-      or_from_memory && disks_.find(name) ? kShortPatience : kLongPatience;
+  const Duration patience = or_from_memory && disks_.find(name) ? kShortPatience : kLongPatience;
   auto found =
       co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
   if (!found && found.error().code() == Code::kUnavailable && or_from_memory) {
@@ -270,7 +271,8 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
         const std::shared_ptr<Clients::Use> waiting = opener.lock();
         if (!waiting) throw Error(Code::kStale, "the client has left");
         // A rename passes on to the name's next disk only the pins that it finds.
-        if (record.name() != caller.name.path.disk) throw Error(Code::kStale, "it has been renamed");
+        if (record.name() != caller.name.path.disk)
+          throw Error(Code::kStale, "it has been renamed");
         waiting->note_opening(record);
         open_attachment(record, caller, waiting->attachment(), silent, disks_.last_record(record));
       });
@@ -308,8 +310,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Clients::Use> 
     std::unique_ptr<disk::SnapshotReader> contents =
         co_await with_timeout(context_.env, kLongPatience, owned->disk->open_past_detour());
     if (!owned->serving()) throw Error(Code::kStale, "the disk is being opened anew");
-    co_return std::make_unique<DetourExport>(owned, clients_, std::move(use),
-                                             std::move(contents));
+    co_return std::make_unique<DetourExport>(owned, clients_, std::move(use), std::move(contents));
   }
   auto served = std::make_unique<DiskExport>(owned, clients_, std::move(use));
   // A write of a broken connection must not appear after its replacement has read.

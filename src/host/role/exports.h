@@ -9,8 +9,8 @@ namespace millpond::host {
 
 class Exports : public nbd::Exports {
  public:
-  Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context,
-          OwnedDisks& disks, Clients& clients, bool open_by_name)
+  Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context, OwnedDisks& disks,
+          Clients& clients, bool open_by_name)
       : network_(network),
         uplink_(uplink),
         context_(context),

@@ -23,7 +23,7 @@ Task<std::string> address_of(meta::Client meta, std::string host) {
 }
 
 Task<> require_unused(rpc::Network& network, meta::Client meta, std::string host,
-                   pb::UnusedOrder order) {
+                      pb::UnusedOrder order) {
   const std::string address = co_await address_of(meta, std::move(host));
   co_await network.peer(address).call(control::kRequireUnused, std::move(order), kDetachTimeout);
 }
@@ -87,7 +87,7 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
 }
 
 Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                               std::string host, pb::UnusedOrder order) {
+                        std::string host, pb::UnusedOrder order) {
   meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
   const auto registered = co_await reader.get(meta::hosts() / host);
   if (!registered) co_return Handover::kSilent;

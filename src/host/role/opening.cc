@@ -14,9 +14,10 @@ constexpr int kMostSockets = 4;
 // A tool may have many connections, and through these an old one could deliver a late write, or be
 // another client's. The kernel keeps 15 characters of a program's name.
 constexpr auto kProxies = std::to_array<std::string_view>(
-    {"socat",    "socat1",   "ssh",     "sshd",       "sshd-session", "dropbear", "dbclient",
-     "nc",       "netcat",   "ncat",    "nc.openbsd", "stunnel",      "stunnel4", "spiped",
-     "haproxy",  "nginx",    "envoy",   "ghostunnel", "websocat",     "systemd-socket-",
+    {"socat",          "socat1",   "ssh",        "sshd",     "sshd-session",
+     "dropbear",       "dbclient", "nc",         "netcat",   "ncat",
+     "nc.openbsd",     "stunnel",  "stunnel4",   "spiped",   "haproxy",
+     "nginx",          "envoy",    "ghostunnel", "websocat", "systemd-socket-",
      "qemu-storage-da"});
 
 std::string route_of(const Peer& peer) {
@@ -31,7 +32,8 @@ std::string printable(std::string text) {
 
 bool is_named_by(const pb::Attachment& attachment, const Caller& caller) {
   const pb::Client& client = attachment.client();
-  if (!caller.name.id.empty()) return client.id() == caller.name.id && attachment.pid_file().empty();
+  if (!caller.name.id.empty())
+    return client.id() == caller.name.id && attachment.pid_file().empty();
   if (caller.name.token != 0) return client.token() == caller.name.token;
   return (meta::came_by_name(attachment) || !attachment.pid_file().empty()) &&
          caller.is_process_of(attachment);
@@ -103,8 +105,9 @@ void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
 }
 
 void bind_process(const pb::Disk& disk, pb::Attachment& attachment, const Caller& caller) {
-  const bool is_free = attachment.state() == pb::Attachment::IDLE &&
-                       (attachment.kind() == pb::Attachment::TOOL || !attachment.client().has_process());
+  const bool is_free =
+      attachment.state() == pb::Attachment::IDLE &&
+      (attachment.kind() == pb::Attachment::TOOL || !attachment.client().has_process());
   if (!is_free && (caller.is_process_of(attachment) || !attachment.client().has_process())) return;
   check_can_be_seen(disk, attachment, caller);
   if (!is_free) {

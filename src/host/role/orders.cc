@@ -20,8 +20,7 @@ Task<Reply> as_owner(Task<Reply> work) {
   }
 }
 
-Task<> catch_up_one(OwnedDisks& disks, DiskId disk,
-                    const std::map<LayerId, Revision>& layers) {
+Task<> catch_up_one(OwnedDisks& disks, DiskId disk, const std::map<LayerId, Revision>& layers) {
   const std::shared_ptr<OwnedDisk> owned = disks.find(disk);
   if (owned) co_await attempt(owned->disk->catch_up(layers));
 }
@@ -127,14 +126,13 @@ Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   const std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
-  if (owned->disk->record().removed())
-    throw Error(Code::kNotFound, "the disk has been removed");
+  if (owned->disk->record().removed()) throw Error(Code::kNotFound, "the disk has been removed");
   Time cut_by = kNever;
   if (order.has_cut_by_ns()) {
     cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
   }
   co_await owned->disk->snapshot(order.name(), order.intent(), order.temporary(),
-                                      meta::era_of(order), cut_by);
+                                 meta::era_of(order), cut_by);
   co_return {};
 }
 

@@ -9,7 +9,8 @@ namespace millpond::host {
 
 class Orders {
  public:
-  Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Attaching& attaching, Exports& exports);
+  Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Attaching& attaching,
+         Exports& exports);
 
   rpc::Router& router() { return router_; }
 

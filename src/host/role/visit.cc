@@ -111,7 +111,8 @@ Task<std::vector<nbd::Run>> Visit::allocation(uint64_t offset, uint64_t length) 
 
 Task<> Visit::await_confirmation() {
   if (!use_->attachment().unconfirmed()) co_return;
-  if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience))) co_return;
+  if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience)))
+    co_return;
   probe("host.unconfirmed_write_refused");
   throw Error(Code::kDenied,
               "the VM has not finished migrating here, so it may not write this disk. Do not copy "
@@ -198,8 +199,7 @@ Task<pb::VisitData> read_for_visitor(OwnedDisks& disks, pb::VisitOrder order) {
 Task<pb::VisitRuns> allocation_for_visitor(OwnedDisks& disks, pb::VisitOrder order) {
   const auto owned = co_await disks.visited(order.disk(), order.migration());
   pb::VisitRuns reply;
-  for (const nbd::Run& run :
-       co_await owned->disk->allocation(order.offset(), order.length())) {
+  for (const nbd::Run& run : co_await owned->disk->allocation(order.offset(), order.length())) {
     pb::VisitRuns::Run& added = *reply.add_runs();
     added.set_length(run.length);
     added.set_hole(run.hole);

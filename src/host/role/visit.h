@@ -2,9 +2,9 @@
 //
 // Nothing in NBD marks the moment at which a VM moves: the destination connects and reads while the
 // source still runs. So the reads of the attachment that is next go to the owner, whoever that is.
-// Its first write has the owner give way, and makes it the writer here. So does the source's letting
-// go. If it is unconfirmed, only the confirmation does: libvirt can also have the source copy the
-// disk onto itself through the destination, and those writes must never land.
+// Its first write has the owner give way, and makes it the writer here. So does the source's
+// letting go. If it is unconfirmed, only the confirmation does: libvirt can also have the source
+// copy the disk onto itself through the destination, and those writes must never land.
 #pragma once
 
 #include "host/nbd/export.h"

@@ -1,6 +1,6 @@
 // The last step of importing a backup, and the only one that touches the disk it is for.
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
 #include "runtime/base/outcome.h"
 
@@ -46,7 +46,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   auto [disk, revision] = co_await reread(reader, seen);
   const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
   if (staged) require_made_by(source, request.staged(), request.made_by());
-  if (!co_await check_unheld(context, reader, disk)) co_return false;
+  if (!co_await check_unused(context, reader, disk)) co_return false;
   if (!disk.owner().empty() || !source.owner().empty()) {
     co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
     co_return false;
@@ -67,8 +67,9 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     transaction.erase(meta::disks() / source.id());
   } else {
     if (co_await reader.get(meta::disk_names() / path.disk)) throw meta::disk_exists(path.disk);
+    meta::end_attachments(disk);
     disk.set_name(path.disk);
-    meta::take_name(transaction, disk, co_await reader.get(meta::former_clients() / path.disk));
+    meta::take_name(transaction, disk, co_await reader.get(meta::pins() / path.disk));
   }
   meta::give_up_name(transaction, source);
   disk.set_size(source.size());

@@ -1,11 +1,9 @@
 // Where disks are served.
 
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
-#include "protocol/admin/uri.h"
 #include "protocol/cluster/level.h"
-#include "protocol/meta/barring.h"
 #include "protocol/meta/migration.h"
 
 namespace millpond::manager {
@@ -20,18 +18,19 @@ bool is_served(const Context& context, const pb::Disk& disk) {
 }
 
 // One name of an attach command.
-struct Attachment {
+struct Wanted {
   std::string snapshot;
   Result<pb::Disk> seen;
-  std::string planned;  // the host for it, if it needs one and the operator named none
-  std::string reached;  // the host that has obeyed
+  std::string planned;    // the host for it, if it needs one and the operator named none
+  std::string reached;    // the host that has obeyed
+  pb::Attached attached;  // its answer
 };
 
-// The host of a client that holds the disk, if that is up. A failover may have taken the disk away.
-std::string holders_host(const Context& context, const pb::Disk& disk) {
-  for (const pb::Hold& hold : disk.holds()) {
-    const pb::Host* host = context.roster.host(hold.client().host());
-    if (hold.state() == pb::Hold::HELD && host != nullptr &&
+// The host of the disk's active clients, if that is up. A failover may have taken the disk away.
+std::string clients_host(const Context& context, const pb::Disk& disk) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    const pb::Host* host = context.roster.host(attachment.client().host());
+    if (meta::is_active(disk, attachment) && host != nullptr &&
         context.liveness.host_up(host->session()) && !context.hosts.is_silent(host->session())) {
       return host->name();
     }
@@ -48,52 +47,62 @@ Task<std::string> release_by_force(Context& context, pb::Disk disk, Clients clie
 }
 
 // For a forced attach to `host`. Returns true if nothing is left to do but to take the disk there,
-// which takes the holds on its present owner.
+// which ends the attachments on its present owner.
 Task<bool> take_for(Context& context, const pb::AttachRequest& request, const std::string& host,
                     const pb::Disk& seen, meta::Versioned<pb::Disk> present, bool& begun) {
   const pb::Disk& disk = present.record;
-  const auto is_anothers = [&](const pb::Hold& hold) {
+  const auto is_anothers = [&](const pb::Attachment& each) {
     const bool asks =
-        hold.client().host() == host && meta::is_among(hold.client(), request.askers());
-    return meta::is_live(disk, hold) && !asks;
+        each.client().host() == host && meta::is_among(each.client(), request.askers());
+    return meta::is_live(disk, each) && !asks;
   };
-  const auto is_meant = [&, was_held = held_when(seen)](const pb::Hold& hold) {
-    return is_anothers(hold) && was_held(hold);
+  const auto is_meant = [&, was_seen = seen_in(seen)](const pb::Attachment& each) {
+    return is_anothers(each) && was_seen(each);
   };
-  const auto is_elsewhere = [&](const pb::Hold& hold) {
-    return is_meant(hold) &&
-           (hold.client().host() != disk.owner() || hold.state() == pb::Hold::VISITING);
+  // Only the owner can close an active one's connections.
+  const auto needs_no_owner = [&](const pb::Attachment& each) {
+    return is_meant(each) && (each.client().host() != disk.owner() || !meta::is_active(disk, each));
   };
-  if (std::ranges::any_of(disk.holds(), is_elsewhere)) {
+  if (std::ranges::any_of(disk.attachments(), needs_no_owner)) {
     context.hosts.check_can_serve(host);
-    begun |= co_await try_change(context, present, [&](pb::Disk& record) {
-      for (pb::Hold& hold : *record.mutable_holds()) {
-        if (is_elsewhere(hold)) meta::take(record, hold);
-      }
-    });
+    begun |= co_await try_change(
+        context, present, [&](pb::Disk& record) { meta::end_attachments(record, needs_no_owner); });
     co_return false;
   }
-  if (disk.owner() != host || std::ranges::none_of(disk.holds(), is_meant)) co_return true;
+  if (disk.owner() != host || std::ranges::none_of(disk.attachments(), is_meant)) co_return true;
   // The term is no guide, since a host that restarts takes its own disks in a new one.
-  const auto is_newcomer = [&](const pb::Hold& hold) {
-    return is_anothers(hold) && !is_meant(hold);
+  const auto is_newcomer = [&](const pb::Attachment& each) {
+    return is_anothers(each) && !is_meant(each) && meta::is_in_use(disk, each);
   };
-  if (std::ranges::any_of(disk.holds(), is_newcomer)) {
+  if (std::ranges::any_of(disk.attachments(), is_newcomer)) {
     throw Error(Code::kBusy,
                 "disk {} changed hands during the command, and is in use on {}. To cut its clients "
                 "off, run it again",
                 disk.name(), host);
   }
-  co_await release_by_force(context, disk, Clients::kBar, begun);
+  co_await release_by_force(context, disk, Clients::kEnd, begun);
   co_return false;
 }
 
-Task<bool> try_bring(Context& context, const pb::AttachRequest& request, const std::string& host,
-                     const pb::Disk& seen, meta::Reader& reader, bool& begun) {
+// Nothing if the plain name will do, or libvirt's hook is to make one.
+std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request,
+                                                const pb::Host& host) {
+  const bool is_plain = request.for_libvirt() || (opens_by_name(host) && !request.needs_id());
+  if (is_plain && !request.token()) return std::nullopt;
+  pb::NewAttachment attachment;
+  attachment.set_kind(request.token() ? pb::Attachment::RELAYED : request.kind());
+  attachment.set_must_write(request.kind() == pb::Attachment::VM);
+  return attachment;
+}
+
+Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRequest& request,
+                                            pb::Host target, const pb::Disk& seen,
+                                            meta::Reader& reader, bool& begun) {
+  const std::string& host = target.name();
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
   if (request.force() && !co_await take_for(context, request, host, seen, present, begun)) {
-    co_return false;
+    co_return std::nullopt;
   }
   pb::AttachOrder order;
   order.set_disk(disk.id());
@@ -102,95 +111,102 @@ Task<bool> try_bring(Context& context, const pb::AttachRequest& request, const s
     order = takeover_of(disk);
     *order.mutable_meant() = present_clients(disk);
   } else {
-    pb::HoldsOrder question;
+    pb::UnusedOrder question;
     *question.mutable_askers() = request.askers();
     question.set_overtaken(request.force());
-    // Attaching a disk where it is held is how its clients learn their URI.
-    const bool stays = holders_host(context, disk) == host;
-    const auto is_there = [&](const pb::Hold& hold) {
-      return stays || hold.client().host() == host;
+    // Attaching a disk where it is in use is how a tool gets to read it.
+    const bool stays = clients_host(context, disk) == host;
+    const auto is_there = [&](const pb::Attachment& each) {
+      return stays || each.client().host() == host;
     };
-    if (!co_await check_unheld(context, reader, disk, question, is_there)) co_return false;
+    if (!co_await check_unused(context, reader, disk, question, is_there)) co_return std::nullopt;
   }
   order.set_forced(request.force());
-  order.set_unbar_before(seen.term());
-  co_await give_order(context, host, control::kAttach, order);
+  order.set_seen_term(seen.term());
+  if (const auto attachment = attachment_for(request, target)) {
+    *order.mutable_attachment() = *attachment;
+  }
+  pb::Attached attached = co_await give_order(context, host, control::kAttach, order);
   begun = true;
-  co_return true;
+  if (request.token() && target.level() < cluster::kAttachmentsLevel) {
+    attached.set_export_name(
+        meta::with_token(disk.name(), meta::make_token(disk, context.env().random())));
+  }
+  co_return attached;
 }
 
-bool takes_pinned_snapshots(const Context& context) {
-  return std::ranges::all_of(context.roster.records().hosts, [](const auto& host) {
-    return host.second.level() >= cluster::kPinnedSnapshotsLevel;
-  });
-}
-
-Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Attachment& attachment,
-                      pb::Outcome& outcome, bool& begun) {
-  const pb::Disk seen = unwrap(attachment.seen);
+// What is left once the disk is on its host. Returns false if the command must go round again.
+Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
+                             const std::string& host) {
+  const pb::Disk& seen = *wanted.seen;
+  if (seen.attachments().empty()) co_return true;
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const pb::Disk disk = (co_await reread(reader, seen)).record;
-  uint64_t token = 0;
-  if (!attachment.snapshot.empty()) {
-    const auto snapshot = co_await meta::find_snapshot(reader, disk, attachment.snapshot);
-    if (takes_pinned_snapshots(context)) token = snapshot.record.layer();
-  } else if (request.token()) {
-    token = meta::make_token(disk, context.env().random());
-  }
-
-  std::string host = attachment.reached.empty() ? request.host() : attachment.reached;
-  if (host.empty()) host = holders_host(context, disk);
-  if (host.empty() && is_served(context, disk)) host = disk.owner();
-  if (host.empty()) host = std::exchange(attachment.planned, {});
-  if (host.empty()) host = context.hosts.place({&disk, 1}).front();
-  // Any host serves a snapshot when it is opened, and a migrating disk moves when it is written.
-  const bool visits = host == disk.migration().to() && !request.force() &&
-                      meta::has_leave(disk, context.env().unix_seconds()) &&
-                      !meta::is_barred(disk, host);
-  if (attachment.snapshot.empty()) {
-    if (!visits && attachment.reached.empty()) {
-      if (!co_await try_bring(context, request, host, seen, reader, begun)) co_return false;
-      attachment.reached = host;
-    }
-    const auto let_in = [&](pb::Disk& record) {
-      pardon(record, seen, host, request.force(), request.askers());
-    };
-    if (!seen.holds().empty()) {
-      meta::Reader later(context.meta, meta::Urgency::kUrgent);
-      const meta::Versioned<pb::Disk> present = co_await reread(later, seen);
-      // The order takes no hold if the disk was on its way to that host already.
-      const auto is_left = [&, was_held = held_when(seen)](const pb::Hold& hold) {
-        return hold.client().host() != host && meta::is_live(present.record, hold) &&
-               was_held(hold);
-      };
-      if (request.force() && std::ranges::any_of(present.record.holds(), is_left)) {
-        attachment.planned = std::exchange(attachment.reached, {});
-        co_return false;
-      }
-      if (!co_await try_change(context, present, let_in)) co_return false;
-    }
-  }
-  const pb::Host* record = context.roster.host(host);
-  if (record == nullptr) {
-    attachment.reached.clear();
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  // The order ends no attachment if the disk had changed hands.
+  const auto is_left = [&, was_seen = seen_in(seen)](const pb::Attachment& each) {
+    return each.client().host() != host && meta::is_live(present.record, each) && was_seen(each);
+  };
+  if (request.force() && std::ranges::any_of(present.record.attachments(), is_left)) {
+    wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-  if (token != 0) outcome.set_export_name(meta::with_token(outcome.name(), token));
-  outcome.set_host(host);
-  outcome.set_socket(record->socket());
-  const std::string& name = outcome.export_name().empty() ? outcome.name() : outcome.export_name();
-  outcome.set_uri(admin::nbd_uri(name, record->socket()));
+  co_return co_await try_change(context, present,
+                                [&](pb::Disk& record) { meta::unpin(record, request.askers()); });
+}
+
+Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
+                      pb::Outcome& outcome, bool& begun) {
+  const pb::Disk seen = unwrap(wanted.seen);
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  std::string name = wanted.reached.empty() ? request.host() : wanted.reached;
+  if (name.empty()) name = clients_host(context, disk);
+  if (name.empty() && is_served(context, disk)) name = disk.owner();
+  if (name.empty()) name = std::exchange(wanted.planned, {});
+  if (name.empty()) name = context.hosts.place({&disk, 1}).front();
+  if (context.roster.host(name) == nullptr) {
+    wanted.reached.clear();
+    throw Error(Code::kUnavailable, "host {} has not registered", name);
+  }
+  const pb::Host host = *context.roster.host(name);
+
+  // Any host serves a snapshot when it is opened.
+  if (!wanted.snapshot.empty()) {
+    const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
+    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
+    co_return true;
+  }
+  // A migrating disk moves when it is written.
+  const bool visits = name == disk.migration().to() && !request.force() &&
+                      !attachment_for(request, host) &&
+                      (meta::find_next(disk) != nullptr ||
+                       (!disk.migration().for_attachment() &&
+                        meta::awaits_client_by_name(disk, co_await time_on(context, name))));
+  if (!visits && wanted.reached.empty()) {
+    const auto attached = co_await try_bring(context, request, host, seen, reader, begun);
+    if (!attached) co_return false;
+    wanted.reached = name;
+    wanted.attached = *attached;
+  }
+  if (!co_await try_finish_attach(context, request, wanted, name)) co_return false;
+  const std::string& export_name = wanted.attached.export_name();
+  give_directions(outcome, host, export_name.empty() ? outcome.name() : export_name);
+  if (wanted.attached.is_reader()) {
+    outcome.set_warning(fmt::format(
+        "disk {} has a writer, so this name only reads it. To cut that off, add --force",
+        disk.name()));
+  }
   co_return true;
 }
 
 // Placing all the disks at once spreads them evenly, and keeps each image's clones together.
-Task<bool> plan(Context& context, std::vector<Attachment>& attachments) {
-  std::vector<Attachment*> homeless;
+Task<bool> plan(Context& context, std::vector<Wanted>& all) {
+  std::vector<Wanted*> homeless;
   std::vector<pb::Disk> disks;
-  for (Attachment& attachment : attachments) {
-    if (!attachment.seen || is_served(context, *attachment.seen)) continue;
-    homeless.push_back(&attachment);
-    disks.push_back(*attachment.seen);
+  for (Wanted& wanted : all) {
+    if (!wanted.seen || is_served(context, *wanted.seen)) continue;
+    homeless.push_back(&wanted);
+    disks.push_back(*wanted.seen);
   }
   const std::vector<std::string> hosts = context.hosts.place(disks);
   for (size_t i = 0; i < hosts.size(); ++i) homeless[i]->planned = hosts[i];
@@ -202,7 +218,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
-  if (!force && !co_await check_unheld(context, reader, disk)) co_return false;
+  if (!force && !co_await check_unused(context, reader, disk)) co_return false;
   if (!disk.owner().empty() && force) {
     const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kCutOff;
     outcome.set_warning(co_await release_by_force(context, disk, clients, begun));
@@ -212,12 +228,28 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
     if (co_await release(context, disk, Clients::kRefuse)) begun = true;
     co_return false;
   }
-  co_return co_await try_change(context, present,
-                                [&, was_held = held_when(seen)](pb::Disk& record) {
-                                  for (pb::Hold& hold : *record.mutable_holds()) {
-                                    if (force && was_held(hold)) meta::suspend(record, hold);
-                                  }
-                                });
+  co_return co_await try_change(context, present, [&](pb::Disk& record) {
+    if (force) meta::cut_off(record, seen_in(seen));
+  });
+}
+
+Task<bool> try_disconnect(Context& context, pb::Disk seen) {
+  meta::Reader reader(context.meta);
+  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  std::set<std::string> hosts;
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (meta::is_in_use(disk, attachment)) hosts.insert(attachment.client().host());
+  }
+  pb::RefreshOrder order;
+  order.set_disk(disk.id());
+  for (const std::string& host : hosts) {
+    const pb::Host* record = context.roster.host(host);
+    if (record != nullptr && record->level() < cluster::kAttachmentsLevel) {
+      throw Error(Code::kInvalid, "host {} is of 0.6.0: upgrade it first", host);
+    }
+    co_await context.hosts.order(host, control::kDisconnect, order);
+  }
+  co_return true;
 }
 
 // A takeover would wait for it, perhaps for longer than the operator does.
@@ -271,92 +303,31 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen, bool is_watched) {
   co_return true;
 }
 
-// `under_way`: a visitor is connected, and goes on under the leave that it has.
-void give_leave(pb::Disk& disk, const pb::MigrateRequest& request, bool under_way, int64_t now,
-                int64_t now_there) {
-  const std::string& host = request.host();
-  const bool held_elsewhere = std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-    return meta::stands(disk, hold) && hold.client().host() != host;
-  });
-  pb::Migration& leave = *disk.mutable_migration();
-  if (host.empty() || (host == disk.owner() && !held_elsewhere)) return leave.clear_to();
-  if (!under_way) {
-    leave.set_id(request.intent().id());
-    leave.set_to(host);
-    leave.clear_client();
-    leave.set_incoming_only(request.incoming_only());
-  }
-  // Clocks need not agree, so an owner times it by its own. The next owner would start again.
-  leave.set_lapses_there(now_there + meta::kLeaveSeconds);
-  leave.set_lapses(disk.owner().empty() ? now + meta::kLeaveSeconds : 0);
-}
-
-// The record still shows a visitor that died with its host.
-Task<bool> is_under_way(Context& context, pb::Disk disk, std::string host) {
-  if (disk.migration().to() != host || !meta::is_visited(disk)) co_return false;
-  pb::ClientsQuery query;
-  pb::ClientsQuery::Entry& entry = *query.add_entries();
-  entry.set_disk(disk.id());
-  *entry.mutable_client() = disk.migration().client();
-  const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
-  co_return sightings.front() == pb::Whereabouts::CONNECTED;
-}
-
-Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen) {
-  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const std::string& host = request.host();
-  const int64_t now_there = host.empty() ? 0 : co_await time_on(context, host);
-  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
-  const bool under_way = co_await is_under_way(context, present.record, host);
-  co_return co_await try_change(context, present, [&](pb::Disk& disk) {
-    // Sent again, the command must not renew a leave that has been used since.
-    if (disk.migration().id() == request.intent().id()) return;
-    // If another leave has been given since the command began, the command counts as of then. So it
-    // does if the destination has had the disk, and lost it.
-    const bool was_there = meta::evicted_since(disk, host, seen.term());
-    if (disk.migration().id() == seen.migration().id()) {
-      was_there ? disk.mutable_migration()->clear_to()
-                : give_leave(disk, request, under_way, context.env().unix_seconds(), now_there);
-    }
-    if (!was_there) meta::unbar(disk, host);
-    pardon(disk, seen, host, false, request.askers());
-    let_tokens_return(disk, seen, host);
-  });
-}
-
-// An empty name passes.
-Task<> require_host(Context& context, std::string name) {
-  if (name.empty() || context.roster.host(name) != nullptr) co_return;
-  co_await context.roster.refresh(kOperatorPatience);
-  if (context.roster.host(name) == nullptr) throw no_such_member("host", name);
-}
-
 }  // namespace
 
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
   co_await require_host(context, request.host());
-  std::vector<Attachment> attachments;
+  std::vector<Wanted> all;
   std::vector<std::string> disk_names;
   for (const std::string& name : request.names()) {
     try {
       meta::Path path = meta::parse_path(name);
       disk_names.push_back(std::move(path.disk));
-      attachments.push_back({.snapshot = std::move(path.snapshot)});
+      all.push_back({.snapshot = std::move(path.snapshot)});
     } catch (const Error& error) {
       disk_names.emplace_back();
-      attachments.push_back({.seen = std::unexpected(error)});
+      all.push_back({.seen = std::unexpected(error)});
     }
   }
   auto disks = co_await resolve_all(context, request.intent(), std::move(disk_names));
   for (size_t i = 0; i < disks.size(); ++i) {
-    if (attachments[i].seen) attachments[i].seen = std::move(disks[i]);
+    if (all[i].seen) all[i].seen = std::move(disks[i]);
   }
-  if (request.host().empty())
-    co_await converge(context, [&] { return plan(context, attachments); });
+  if (request.host().empty()) co_await converge(context, [&] { return plan(context, all); });
 
   const auto work = [&](size_t i, pb::Outcome& outcome) {
     return converge(context, [&, i](bool& begun) {
-      return try_attach(context, request, attachments[i], outcome, begun);
+      return try_attach(context, request, all[i], outcome, begun);
     });
   };
   co_return co_await for_each_name(context, to_vector(request.names()), work);
@@ -372,12 +343,11 @@ Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
   });
 }
 
-Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request) {
-  co_await require_host(context, request.host());
+Task<pb::Outcomes> disconnect(Context& context, pb::DetachRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context, [&, i] { return try_migrate(context, request, unwrap(disks[i])); });
+    return converge(context, [&, i] { return try_disconnect(context, unwrap(disks[i])); });
   });
 }
 

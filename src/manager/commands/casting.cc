@@ -26,9 +26,9 @@ Task<Receipts> read_receipts(meta::Reader& reader, const Casting& casting) {
 
 Task<bool> commit_piece(meta::Client client, const Casting& casting, const pb::Layer* parent,
                         const Piece& piece, const meta::Transaction& guard) {
-  std::vector<meta::Key<pb::FormerClients>> keys;
+  std::vector<meta::Key<pb::Pins>> keys;
   keys.reserve(piece.names.size());
-  for (const std::string& name : piece.names) keys.push_back(meta::former_clients() / name);
+  for (const std::string& name : piece.names) keys.push_back(meta::pins() / name);
   meta::Reader reader(client);
   const auto formers = co_await reader.get_all(std::move(keys));
   meta::Transaction transaction(client);

@@ -21,10 +21,13 @@ Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request);
 Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request);
 Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request);
 
+// migration.cc
+Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request);
+
 // attachments.cc
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request);
 Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request);
-Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request);
+Task<pb::Outcomes> disconnect(Context& context, pb::DetachRequest request);
 Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request);
 
 // snapshots.cc

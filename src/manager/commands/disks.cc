@@ -1,7 +1,8 @@
 // Changes to a disk's own record, and its removal.
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
+#include "protocol/meta/migration.h"
 
 namespace millpond::manager {
 namespace {
@@ -61,7 +62,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   if (disk.name() != request.name()) refuse_overtaken(disk);
   require_made_by(disk, request.name(), request.made_by());
   // Its clients reconnect by name.
-  if (!co_await check_unheld(context, reader, disk)) co_return false;
+  if (!co_await check_unused(context, reader, disk)) co_return false;
   // An owner that is cut off opens disks by the names that it remembers, and this one may be
   // reused.
   if (!disk.owner().empty() && disk.loss().empty()) {
@@ -73,10 +74,11 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
     co_await give_order(context, disk.owner(), control::kForgetName, order, Effect::kPreparatory);
   }
   meta::Transaction transaction(context.meta);
-  meta::take_holds(disk);
+  meta::end_attachments(disk);
+  meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());
-  meta::take_name(transaction, disk, co_await reader.get(meta::former_clients() / disk.name()));
+  meta::take_name(transaction, disk, co_await reader.get(meta::pins() / disk.name()));
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();

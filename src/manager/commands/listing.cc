@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/holders.h"
 #include "protocol/meta/migration.h"
 
 namespace millpond::manager {
@@ -75,11 +75,14 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   info.set_created(disk.created());
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
-  *info.mutable_barred() = disk.barred();
-  if (meta::has_leave(disk, now)) info.set_migrating_to(disk.migration().to());
-  for (const pb::Hold& hold : disk.holds()) {
-    pb::Hold& shown = *info.add_clients()->mutable_hold() = hold;
-    if (meta::bars_host(disk, hold)) shown.set_state(pb::Hold::TAKEN);
+  const pb::Migration& migration = disk.migration();
+  if (migration.for_attachment() || meta::find_next(disk) != nullptr ||
+      meta::awaits_client_by_name(disk, now)) {
+    info.set_migrating_to(migration.to());
+  }
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    (*info.add_clients()->mutable_attachment() = attachment)
+        .set_state(meta::state_of(disk, attachment));
   }
   uint64_t used = usage.bytes_of(disk.layer());
   for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
@@ -117,15 +120,14 @@ class Parents {
   absl::flat_hash_map<std::string, bool> reused_;  // by a removed snapshot's name
 };
 
-// Drops the clients that have exited, and adds the hosts that the others bar. Unless `ask`, all are
-// taken to be running.
+// Drops the clients that have exited. Unless `ask`, all are taken to be running.
 Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool ask) {
   pb::ClientsQuery query;
   for (const pb::DiskInfo* disk : disks) {
     for (const pb::ClientInfo& client : disk->clients()) {
       pb::ClientsQuery::Entry& entry = *query.add_entries();
       entry.set_disk(disk->id());
-      *entry.mutable_client() = client.hold().client();
+      *entry.mutable_client() = client.attachment().client();
     }
   }
   std::vector<Sighting> sightings(query.entries_size());
@@ -136,11 +138,6 @@ Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool a
       const Sighting sighting = *next++;
       if (sighting == pb::Whereabouts::GONE) continue;
       if (sighting) client.set_connected(sighting == pb::Whereabouts::CONNECTED);
-      const pb::Client& who = client.hold().client();
-      if (client.hold().state() == pb::Hold::TAKEN && who.token() == 0 &&
-          std::ranges::count(disk->barred(), who.host()) == 0) {
-        disk->add_barred(who.host());
-      }
       *disk->add_clients() = std::move(client);
     }
   }

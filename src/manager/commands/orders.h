@@ -14,11 +14,19 @@ enum class Effect : uint8_t {
 // Ends the attempt, unless the order was answered. See Attempt::in_doubt.
 Task<> await_order(Context& context, std::string host, Task<> order, Effect effect);
 
-template <class Order>
-Task<> give_order(Context& context, const std::string& host, rpc::Method<Order, pb::Done> method,
-                  Order order, Effect effect = Effect::kOfCommand) {
+template <class Reply>
+Task<> keep_reply(Task<Reply> call, Reply& reply) {
+  reply = co_await call;
+}
+
+template <class Order, class Reply>
+Task<Reply> give_order(Context& context, std::string host, rpc::Method<Order, Reply> method,
+                       Order order, Effect effect = Effect::kOfCommand) {
   if (context.attempt.era) order.set_era(*context.attempt.era);
-  return await_order(context, host, context.hosts.order(host, method, std::move(order)), effect);
+  Reply reply;
+  co_await await_order(
+      context, host, keep_reply(context.hosts.ask(host, method, std::move(order)), reply), effect);
+  co_return reply;
 }
 
 // A snapshot's instant must lie within its command, even if the client gives up with no manager in

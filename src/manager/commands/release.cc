@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "manager/commands/holders.h"
+#include "manager/commands/clients.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
-#include "protocol/meta/barring.h"
+#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -16,9 +16,9 @@ pb::DetachOrder detach_order(const pb::Disk& disk, Clients clients) {
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_overtaken(clients == Clients::kSpare);
-  order.set_force(clients == Clients::kCutOff || clients == Clients::kBar);
+  order.set_force(clients == Clients::kCutOff || clients == Clients::kEnd);
   if (order.force()) *order.mutable_meant() = present_clients(disk);
-  order.set_bar(clients == Clients::kBar);
+  order.set_for_good(clients == Clients::kEnd);
   order.set_term(disk.term());
   return order;
 }
@@ -54,7 +54,7 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
   disk.set_intent(meta::new_id(context.env()));
   disk.set_removed(true);
   disk.set_made_temporary(true);
-  disk.clear_holds();
+  disk.clear_attachments();
   meta::take_name(transaction, disk, std::nullopt);
   meta::mark_temporary(transaction, disk.intent(), disk);
   transaction.put(meta::disks() / disk.id(), disk);
@@ -122,10 +122,10 @@ Task<> Discarding::discard(meta::Reader& reader, meta::Transaction& transaction,
 }
 
 void begin_incarnation(pb::Disk& disk, uint64_t intent) {
-  meta::take_holds(disk);
+  meta::end_attachments(disk);
+  meta::cancel_migration(disk);
+  disk.clear_stopped_vms();
   disk.set_intent(intent);
-  if (disk.has_migration()) disk.mutable_migration()->clear_to();
-  meta::bar_displaced(disk);
 }
 
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
@@ -137,7 +137,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
                 disk.name(), count_text(snapshots.size(), "snapshot"),
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
-  if (!co_await check_unheld(context, reader, disk)) co_return false;
+  if (!co_await check_unused(context, reader, disk)) co_return false;
   if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
     throw Error(Code::kBusy, "the clones of a removed disk still need its log");
   }
@@ -148,7 +148,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   // Taking a snapshot changes the disk's record, so this also expects that it has none.
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.erase(meta::disks() / disk.id());
-  meta::take_holds(disk);
+  meta::end_attachments(disk);
   meta::give_up_name(transaction, disk);
   co_await Discarding::discard(reader, transaction, disk);
   if (!disk.cuts().empty()) co_await hide(context, reader, transaction, disk);

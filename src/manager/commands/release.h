@@ -1,4 +1,4 @@
-// Parting a disk from its owner, its visitors and its writable layer, so that a command can
+// Parting a disk from its owner, its clients and its writable layer, so that a command can
 // change it.
 #pragma once
 
@@ -15,7 +15,7 @@ enum class Clients : uint8_t {
   kRefuse,  // with kBusy
   kSpare,   // likewise, though the command was forced: the disk has changed hands since it began
   kCutOff,
-  kBar,  // the contents are about to change, and the client must not reconnect to them
+  kEnd,  // the contents are about to change, and the client must not reconnect to them
 };
 
 // One step towards a disk with no owner. Returns whether that step was the owner's letting go.
@@ -40,12 +40,12 @@ class Discarding {
   std::optional<uint32_t> term_;  // in which the owner has stopped serving
 };
 
-// For a disk that the command `intent` gives other contents. Neither a visitor nor a VM that is
-// still to reconnect may go on with them.
+// For a disk that the command `intent` gives other contents. No client may go on with them, and no
+// saved VM.
 void begin_incarnation(pb::Disk& disk, uint64_t intent);
 
 // One step towards a disk's removal, which commits `transaction` with it. Returns whether it is
-// gone. Refuses, with kBusy, a disk that a client holds, or that has a snapshot. One whose log
+// gone. Refuses, with kBusy, a disk that is in use, or that has a snapshot. One whose log
 // still holds a part of its clones is hidden instead, and left to the reaper.
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
                           meta::Transaction transaction, Discarding& discarding);

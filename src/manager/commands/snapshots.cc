@@ -1,7 +1,8 @@
 // Taking snapshots, removing them, and going back to them.
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::manager {
@@ -48,7 +49,7 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
     order.set_intent(intent);
     order.set_temporary(request.temporary());
     limit_cut(context, disk.owner(), order);
-    const Result<> taken =
+    const Result<pb::Done> taken =
         co_await attempt(give_order(context, disk.owner(), control::kSnapshot, order));
     // The name may have been taken by another attempt at this command.
     if (!taken && taken.error().code() != Code::kExists) throw Error(taken.error());
@@ -160,16 +161,16 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   co_await expect_snapshot(reader, transaction, target);
   if (how == Repointing::kReset) check_harmless(disk, target);
   const bool force = how == Repointing::kForcedReset;
-  const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kBar;
+  const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kEnd;
   const Clients clients = force ? forced : Clients::kRefuse;
-  if (clients != Clients::kBar || discarding.is_ready(disk)) {
-    pb::HoldsOrder order;
+  if (clients != Clients::kEnd || discarding.is_ready(disk)) {
+    pb::UnusedOrder order;
     order.set_overtaken(force);
-    const HoldFilter ignored = force ? held_when(seen) : nullptr;
-    if (!co_await check_unheld(context, reader, disk, order, ignored)) co_return false;
+    const meta::AttachmentFilter ignored = force ? seen_in(seen) : nullptr;
+    if (!co_await check_unused(context, reader, disk, order, ignored)) co_return false;
   }
   if (!discarding.is_ready(disk)) {
-    if (co_await discarding.advance(context, disk, clients) && clients == Clients::kBar)
+    if (co_await discarding.advance(context, disk, clients) && clients == Clients::kEnd)
       begun = true;
     co_return false;
   }
@@ -180,6 +181,8 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   begin_incarnation(disk, intent);
+  if (target.snapshot.disk() == disk.id())
+    meta::set_stopped_vms(disk, target.snapshot.stopped_vms());
   co_await set_origin(reader, disk, target);
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);

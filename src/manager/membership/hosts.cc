@@ -6,8 +6,6 @@
 #include <map>
 #include <optional>
 
-#include "protocol/meta/barring.h"
-
 namespace millpond::manager {
 namespace {
 
@@ -143,8 +141,7 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
     };
     const auto objection = [&](size_t candidate) {
       const pb::Host& host = *hosts[candidate];
-      return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0) +
-             (meta::is_barred(disk, host.name()) ? 1 : 0);
+      return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0);
     };
     if (!sharers.contains(image)) sharers[image] = rank(shares);
     const std::optional<size_t> sharer = least_loaded(sharers[image], load, shares, objection);

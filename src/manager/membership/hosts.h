@@ -35,9 +35,8 @@ class Hosts {
   std::vector<const pb::Host*> serving() const;
 
   // The name of a host for each disk, other than its owner. Hosts fill up to an even level, and
-  // below it clones of one image go together, since they share a cache. A host that the disk has
-  // barred comes later, and one that has just failed to take a disk is the last resort. Throws
-  // kUnavailable if there is none.
+  // below it clones of one image go together, since they share a cache. A host that has just failed
+  // to take a disk is the last resort. Throws kUnavailable if there is none.
   std::vector<std::string> place(std::span<const pb::Disk> disks);
 
   // Throws kUnavailable, with the reason, if an order to that host could not succeed.
@@ -47,8 +46,8 @@ class Hosts {
   Task<Reply> ask(std::string host, rpc::Method<Order, Reply> method, Order order) {
     co_return rpc::decode<Reply>(co_await send(std::move(host), method.id, rpc::encode(order)));
   }
-  template <class Order>
-  Task<> order(std::string host, rpc::Method<Order, pb::Done> method, Order order) {
+  template <class Order, class Reply>
+  Task<> order(std::string host, rpc::Method<Order, Reply> method, Order order) {
     co_await ask(std::move(host), method, std::move(order));
   }
   // Tells the host, if there is one and it answers soon, that these disks' records have changed.

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
@@ -19,7 +20,10 @@ uint64_t count_of(const pb::Disk& disk) { return disk.term(); }
 uint64_t count_of(const pb::Group& group) { return group.version(); }
 uint64_t count_of(const pb::Layer& layer) { return layer.term(); }
 
-void leap(pb::Disk& disk, uint32_t to) { disk.set_term(to); }
+void leap(pb::Disk& disk, uint32_t to) {
+  disk.set_term(to);
+  meta::note_went_back(disk);
+}
 void leap(pb::Group& group, uint32_t to) { group.set_version(to); }
 void leap(pb::Layer& layer, uint32_t to) {
   layer.set_term(to);

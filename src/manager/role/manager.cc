@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/era.h"
-#include "manager/commands/holders.h"
 #include "manager/commands/lost_groups.h"
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
@@ -42,7 +42,7 @@ constexpr Duration kLedgerGraceForEachHost = 500us;
 
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
-constexpr uint64_t kFormerClientsWork = 20;
+constexpr uint64_t kPinsWork = 20;
 constexpr uint64_t kSweepWork = 2;
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
@@ -176,7 +176,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
   tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
-  tasks_.spawn(forget_former_clients(context_, [this] { return leads(kFormerClientsWork); }));
+  tasks_.spawn(forget_pins(context_, [this] { return leads(kPinsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
@@ -220,6 +220,7 @@ void Manager::add_routes() {
   on(admin::kSetLimits, set_limits);
   on(admin::kAcceptLoss, accept_loss);
   on(admin::kMigrate, migrate);
+  on(admin::kDisconnect, disconnect);
   on(admin::kRenew, renew);
   on(admin::kCreateSnapshot, create_snapshot);
   on(admin::kCreateSnapshots, create_snapshots);

@@ -6,8 +6,9 @@
 #include <algorithm>
 #include <charconv>
 
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/receipts.h"
+#include "protocol/meta/stopped_vms.h"
 
 namespace millpond::meta {
 namespace {
@@ -56,13 +57,25 @@ ExportName parse_export_name(std::string_view text) {
   const size_t tilde = text.find('~');
   ExportName name{.path = parse_path(text.substr(0, tilde))};
   if (tilde == std::string_view::npos) return name;
-  std::from_chars(text.data() + tilde + 1, text.data() + text.size(), name.token, 16);
-  if (name.token == 0 || text != with_token(text.substr(0, tilde), name.token)) {
-    throw Error(Code::kInvalid,
-                "that is not a valid token: use what `millpond disk attach {} --token` prints",
-                text.substr(0, tilde));
+  const std::string_view path = text.substr(0, tilde);
+  const std::string_view digits = text.substr(tilde + 1);
+  if (name.path.snapshot.empty() && digits.size() == 2 * kAttachmentIdBytes) {
+    name.id = absl::HexStringToBytes({digits.data(), digits.size()});
+  } else {
+    std::from_chars(digits.data(), digits.data() + digits.size(), name.token, 16);
+  }
+  if (name.id.empty() ? name.token == 0 || text != with_token(path, name.token)
+                      : text != with_id(path, name.id)) {
+    throw Error(
+        Code::kInvalid,
+        "that is not a valid token: use the whole name that `millpond disk attach {}` prints",
+        path);
   }
   return name;
+}
+
+std::string with_id(std::string_view disk, std::string_view id) {
+  return fmt::format("{}~{}", disk, absl::BytesToHexString({id.data(), id.size()}));
 }
 
 std::string with_token(std::string_view disk, uint64_t token) {
@@ -117,15 +130,15 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
 }
 
 void take_name(Transaction& transaction, pb::Disk& disk,
-               const std::optional<Versioned<pb::FormerClients>>& former) {
+               const std::optional<Versioned<pb::Pins>>& former) {
   pb::DiskRef ref;
   ref.set_disk(disk.id());
   transaction.expect(disk_names() / disk.name(), 0);
   transaction.put(disk_names() / disk.name(), ref);
-  transaction.expect(former_clients() / disk.name(), former ? former->revision : 0);
+  transaction.expect(pins() / disk.name(), former ? former->revision : 0);
   if (!former) return;
   inherit(disk, former->record);
-  transaction.erase(former_clients() / disk.name());
+  transaction.erase(pins() / disk.name());
 }
 
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
@@ -147,8 +160,8 @@ void list_as_owned(Transaction& transaction, const pb::Disk& disk) {
 
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
-  const pb::FormerClients former = clients_to_keep_out(disk);
-  if (!former.holds().empty()) transaction.put(former_clients() / disk.name(), former);
+  const pb::Pins former = pins_of(disk);
+  if (!former.attachments().empty()) transaction.put(pins() / disk.name(), former);
   // Clones share an intent, and commits that change one key cannot share a batch.
   if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
 }
@@ -173,6 +186,7 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   origin.set_path(disk.origin());
   origin.set_layer(disk.origin_layer());
   origin.set_disk(disk.origin_disk());
+  *snapshot.mutable_stopped_vms() = stopped_vms(disk, std::nullopt);
   if (intent != 0) transaction.put(receipt(intent), {});
   transaction.expect(snapshots(disk.id()) / name, 0);
   transaction.put(snapshots(disk.id()) / name, snapshot);

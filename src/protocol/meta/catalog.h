@@ -14,10 +14,12 @@ struct Path {
   std::string snapshot;
 };
 
-// What an NBD client asks for: a path, or "DISK~TOKEN".
+// What an NBD client asks for: a path, "DISK~ID", or a path with "~TOKEN".
 struct ExportName {
   Path path;
-  uint64_t token = 0;  // for a snapshot, the layer that it must have
+  uint64_t token =
+      0;             // as 0.6.0 printed it for a disk; for a snapshot, the layer that it must have
+  std::string id{};  // an attachment's
 };
 
 inline constexpr size_t kMaxNameLength = 100;
@@ -30,6 +32,7 @@ void check_name(std::string_view name);
 Path parse_path(std::string_view text);
 ExportName parse_export_name(std::string_view text);
 std::string with_token(std::string_view disk, uint64_t token);
+std::string with_id(std::string_view disk, std::string_view id);
 // A snapshot: DISK@SNAPSHOT, or just SNAPSHOT for one of the disk of `path`.
 Path parse_sibling(const Path& path, std::string_view text);
 
@@ -50,9 +53,9 @@ uint64_t new_id(Env& env);
 pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 
 // Has `transaction` give `disk` the name in its record, which it expects to be free. The disk
-// inherits `former`, the name's entry among former_clients(). The caller puts the record.
+// inherits `former`, the name's entry among pins(). The caller puts the record.
 void take_name(Transaction& transaction, pb::Disk& disk,
-               const std::optional<Versioned<pb::FormerClients>>& former);
+               const std::optional<Versioned<pb::Pins>>& former);
 
 // Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,

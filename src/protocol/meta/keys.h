@@ -35,7 +35,7 @@ inline Prefix<pb::Disk> disks() { return {"disk/"}; }          // by id
 inline Prefix<pb::DiskRef> disk_names() { return {"name/"}; }  // by name
 inline Prefix<pb::Layer> layers() { return {"layer/"}; }       // by id
 
-inline Prefix<pb::FormerClients> former_clients() { return {"former/"}; }  // by name
+inline Prefix<pb::Pins> pins() { return {"former/"}; }  // by name
 
 inline Prefix<pb::Ticket> tickets() { return {"ticket/"}; }  // by commit
 

@@ -11,7 +11,8 @@ Processes stopped_vms(const pb::Disk& disk, LastRecord last);
 void set_stopped_vms(pb::Disk& disk, Processes processes);
 // For an attachment that is ceasing to be active.
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
-// The disk may have lost writes, so no save fits it, even of a VM that is still recorded as running.
+// The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
+// running.
 void note_went_back(pb::Disk& disk);
 
 }  // namespace millpond::meta

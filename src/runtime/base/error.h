@@ -18,7 +18,7 @@ enum class Code : uint8_t {
   kNotFound = 2,     // no such disk, snapshot, segment or record
   kExists = 3,       // the name is taken
   kBusy = 4,         // refused while something is in use
-  kDenied = 5,       // wrong key, read-only export or barred host
+  kDenied = 5,       // wrong key, read-only export or no attachment
   kUnavailable = 6,  // no connection or no answer in time; the request may have been carried out
   kUndecided = 7,    // whether a commit was applied can no longer be found out
   kFenced = 8,       // another owner has the disk

@@ -17,8 +17,8 @@ struct Peer {
   std::string address;  // of a TCP peer, with no port
   ProcessName process;  // of a unix socket's
   std::string program;
-  uint32_t user = 0;  // of a unix socket's
-  uint64_t socket = 0;         // names its end of a unix socket, if that can be seen
+  uint32_t user = 0;    // of a unix socket's
+  uint64_t socket = 0;  // names its end of a unix socket, if that can be seen
 };
 
 }  // namespace millpond

@@ -8,7 +8,6 @@
 #include "tools/cli/progress.h"
 #include "tools/cli/staging.h"
 #include "tools/cli/temporary.h"
-#include "tools/cli/vm_arguments.h"
 
 namespace millpond::cli {
 namespace {
@@ -47,7 +46,7 @@ backup::Label label_of(Context& context, const BackupArguments& arguments) {
 
 void export_diff(Context& context, const BackupArguments& arguments) {
   const backup::Label label = label_of(context, arguments);
-  const std::string uri = nbd_uri({.name = arguments.name, .socket = local_socket(context)});
+  const std::string uri = attach_as_tool(context, arguments.name, local_host(context));
   const auto check = [&] {
     require_same_snapshot(context, meta::parse_path(arguments.name), label.identity);
     if (label.base.empty()) return;
@@ -178,10 +177,10 @@ void import_diff(Context& context, const BackupArguments& arguments) {
   const Temporary staged("importing");
   plan.set_staged(staged.name);
   plan.set_made_by(staged.intent);
-  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+  const std::string host = local_host(context);
 
   uint64_t bytes = 0;
-  const auto fill = [&] {
+  const auto apply = [&](const std::string& uri) {
     pb::ResizeRequest resize;
     resize.set_name(staged.name);
     resize.set_size(label.size);
@@ -195,7 +194,7 @@ void import_diff(Context& context, const BackupArguments& arguments) {
     if (!base.empty() && plan.base().empty()) {
       require_same_snapshot(context, meta::parse_path(base), label.base_identity);
     }
-    while_holding(context, staged, uri, fill);
+    fill(context, staged, host, apply);
     context.call(admin::kAdopt, plan, "Destaging");
   });
   fmt::print(stderr, "Imported {}: {} of data in {:.1f} s.\n", plan.snapshot(), human_size(bytes),

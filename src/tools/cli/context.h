@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/admin/client.h"
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
 #include "runtime/os/processes.h"
 #include "tools/config/config.h"
 

@@ -82,6 +82,10 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
       .add_option("--commit-memory", layout.commit_memory,
                   "Whether caches take all their memory at the start; default false")
       ->type_name("BOOL");
+  command
+      .add_option("--open-by-name", layout.open_by_name,
+                  "Whether any disk opens by its plain name, with no `disk attach`; default true")
+      ->type_name("BOOL");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");
 }

@@ -105,44 +105,50 @@ struct AttachArguments {
   bool libvirt = false;
 };
 
-void attach(Context& context, AttachArguments& arguments) {
-  // A unix socket is of use only on its own machine.
-  const config::Config& config = context.config();
-  if (arguments.request.host().empty() &&
-      std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
-    arguments.request.set_host(config.machine);
-  }
-  const pb::Outcomes outcomes =
-      call_for_each(context, admin::kAttach, arguments.request, arguments.names, "Attaching");
+// How to reach each disk.
+void print_directions(const Context& context, const pb::Outcomes& outcomes, bool qemu,
+                      bool libvirt) {
   Json json = Json::array();
   size_t index = 0;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
-    if (outcome.code() != 0) continue;
-    const bool has_token = !outcome.export_name().empty();
-    if (arguments.request.token() && !has_token && !outcome.name().contains('@')) {
-      throw Error(Code::kInvalid, "that manager is too old to give a token: upgrade it");
-    }
-    const Attachment disk{.name = has_token ? outcome.export_name() : outcome.name(),
-                          .socket = outcome.socket()};
+    if (outcome.code() != 0 || outcome.uri().empty()) continue;
+    const Attachment disk{
+        .name = outcome.export_name().empty() ? outcome.name() : outcome.export_name(),
+        .socket = outcome.socket()};
     Json& entry = json.emplace_back(Json{{"name", outcome.name()},
                                          {"export", disk.name},
                                          {"host", outcome.host()},
                                          {"socket", disk.socket},
                                          {"uri", outcome.uri()}});
     std::string text = outcome.uri();
-    if (arguments.qemu) entry["qemu"] = text = qemu_arguments(disk, index++);
-    if (arguments.libvirt) entry["libvirt"] = text = libvirt_xml(disk, index++);
+    if (qemu) entry["qemu"] = text = qemu_arguments(disk, index++);
+    if (libvirt) entry["libvirt"] = text = libvirt_xml(disk, index++);
     if (!context.json) fmt::print("{}\n", text);
   }
   if (context.json) print_json(json);
 }
 
+void attach(Context& context, AttachArguments& arguments) {
+  pb::AttachRequest& request = arguments.request;
+  // A unix socket is of use only on its own machine.
+  const config::Config& config = context.config();
+  if (request.host().empty() &&
+      std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
+    request.set_host(config.machine);
+  }
+  if (arguments.qemu || arguments.libvirt) request.set_kind(pb::Attachment::VM);
+  request.set_for_libvirt(arguments.libvirt);
+  const pb::Outcomes outcomes =
+      call_for_each(context, admin::kAttach, request, arguments.names, "Attaching");
+  print_directions(context, outcomes, arguments.qemu, arguments.libvirt);
+}
+
 void add_attach(CLI::App& family, Context& context) {
   auto& arguments = context.make<AttachArguments>();
-  CLI::App& command =
-      add_command(family, "attach", "Serve disks on a host, and print how to reach each",
-                  {"disk attach alice", "disk attach alice --host host1 --force",
-                   "disk attach alice --libvirt"});
+  CLI::App& command = add_command(
+      family, "attach", "Let one client use disks on a host, and print how it reaches each",
+      {"disk attach alice", "disk attach alice --host host1 --force",
+       "disk attach alice --libvirt"});
   add_operands(command, "NAME", arguments.names, "The disks, or NAME@SNAP to read a snapshot");
   command
       .add_option(
@@ -152,10 +158,9 @@ void add_attach(CLI::App& family, Context& context) {
   add_force(command, arguments.request, "Take a disk that is in use, and cut off its client");
   command.add_flag_callback(
       "--token", [&arguments] { arguments.request.set_token(true); },
-      "Add a fresh token to each name, for a VM that is remote, behind a proxy, or shares a "
-      "process");
-  CLI::Option* qemu =
-      command.add_flag("--qemu", arguments.qemu, "Print QEMU's arguments, not the NBD URI");
+      "For a client that is remote, behind a proxy, or hidden from the host");
+  CLI::Option* qemu = command.add_flag("--qemu", arguments.qemu,
+                                       "For a VM: print QEMU's arguments, not the NBD URI");
   command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
       ->excludes(qemu);
   add_json(command, context);
@@ -167,17 +172,39 @@ void add_migrate(CLI::App& family, Context& context) {
   auto& request = context.make<pb::MigrateRequest>();
   CLI::App& command =
       add_command(family, "migrate", "Let a running VM's disks follow it to another host",
-                  {"disk migrate alice --to host1", "disk migrate alice --cancel"});
+                  {"disk migrate alice --to host1 --qemu", "disk migrate alice --cancel"});
   add_operands(command, "NAME", names, "The disks");
   CLI::Option* to =
       command.add_option("--to", *request.mutable_host(),
-                         "Its next client may read them, and takes each by writing to it");
+                         "The client that is given what this prints may read them, and takes each "
+                         "by writing to it");
   auto& cancel = context.make<bool>();
   command.add_flag("--cancel", cancel, "Call the move off")->excludes(to->type_name("HOST"));
+  command
+      .add_flag_callback(
+          "--token", [&request] { request.set_token(true); },
+          "For a destination that is remote or behind a proxy; the default if the source is")
+      ->needs(to);
+  auto& qemu = context.make<bool>();
+  command.add_flag("--qemu", qemu, "Print QEMU's arguments, not the NBD URI")->needs(to);
+  add_json(command, context);
   command.callback([&] {
     if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
-    change_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
+    const pb::Outcomes outcomes =
+        call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
+    cancel ? print_outcomes(outcomes, context.json)
+           : print_directions(context, outcomes, qemu, false);
   });
+}
+
+void add_disconnect(CLI::App& family, Context& context) {
+  auto& names = context.make<Names>();
+  CLI::App& command = add_command(family, "disconnect",
+                                  "Close disks' connections, and let their clients make new ones",
+                                  {"disk disconnect alice"});
+  add_operands(command, "NAME", names, "The disks");
+  add_json(command, context);
+  command.callback([&] { change_each(context, admin::kDisconnect, {}, names, "Disconnecting"); });
 }
 
 void add_detach_and_remove(CLI::App& family, Context& context) {
@@ -309,6 +336,7 @@ void add_disk_commands(CLI::App& app, Context& context) {
   add_listings(family, context);
   add_attach(family, context);
   add_migrate(family, context);
+  add_disconnect(family, context);
   add_detach_and_remove(family, context);
   add_sized(add_command(family, "resize", "Grow a disk; a client sees it when it next connects",
                         {"disk resize alice --size 80G"}),

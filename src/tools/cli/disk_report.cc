@@ -1,9 +1,11 @@
 #include "tools/cli/disk_report.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include "protocol/admin/parent.h"
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/wording.h"
 
@@ -34,16 +36,18 @@ std::string exclusive_text(const Info& info) {
   return info.has_exclusive_bytes() ? human_size(info.exclusive_bytes()) : "unknown";
 }
 
-bool holds(const pb::ClientInfo& client) { return client.hold().state() < pb::Hold::TAKEN; }
+bool is_in_use(const pb::ClientInfo& client) {
+  return client.attachment().state() <= pb::Attachment::NEXT;
+}
 
-std::string_view role_of(const pb::Hold& hold) {
-  switch (hold.state()) {
-    case pb::Hold::HELD:
-      return hold.role() == pb::Hold::WRITER ? "writer" : "reader";
-    case pb::Hold::VISITING:
+std::string_view role_of(const pb::Attachment& attachment) {
+  switch (attachment.state()) {
+    case pb::Attachment::ACTIVE:
+      return attachment.role() == pb::Attachment::WRITER ? "writer" : "reader";
+    case pb::Attachment::NEXT:
       return "destination";
-    case pb::Hold::SUSPENDED:
-      return "suspended";
+    case pb::Attachment::IDLE:
+      return "idle";
     default:
       return "former";
   }
@@ -58,33 +62,39 @@ std::string_view connection_of(const pb::ClientInfo& client) {
 std::string clients_text(const pb::DiskInfo& disk) {
   const pb::ClientInfo* shown = nullptr;
   for (const pb::ClientInfo& client : disk.clients()) {
-    if (holds(client) && (shown == nullptr || role_of(client.hold()) == "writer")) shown = &client;
+    if (!is_in_use(client)) continue;
+    if (shown == nullptr || role_of(client.attachment()) == "writer") shown = &client;
   }
   if (shown == nullptr) return "-";
-  const auto others = std::ranges::count_if(disk.clients(), holds) - 1;
-  return fmt::format("{} on {}, {}{}", meta::client_text(shown->hold()),
-                     shown->hold().client().host(), connection_of(*shown),
+  const auto others = std::ranges::count_if(disk.clients(), is_in_use) - 1;
+  return fmt::format("{} on {}, {}{}", meta::client_text(shown->attachment()),
+                     shown->attachment().client().host(), connection_of(*shown),
                      others == 0 ? "" : fmt::format(", and {} more", others));
 }
 
 Json clients_json(const pb::DiskInfo& disk) {
   Json clients = Json::array();
   for (const pb::ClientInfo& client : disk.clients()) {
-    const pb::Client& who = client.hold().client();
+    const pb::Attachment& attachment = client.attachment();
+    const pb::Client& who = attachment.client();
+    const std::string token =
+        who.token() != 0 ? fmt::format("{:016x}", who.token()) : absl::BytesToHexString(who.id());
     clients.push_back(
         {{"host", who.host()},
-         {"role", role_of(client.hold())},
+         {"kind", absl::AsciiStrToLower(pb::Attachment::Kind_Name(meta::kind_of(attachment)))},
+         {"role", role_of(attachment)},
          {"connected", client.has_connected() ? Json(client.connected()) : Json()},
-         {"program", or_null(client.hold().program())},
+         {"program", or_null(attachment.program())},
          {"pid", or_null(uint64_t{who.process().pid()})},
-         {"address", or_null(who.address())},
-         {"token", who.token() == 0 ? Json() : Json(fmt::format("{:016x}", who.token()))}});
+         {"token", or_null(attachment.pid_file().empty() ? token : "")}});
   }
   return clients;
 }
 
 Json disk_json(const pb::DiskInfo& disk) {
-  const auto is_connected = [](const auto& client) { return holds(client) && client.connected(); };
+  const auto is_connected = [](const auto& client) {
+    return is_in_use(client) && client.connected();
+  };
   return {{"name", disk.name()},
           {"size", disk.size()},
           {"parent", or_null(disk.parent())},
@@ -99,7 +109,6 @@ Json disk_json(const pb::DiskInfo& disk) {
           {"created", disk.created()},
           {"id", fmt::format("{:016x}", disk.id())},
           {"limits", limits_json(disk.limits())},
-          {"barred", std::vector(disk.barred().begin(), disk.barred().end())},
           {"loss", or_null(disk.loss())}};
 }
 
@@ -131,18 +140,15 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.add({"Owner", or_dash(disk.owner())});
   if (disk.clients().empty()) table.add({"Client", "-"});
   for (const pb::ClientInfo& client : disk.clients()) {
-    const pb::Hold& hold = client.hold();
-    table.add({"Client", fmt::format("{} on {}: {}, {}", meta::client_text(hold),
-                                     hold.client().host(), role_of(hold), connection_of(client))});
+    const pb::Attachment& attachment = client.attachment();
+    table.add({"Client", fmt::format("{} on {}: {}, {}", meta::client_text(attachment),
+                                     attachment.client().host(), role_of(attachment),
+                                     connection_of(client))});
   }
   if (!disk.migrating_to().empty()) table.add({"Migrating to", disk.migrating_to()});
   table.add({"Snapshots", std::to_string(disk.snapshots())});
   table.add({"Limits", limits_text(disk.limits())});
   table.add({"Created", date_text(disk.created())});
-  if (!disk.barred().empty()) {
-    table.add({"Barred", fmt::format("{}; `disk attach --host` lets one back",
-                                     fmt::join(disk.barred(), ", "))});
-  }
   if (!disk.loss().empty()) table.add({"Down", disk.loss()});
   table.print();
 }

@@ -86,10 +86,10 @@ void check_takes_no_leave(Context& context, const pb::DiskInfo& disk, const std:
   if (disk.migrating_to() != host) return;
   const pb::DiskInfo full = look_up(context, disk.name(), /*brief=*/false);
   for (const pb::ClientInfo& client : full.clients()) {
-    const pb::Hold& hold = client.hold();
-    if (hold.state() != pb::Hold::HELD || hold.client().host() == host) continue;
+    const pb::Attachment& other = client.attachment();
+    if (other.state() != pb::Attachment::ACTIVE || other.client().host() == host) continue;
     throw Error(Code::kBusy, "disk {} is in use on {}. Stop its client there first", disk.name(),
-                hold.client().host());
+                other.client().host());
   }
 }
 

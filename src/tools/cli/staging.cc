@@ -23,12 +23,12 @@ constexpr std::string_view kExportFolder = ".millpond-export";
 
 volatile std::sig_atomic_t interrupted = 0;
 
-Task<> find_socket(Env& env, const pb::ClusterStatus& status, std::string& socket) {
+Task<> find_host(Env& env, const pb::ClusterStatus& status, std::string& name) {
   std::vector hosts(status.hosts().begin(), status.hosts().end());
   std::ranges::sort(hosts, {}, &pb::HostStatus::disks);
   for (const pb::HostStatus& host : hosts) {
     if (host.up() && co_await attempt(env.connect(host.socket()))) {
-      socket = host.socket();
+      name = host.name();
       co_return;
     }
   }
@@ -111,13 +111,23 @@ std::string temporary_name(std::string_view purpose) {
   return fmt::format("{}-{:08x}", purpose, std::random_device()());
 }
 
-std::string local_socket(Context& context) {
+std::string local_host(Context& context) {
   pb::StatusRequest request;
   request.set_hosts_only(true);
   const pb::ClusterStatus status = context.call(admin::kStatus, request);
-  std::string socket;
-  context.run([&](rpc::Network& network) { return find_socket(network.env(), status, socket); });
-  return socket;
+  std::string host;
+  context.run([&](rpc::Network& network) { return find_host(network.env(), status, host); });
+  return host;
+}
+
+std::string attach_as_tool(Context& context, const std::string& name, const std::string& host) {
+  pb::AttachRequest request;
+  request.add_names(name);
+  request.set_host(host);
+  request.set_needs_id(true);
+  const pb::Outcomes outcomes = context.call(admin::kAttach, request);
+  admin::require_success(outcomes);
+  return outcomes.outcomes(0).uri();
 }
 
 void call_once_idle(const std::function<pb::Outcomes()>& call) {

@@ -22,7 +22,10 @@ void throw_if_interrupted();
 std::function<void(double)> shown_on(Progress& progress, std::string activity);
 
 std::string temporary_name(std::string_view purpose);
-std::string local_socket(Context& context);
+// One whose socket this process can use.
+std::string local_host(Context& context);
+// Gives a URI that opens only the disk or snapshot which has the name now.
+std::string attach_as_tool(Context& context, const std::string& name, const std::string& host);
 // A client that has just left may count as present for a moment.
 void call_once_idle(const std::function<pb::Outcomes()>& call);
 
@@ -32,7 +35,7 @@ pb::SnapshotList snapshots_of(Context& context, const std::string& disk);
 pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
 // Nothing if there is no such disk.
 std::optional<pb::DiskInfo> find_disk(Context& context, const std::string& name);
-// NBD knows snapshots only by name, so whoever has read one asks this afterwards.
+// For whoever has looked a snapshot up, and then opened it by its name.
 void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity);
 
 void require_free_name(Context& context, const std::string& name);

@@ -83,22 +83,22 @@ void with_temporary(Context& context, const Temporary& temporary,
   if (!temporary.name.contains('@')) std::move(undo).Cancel();
 }
 
-void while_holding(Context& context, const Temporary& disk, const std::string& uri,
-                   const std::function<void()>& write) {
-  const auto open = [&] { return backup::Client(uri, "base:allocation"); };
-  const backup::Client holder = open();
-  // A hold outlasts a restart of the host, and only a connection can give it up.
-  const absl::Cleanup let_go = [&] {
-    try {
-      if (holder.is_cut_off()) open();
-    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then ends with this process
-    }
-  };
+void fill(Context& context, const Temporary& disk, const std::string& host,
+          const std::function<void(const std::string& uri)>& write) {
+  const std::string uri = attach_as_tool(context, disk.name, host);
   // This fails once the temporary has given up its name.
   pb::RenewalRequest renewal;
   renewal.set_made_by(disk.intent);
   context.call(admin::kRenew, renewal);
-  write();
+  // An attachment outlasts a restart of the host, and only a connection can let go of it.
+  absl::Cleanup let_go = [&] {
+    try {
+      const backup::Client closed_at_once(uri, "base:allocation");
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then ends with this process
+    }
+  };
+  write(uri);
+  std::move(let_go).Cancel();
 }
 
 }  // namespace millpond::cli

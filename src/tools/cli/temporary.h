@@ -26,9 +26,8 @@ struct Temporary {
 void with_temporary(Context& context, const Temporary& temporary,
                     const std::function<void()>& create, const std::function<void()>& use);
 
-// Calls `write`, for which `uri` is sure to name the temporary disk. NBD knows a disk only by name,
-// so this process opens it, checks whose it is, and then keeps it from being removed.
-void while_holding(Context& context, const Temporary& disk, const std::string& uri,
-                   const std::function<void()>& write);
+// Calls `write` with a URI on `host` that opens the temporary disk, and no other of its name.
+void fill(Context& context, const Temporary& disk, const std::string& host,
+          const std::function<void(const std::string& uri)>& write);
 
 }  // namespace millpond::cli

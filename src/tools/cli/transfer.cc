@@ -7,7 +7,6 @@
 #include "tools/cli/progress.h"
 #include "tools/cli/staging.h"
 #include "tools/cli/temporary.h"
-#include "tools/cli/vm_arguments.h"
 
 namespace millpond::cli {
 namespace {
@@ -43,7 +42,7 @@ void import_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
   require_free_name(context, transfer.name);
   const Temporary staged("importing");
-  const std::string uri = nbd_uri({.name = staged.name, .socket = local_socket(context)});
+  const std::string host = local_host(context);
   const image::Source source = [&] {
     Progress progress;
     return image::Source(transfer.file, transfer.format, transfer.sha256, transfer.consent,
@@ -56,7 +55,7 @@ void import_disk(Context& context, const Transfer& transfer) {
     context.call(admin::kCreateDisk, staged.creating(request));
   };
   with_temporary(context, staged, create, [&] {
-    while_holding(context, staged, uri, [&] {
+    fill(context, staged, host, [&](const std::string& uri) {
       Progress progress;
       source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
     });
@@ -85,13 +84,12 @@ void export_disk(Context& context, const Transfer& transfer) {
     throw Error(Code::kInvalid, "{} cannot be written in one pass: name a file, or export raw",
                 format);
   }
-  const std::string socket = local_socket(context);
+  const std::string host = local_host(context);
   const auto write_from = [&](const std::string& snapshot) {
     const meta::Path read = meta::parse_path(snapshot);
     const pb::SnapshotInfo info = snapshot_info(context, read);
-    const Image image{.location = nbd_uri({.name = snapshot, .socket = socket}),
-                      .format = "raw",
-                      .size = info.size()};
+    const Image image{
+        .location = attach_as_tool(context, snapshot, host), .format = "raw", .size = info.size()};
     const std::string activity = "Exporting " + transfer.name;
     const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
     if (pipe != nullptr) {

@@ -5,7 +5,6 @@
 
 #include <sstream>
 
-#include "protocol/admin/uri.h"
 #include "runtime/base/error.h"
 #include "runtime/process/spawn.h"
 #include "tools/cli/output.h"
@@ -64,7 +63,5 @@ std::string libvirt_xml(const Attachment& disk, size_t index) {
                      waits ? fmt::format("\n    <reconnect delay='{}'/>", kReconnectSeconds) : "",
                      drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
 }
-
-std::string nbd_uri(const Attachment& disk) { return admin::nbd_uri(disk.name, disk.socket); }
 
 }  // namespace millpond::cli

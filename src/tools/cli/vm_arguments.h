@@ -7,7 +7,7 @@
 namespace millpond::cli {
 
 struct Attachment {
-  std::string name;  // DISK, or DISK@SNAPSHOT
+  std::string name;  // of the export
   std::string socket;
 };
 
@@ -15,6 +15,5 @@ struct Attachment {
 std::string qemu_arguments(const Attachment& disk, size_t index);
 // Unless this machine's libvirt can have QEMU wait, the VM pauses, for `libvirt resume` to find.
 std::string libvirt_xml(const Attachment& disk, size_t index);
-std::string nbd_uri(const Attachment& disk);
 
 }  // namespace millpond::cli

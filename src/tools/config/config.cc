@@ -193,7 +193,8 @@ class Loader {
   void add_host(const Section& section, uint64_t usual_memory) {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
+                   "destage_pace", "remote_address", "remote_key_file", "metrics_address",
+                   "open_by_name"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -205,6 +206,7 @@ class Loader {
                                  host.socket, kMaxSocketPath));
     }
     host.socket_group = section.text("socket_group", "");
+    host.open_by_name = section.flag("open_by_name", false);
     if (section.has("remote_address")) {
       host.remote_address = own_address(section, "remote_address");
       host.remote_key_file = section.path("remote_key_file");

@@ -52,6 +52,12 @@ bool Draft::has(const std::string& role, const std::string& name) const {
   return find(toml::parse(text()), role, name) != nullptr;
 }
 
+bool Draft::has(const std::string& role, const std::string& name, const std::string& key) const {
+  const toml::table root = toml::parse(text());
+  const toml::table* table = find(root, role, name);
+  return table != nullptr && table->contains(key);
+}
+
 void Draft::remove_all(const std::string& role) {
   const toml::table root = toml::parse(text());
   std::set<size_t, std::greater<>> doomed;

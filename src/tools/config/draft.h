@@ -23,6 +23,7 @@ class Draft {
 
   // These are about [ROLE.NAME], or [ROLE] if `name` is empty. set() needs the table to exist.
   bool has(const std::string& role, const std::string& name) const;
+  bool has(const std::string& role, const std::string& name, const std::string& key) const;
   void add(const std::string& role, const std::string& name, const std::vector<Setting>& settings);
   void set(const std::string& role, const std::string& name, const Setting& setting);
   // Adds [node.NODE.drive.NAME].

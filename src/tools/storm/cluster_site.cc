@@ -7,7 +7,8 @@
 #include "protocol/admin/client.h"
 #include "protocol/admin/uri.h"
 #include "protocol/cluster/figures.h"
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
+#include "protocol/meta/catalog.h"
 #include "runtime/os/processes.h"
 #include "tools/dev/processes.h"
 #include "tools/storm/nbd_link.h"
@@ -66,6 +67,7 @@ class ClusterSite final : public Site, public DiskMaker {
   Task<Names> attach(Names names, std::string host) override {
     auto request = naming<pb::AttachRequest>(names);
     request.set_host(host);
+    request.set_needs_id(true);
     // Every desktop is this process, which must be let back to a host that lost its disk.
     for (const ProcessName& process : lineage_) *request.add_askers() = meta::to_record(process);
     const pb::Outcomes outcomes = co_await admin_.call(admin::kAttach, request);
@@ -89,9 +91,15 @@ class ClusterSite final : public Site, public DiskMaker {
     if (owner.empty()) co_return last;
     if (!sockets_.contains(owner)) co_await hosts();
     const std::string socket = sockets_[owner];
-    // Only an attach lifts a bar, even from a host that owns the disk again.
-    const bool barred = std::ranges::count(info.barred(), owner) != 0;
-    if (last == admin::nbd_uri(name, socket) && !barred) co_return last;
+    const auto is_last = [&](const pb::ClientInfo& client) {
+      const pb::Attachment& attachment = client.attachment();
+      return attachment.state() != pb::Attachment::ENDED &&
+             last == admin::nbd_uri(meta::with_id(name, attachment.client().id()), socket);
+    };
+    // A host of 0.6.0 gives no id.
+    if (last == admin::nbd_uri(name, socket) || std::ranges::any_of(info.clients(), is_last)) {
+      co_return last;
+    }
     std::string host = owner;
     if (socket.empty()) {
       // A socket on another machine is out of reach, so the disk has to come back to this one.

@@ -1,8 +1,11 @@
-#include "manager/commands/holders.h"
+#include "manager/commands/clients.h"
 
 #include <map>
 #include <set>
 
+#include "manager/commands/lookup.h"
+#include "protocol/admin/uri.h"
+#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -29,99 +32,87 @@ Task<> ask_host(Context& context, std::string host, const pb::ClientsQuery& all,
 
 Task<> forget_once(Context& context) {
   meta::Reader reader(context.meta);
-  const auto lists = co_await reader.list(meta::former_clients());
+  const auto lists = co_await reader.list(meta::pins());
   pb::ClientsQuery query;
   for (const auto& list : lists) {
-    for (const pb::Hold& hold : list.record.holds()) {
-      *query.add_entries()->mutable_client() = hold.client();
+    for (const pb::Attachment& pin : list.record.attachments()) {
+      *query.add_entries()->mutable_client() = pin.client();
     }
   }
   const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
   auto sighting = sightings.begin();
   for (const auto& [list, revision] : lists) {
-    pb::FormerClients left;
+    pb::Pins left;
     left.set_name(list.name());
-    for (const pb::Hold& hold : list.holds()) {
-      if (*sighting++ != pb::Whereabouts::GONE) *left.add_holds() = hold;
+    for (const pb::Attachment& pin : list.attachments()) {
+      if (*sighting++ != pb::Whereabouts::GONE) *left.add_attachments() = pin;
     }
-    if (left.holds_size() == list.holds_size()) continue;
+    if (left.attachments_size() == list.attachments_size()) continue;
     probe("manager.former_client_forgotten");
-    const meta::Key<pb::FormerClients> key = meta::former_clients() / list.name();
+    const meta::Key<pb::Pins> key = meta::pins() / list.name();
     meta::Transaction transaction(context.meta);
     transaction.expect(key, revision);
-    left.holds().empty() ? transaction.erase(key) : transaction.put(key, left);
+    left.attachments().empty() ? transaction.erase(key) : transaction.put(key, left);
     co_await attempt(transaction.commit());
   }
 }
 
 }  // namespace
 
-Task<bool> check_unheld(Context& context, meta::Reader& reader, pb::Disk disk, pb::HoldsOrder order,
-                        HoldFilter ignored) {
+Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk, pb::UnusedOrder order,
+                        meta::AttachmentFilter ignored) {
   std::set<std::string> hosts;
-  for (const pb::Hold& hold : disk.holds()) {
-    if (meta::stands(disk, hold) && !(ignored && ignored(hold))) hosts.insert(hold.client().host());
+  for (const pb::Attachment& each : disk.attachments()) {
+    if (meta::is_in_use(disk, each) && !(ignored && ignored(each))) hosts.insert(each.client().host());
   }
   order.set_disk(disk.id());
   for (const std::string& host : hosts) {
     // The roster may not know yet that the host has restarted.
     const auto registered = co_await reader.get(meta::hosts() / host);
     if (!registered || context.hosts.is_silent(registered->record.session())) continue;
-    co_await context.hosts.order(host, control::kRequireNoHolds, order);
+    co_await context.hosts.order(host, control::kRequireUnused, order);
     co_return false;
   }
   co_return true;
 }
 
-HoldFilter held_when(const pb::Disk& seen) {
-  return [seen](const pb::Hold& hold) {
-    const pb::Hold* then = meta::find_hold(seen, hold.client());
+meta::AttachmentFilter seen_in(const pb::Disk& seen) {
+  return [seen](const pb::Attachment& attachment) {
+    const pb::Attachment* then = meta::find_attachment(seen, attachment.client());
     return then != nullptr && meta::is_live(seen, *then);
   };
 }
 
 bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen) {
-  const auto is_new = [&, was_held = held_when(seen)](const pb::Hold& hold) {
-    return meta::is_live(disk, hold) && !was_held(hold);
+  const auto is_new = [&, was_seen = seen_in(seen)](const pb::Attachment& attachment) {
+    return meta::is_in_use(disk, attachment) && !was_seen(attachment);
   };
-  return disk.term() != seen.term() || std::ranges::any_of(disk.holds(), is_new);
+  return disk.term() != seen.term() || std::ranges::any_of(disk.attachments(), is_new);
 }
 
 pb::MeantClients present_clients(const pb::Disk& disk) {
   pb::MeantClients meant;
-  for (const pb::Hold& hold : disk.holds()) {
-    if (meta::is_live(disk, hold)) *meant.add_clients() = hold.client();
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (meta::is_live(disk, attachment)) *meant.add_clients() = attachment.client();
   }
   return meant;
 }
 
-void pardon(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced,
-            const meta::Processes& askers) {
-  for (const pb::Process& asker : askers) meta::let_move(disk, asker, host);
-  const auto is_meant = [&](const pb::Hold& hold) {
-    const pb::Hold* then = meta::find_hold(seen, hold.client());
-    return hold.client().host() == host && !meta::is_live(disk, hold) && then != nullptr &&
-           (forced || !meta::is_live(seen, *then));
-  };
-  meta::erase_holds(disk, [&](const pb::Hold& hold) {
-    return is_meant(hold) && hold.client().token() == 0 &&
-           (!hold.client().has_process() || meta::is_among(hold.client(), askers));
-  });
-  for (pb::Hold& hold : *disk.mutable_holds()) {
-    if (!is_meant(hold) || !meta::bars_host(disk, hold)) continue;
-    // A token that is pardoned would be let in on other hosts.
-    hold.client().token() == 0 ? hold.set_state(pb::Hold::PARDONED) : hold.clear_witness();
-  }
+bool opens_by_name(const pb::Host& host) {
+  return host.opens_by_name() || host.level() < cluster::kAttachmentsLevel;
 }
 
-void let_tokens_return(pb::Disk& disk, const pb::Disk& seen, const std::string& host) {
-  meta::pardon_moved_tokens(disk);
-  meta::erase_holds(disk, [&, was_held = held_when(seen)](const pb::Hold& hold) {
-    // A VM that was replaced may still run. One with a witness is forgotten when that exits.
-    const bool has_migrated = hold.migration() != 0 && !hold.has_witness();
-    return hold.client().host() == host && hold.client().token() != 0 &&
-           hold.state() == pb::Hold::PARDONED && has_migrated && !was_held(hold);
-  });
+void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name) {
+  if (export_name != outcome.name()) outcome.set_export_name(export_name);
+  outcome.set_host(host.name());
+  outcome.set_socket(host.socket());
+  outcome.set_uri(admin::nbd_uri(export_name, host.socket()));
+}
+
+Task<> require_host(Context& context, std::string name) {
+  if (name.empty() || context.roster.host(name) != nullptr) co_return;
+  co_await context.roster.refresh(kOperatorPatience);
+  if (context.roster.host(name) == nullptr) throw no_such_member("host", name);
 }
 
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
@@ -158,7 +149,7 @@ Task<int64_t> time_on(Context& context, std::string host) {
   co_return has_said ? answer->unix_seconds() : context.env().unix_seconds();
 }
 
-Task<> forget_former_clients(Context& context, std::function<bool()> is_mine) {
+Task<> forget_pins(Context& context, std::function<bool()> is_mine) {
   for (;;) {
     co_await context.env().sleep(kForgetInterval);
     if (is_mine()) co_await attempt(forget_once(context));

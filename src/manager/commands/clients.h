@@ -1,0 +1,48 @@
+// Commands and the clients that use disks: see protocol/meta/attachments.h.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "manager/commands/context.h"
+#include "protocol/meta/attachments.h"
+
+namespace millpond::manager {
+
+// Asks the hosts whose clients use `disk` whether they still do, except about the attachments that
+// are `ignored`. Throws kBusy if one does. Returns true if what is left is on silent hosts, so that
+// the caller may end it, and false if the record must be read again. `order` needs no disk.
+Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk,
+                        pb::UnusedOrder order = {}, meta::AttachmentFilter ignored = {});
+
+// Force is meant for the clients of `seen`, the disk as its command found it.
+meta::AttachmentFilter seen_in(const pb::Disk& seen);
+// Whether `disk` has had a new owner or a new client since then.
+bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen);
+// For an order, so that a client which comes while that is on its way is spared too.
+pb::MeantClients present_clients(const pb::Disk& disk);
+
+// Whether any client of the host may open a disk by its plain name. One of 0.6.0 knows no other
+// way.
+bool opens_by_name(const pb::Host& host);
+// Fills in how a client reaches `export_name` on `host`.
+void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name);
+// An empty name passes.
+Task<> require_host(Context& context, std::string name);
+
+// Commits `edit` of the record, if that changes it. Returns false if it lost a race.
+Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
+                      std::function<void(pb::Disk&)> edit);
+
+// For each entry, what its host says. Nothing for a host that does not answer soon.
+using Sighting = std::optional<pb::Whereabouts::Answer>;
+Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery query);
+
+// The Unix time by the host's clock, or by this manager's if the host does not say soon.
+Task<int64_t> time_on(Context& context, std::string host);
+
+// Runs for ever. While `is_mine`, drops the pins that are in no disk's record, once their processes
+// have exited.
+Task<> forget_pins(Context& context, std::function<bool()> is_mine);
+
+}  // namespace millpond::manager

@@ -1,0 +1,123 @@
+// Letting a running VM's disks follow it to another host.
+
+#include "protocol/meta/migration.h"
+
+#include "manager/commands/clients.h"
+#include "manager/commands/commands.h"
+#include "protocol/cluster/level.h"
+#include "runtime/base/outcome.h"
+
+namespace millpond::manager {
+namespace {
+
+// The record still shows a destination that died with its host.
+Task<bool> is_under_way(Context& context, pb::Disk disk, std::string host) {
+  const pb::Attachment* next = meta::find_next(disk);
+  if (next == nullptr || next->client().host() != host) co_return false;
+  pb::ClientsQuery query;
+  pb::ClientsQuery::Entry& entry = *query.add_entries();
+  entry.set_disk(disk.id());
+  *entry.mutable_client() = next->client();
+  const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
+  co_return sightings.front() == pb::Whereabouts::CONNECTED;
+}
+
+bool is_in_use_on(const pb::Disk& disk, const std::function<bool(const std::string&)>& hosts) {
+  return std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& attachment) {
+    return meta::is_in_use(disk, attachment) && hosts(attachment.client().host());
+  });
+}
+
+// Nothing if the destination is to come by a name that it has already.
+std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
+                                             const pb::Disk& disk, const pb::Host& host) {
+  if (host.level() < cluster::kAttachmentsLevel || request.incoming_only()) return std::nullopt;
+  const auto is_relayed = [&](const pb::Attachment& source) {
+    return meta::is_active(disk, source) && source.role() == pb::Attachment::WRITER &&
+           meta::kind_of(source) == pb::Attachment::RELAYED;
+  };
+  if (request.token() || std::ranges::any_of(disk.attachments(), is_relayed)) {
+    return pb::Attachment::RELAYED;
+  }
+  return opens_by_name(host) ? std::nullopt : std::optional(pb::Attachment::VM);
+}
+
+void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const pb::Host& host,
+           int64_t now_there) {
+  const uint64_t id = request.intent().id();
+  const auto is_there = [&](const std::string& name) { return name == host.name(); };
+  const bool is_elsewhere = is_in_use_on(disk, std::not_fn(is_there));
+  if (const auto kind = kind_for(request, disk, host)) {
+    meta::cancel_migration(disk);
+    if (is_in_use_on(disk, is_there)) {
+      throw Error(Code::kBusy, "disk {} is in use on {} already: name another host", disk.name(),
+                  host.name());
+    }
+    return meta::begin_migration(disk, id, meta::new_attachment(env, host.name(), *kind));
+  }
+  if (is_there(disk.owner()) && !is_elsewhere) return meta::cancel_migration(disk);
+  meta::begin_migration_by_name(disk, id, host.name(), now_there);
+  disk.mutable_migration()->set_for_attachment(request.incoming_only());
+}
+
+// A host of 0.6.0 refuses a token that has left it, even if its VM migrates back.
+void let_tokens_return(pb::Disk& disk, const std::string& host) {
+  meta::erase_attachments(disk, [&](const pb::Attachment& pin) {
+    const auto has_it = [&](const pb::Attachment& other) {
+      return meta::is_active(disk, other) && other.client().token() == pin.client().token();
+    };
+    return pin.client().host() == host && pin.client().token() != 0 && !meta::is_live(disk, pin) &&
+           std::ranges::any_of(disk.attachments(), has_it);
+  });
+}
+
+Task<bool> try_cancel(Context& context, pb::Disk seen) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  co_return co_await try_change(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
+    if (disk.migration().id() == seen.migration().id()) meta::cancel_migration(disk);
+  });
+}
+
+Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen,
+                       pb::Outcome& outcome) {
+  const int64_t now_there = co_await time_on(context, request.host());
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const bool under_way = co_await is_under_way(context, present.record, request.host());
+  if (context.roster.host(request.host()) == nullptr) throw no_such_member("host", request.host());
+  const pb::Host host = *context.roster.host(request.host());
+  pb::Disk disk = present.record;
+  // Sent again, the command must not renew a migration that has been used since.
+  const bool is_done = disk.migration().id() == request.intent().id();
+  if (!is_done &&
+      (disk.migration().id() != seen.migration().id() || disk.intent() != seen.intent())) {
+    throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
+                disk.name());
+  }
+  if (!is_done && !under_way) begin(context.env(), disk, request, host, now_there);
+  meta::unpin(disk, request.askers());
+  let_tokens_return(disk, host.name());
+  const pb::Attachment* destination = meta::find_destination(disk, disk.migration().id());
+  if (is_done && destination == nullptr && kind_for(request, disk, host)) {
+    throw left_open(meta::migration_over(disk));
+  }
+  const bool is_there = destination != nullptr && destination->client().host() == host.name();
+  give_directions(outcome, host, is_there ? meta::export_name(disk, *destination) : disk.name());
+  co_return co_await try_change(context, present, [&](pb::Disk& record) { record = disk; });
+}
+
+}  // namespace
+
+Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request) {
+  co_await require_host(context, request.host());
+  const std::vector names = to_vector(request.names());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
+    return converge(context, [&, i] {
+      return request.host().empty() ? try_cancel(context, unwrap(disks[i]))
+                                    : try_migrate(context, request, unwrap(disks[i]), outcome);
+    });
+  });
+}
+
+}  // namespace millpond::manager
