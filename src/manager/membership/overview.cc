@@ -261,13 +261,15 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
   if (roster_.records().edition != records_edition_ && tag_of_nodes(next) != nodes_tag_)
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
-         next.level() != head_.level() || next.leap() != head_.leap() ||
+         next.passed_over() != head_.passed_over() || next.level() != head_.level() ||
+         next.leap() != head_.leap() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
 pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
+  view.set_passed_over(passed_over_);
   view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
   for (const pb::Node& record : roster_.records().nodes) {

@@ -41,6 +41,8 @@ class Overview {
 
   // Views show so much more of each pool as used: the room that a rebuild is going to take.
   void promise(std::map<NodeId, uint64_t> bytes) { promised_ = std::move(bytes); }
+  // Views have this in `passed_over`.
+  void pass_over(std::string groups) { passed_over_ = std::move(groups); }
 
   // The long lists in it are encoded already, so it is only fit to be sent. `session` is that of
   // the host that asks.
@@ -76,6 +78,7 @@ class Overview {
 
   Diagnoses diagnoses_;
   std::map<NodeId, uint64_t> promised_;
+  std::string passed_over_;
   Time full_since_ = kNever;  // a node that leaves a full pool takes no room with it
   uint32_t hosts_up_ = 0;
   Time updated_ = Time::min();

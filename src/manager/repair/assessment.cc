@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "manager/repair/picture.h"
+#include "manager/repair/plan.h"
+#include "manager/repair/shortfalls.h"
 #include "runtime/base/units.h"
 #include "runtime/base/wording.h"
 
@@ -12,8 +14,27 @@ namespace millpond::repair {
 
 namespace {
 
+// The groups that fit on no node, but that the cleaner can empty once those that are away are lost.
+std::set<GroupId> moved_in_parts(const Picture& present) {
+  const auto stays = [&](const GroupState& group) {
+    return present.is_whole(group) && std::ranges::all_of(group.record.nodes(), [&](NodeId id) {
+             return present.node(id).takes_groups();
+           });
+  };
+  if (std::ranges::all_of(present.groups, stays)) return {};
+  Picture picture = present;
+  for (auto& [id, node] : picture.nodes) {
+    if (node.presence == Presence::kAway) node.presence = Presence::kLost;
+  }
+  const cleaner::Surplus surplus = surplus_in(std::move(picture));
+  if (!surplus.is_urgent) return {};
+  const auto ids = std::views::keys(surplus.bytes);
+  return {ids.begin(), ids.end()};
+}
+
 // Why a member does not count as a copy, and what comes next. Empty if it does count.
-std::string trouble_with(const Picture& picture, const GroupState& group, NodeId id) {
+std::string trouble_with(const Picture& picture, const GroupState& group, NodeId id,
+                         bool moves_in_parts) {
   const NodeState& node = picture.node(id);
   const std::vector<NodeId> partners = without(group.final_nodes(), id);
   const bool cramped = std::ranges::count(group.cramped, id) > 0;
@@ -37,7 +58,7 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
       fmt::format("on {} {}", node.name, cramped ? "are missing, with no room there" : absence);
   if (!picture.has_source(group)) return lost + ", and wait for a partner to return";
   if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
-  if (picture.find_home(partners, group.bytes) == nullptr) {
+  if (!moves_in_parts && picture.find_home(partners, group.bytes) == nullptr) {
     return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
   }
   return lost + (node.presence == Presence::kAway
@@ -52,46 +73,11 @@ uint64_t flawed_bytes(const Reports& reports, NodeId node, const GroupState& gro
   return bytes == report->second.flawed_bytes().end() ? 0 : bytes->second;
 }
 
-// A copy may go to any failure domain but its partners'. So the copies that share partners must fit
-// outside those partners' domains, and all of them outside the node itself.
-std::map<NodeId, uint64_t> shortfalls_in(const Picture& picture) {
-  std::map<std::string_view, uint64_t> room_in;
-  uint64_t all_room = 0;
-  for (const auto& [id, node] : picture.nodes) {
-    if (!node.takes_groups()) continue;
-    room_in[node.domain] += node.room;
-    all_room += node.room;
-  }
-  std::map<NodeId, std::map<std::string_view, uint64_t>> bytes_by_partner;
-  for (const GroupState& group : picture.groups) {
-    const std::vector<NodeId> members = group.final_nodes();
-    for (const NodeId id : members) {
-      for (const NodeId partner : without(members, id)) {
-        bytes_by_partner[id][picture.node(partner).domain] += group.bytes;
-      }
-    }
-  }
-  std::map<NodeId, uint64_t> shortfalls;
-  for (const auto& [id, node] : picture.nodes) {
-    // With no failure domain to spare nothing is ever rebuilt, however much room there is.
-    if (!node.takes_groups() || room_in.size() <= picture.copies) continue;
-    const auto lack = [](uint64_t bytes, uint64_t room) { return bytes - std::min(bytes, room); };
-    const uint64_t elsewhere = all_room - node.room;
-    uint64_t shortfall = lack(node.load, elsewhere);
-    for (const auto& [domain, bytes] : bytes_by_partner[id]) {
-      const auto barred = room_in.find(domain);
-      const uint64_t room = lack(elsewhere, barred == room_in.end() ? 0 : barred->second);
-      shortfall = std::max(shortfall, lack(bytes, room));
-    }
-    if (shortfall != 0) shortfalls[id] = shortfall;
-  }
-  return shortfalls;
-}
-
 }  // namespace
 
 Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   const Picture picture(view, reports);
+  const std::set<GroupId> in_parts = moved_in_parts(picture);
   Assessment assessment;
   std::map<std::string, uint64_t> bytes_by_trouble;
   for (const GroupState& group : picture.groups) {
@@ -113,7 +99,8 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
           picture.node(id).name)] += group.bytes;
     }
     for (const NodeId id : members) {
-      const std::string trouble = trouble_with(picture, group, id);
+      const std::string trouble =
+          trouble_with(picture, group, id, in_parts.contains(group.record.id()));
       if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
       if (const uint64_t bytes = trouble.empty() ? flawed_bytes(reports, id, group) : 0) {
         bytes_by_trouble[fmt::format(
@@ -133,12 +120,14 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
                     view.copies()));
   }
   assessment.whole = assessment.problems.empty();
-  assessment.shortfalls = shortfalls_in(picture);
+  if (assessment.whole) assessment.shortfalls = shortfalls_in(picture);
+  assessment.splitting = !assessment.shortfalls.empty() && !surplus_in(picture).bytes.empty();
   return assessment;
 }
 
 Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& reports) {
   const Picture picture(view, reports);
+  const std::set<GroupId> in_parts = moved_in_parts(picture);
   Holdings holdings;
   for (const GroupState& group : picture.groups) {
     const auto& members = group.record.nodes();
@@ -151,7 +140,7 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
     holdings.sole_groups += std::ranges::none_of(members, [&](NodeId id) {
       return id != node && picture.node(id).readable && picture.is_verified(group, id);
     });
-    if (group.is_moving()) continue;
+    if (group.is_moving() || in_parts.contains(group.record.id())) continue;
     const std::vector<NodeId> partners = without(group.final_nodes(), node);
     if (!picture.has_source(group)) {
       holdings.obstacle = "some of its groups have no whole copy on a node that is up";

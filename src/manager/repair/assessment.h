@@ -21,8 +21,9 @@ struct Assessment {
   bool available = true;              // every group that holds data has a copy within reach
   uint64_t degraded_bytes = 0;        // of the copies that are missing, away or not yet compared
   std::vector<std::string> problems;  // what is wrong and what to do, a sentence or two each
-  // For each node whose copies could not all be rebuilt if it were lost: the room that is lacking.
+  // While it is whole: see shortfalls.h.
   std::map<NodeId, uint64_t> shortfalls;
+  bool splitting = false;  // groups that are too large may be their cause, and are being split
 };
 
 Assessment assess(const pb::ClusterView& view, const Reports& reports);

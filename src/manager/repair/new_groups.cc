@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <optional>
 
+#include "manager/repair/group_size.h"
+
 namespace millpond::repair {
 
 namespace {
 
 constexpr uint64_t kGroupsPerPartner = 4;
 constexpr uint64_t kGroupsPerNode = 16;
-constexpr uint64_t kMaxGroupsPerNode = 48;
+constexpr uint64_t kMaxGroupsPerNode = 64;
 constexpr size_t kMaxAtOnce = 64;
 
 // Adds the nodes with the lowest `rank`, each in a domain of its own. Empty if there are too few.
@@ -90,20 +92,24 @@ std::vector<NodeId> roomier_group(const Picture& picture) {
 
 }  // namespace
 
+size_t most_groups(const Picture& picture) { return kMaxGroupsPerNode * picture.nodes.size(); }
+
 std::vector<pb::Group> plan_new_groups(Picture picture) {
   const size_t existing = picture.groups.size();
-  const uint64_t nodes = picture.nodes.size();
+  const size_t limit = std::min(existing + kMaxAtOnce, most_groups(picture));
+  for (const std::vector<NodeId>& members : wanted_siblings(picture)) {
+    if (picture.groups.size() < limit) picture.add_group(members);
+  }
   // A node that replaces another is about to get groups anyway.
   const bool moving = std::ranges::any_of(picture.groups, &GroupState::is_moving);
-  const size_t limit = moving ? 0 : std::min(existing + kMaxAtOnce, 2 * kGroupsPerNode * nodes);
-  while (picture.groups.size() < limit) {
+  while (!moving && picture.groups.size() < limit) {
     const NodeState* node = most_wanting(picture);
     const std::vector<NodeId> members =
         node == nullptr ? std::vector<NodeId>() : partners_for(picture, node->id);
     if (members.empty()) break;
     picture.add_group(members);
   }
-  if (picture.groups.size() < kMaxGroupsPerNode * nodes) {
+  if (picture.groups.size() < most_groups(picture)) {
     if (const std::vector<NodeId> members = roomier_group(picture); !members.empty()) {
       picture.add_group(members);
     }

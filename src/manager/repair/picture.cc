@@ -1,10 +1,12 @@
 #include "manager/repair/picture.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/space.h"
+#include "storage/admission/room.h"
 #include "storage/pool/peers.h"
 
 namespace millpond::repair {
@@ -28,6 +30,7 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
           .draining = record.draining(),
           .name = record.name(),
           .domain = record.domain(),
+          .machine = std::string(admission::process_of(record)),
           .boot = record.boot(),
           .capacity = view.pool_capacity_bytes(),
           .destage_room = pool::room_on(view, pool::Purpose::kDestage),
@@ -137,6 +140,12 @@ bool Picture::has_source(const GroupState& group) const {
   return some && all;
 }
 
+bool Picture::is_whole(const GroupState& group) const {
+  return std::ranges::all_of(group.record.nodes(), [&](NodeId id) {
+    return node(id).presence == Presence::kServing && is_verified(group, id);
+  });
+}
+
 std::vector<NodeId> Picture::returned(const GroupState& group) const {
   std::vector<NodeId> ids(group.record.unheard().begin(), group.record.unheard().end());
   std::erase_if(ids, [this](NodeId id) { return node(id).presence != Presence::kServing; });
@@ -158,14 +167,21 @@ Time Picture::failed_to_reach(NodeId id, const std::vector<NodeId>& partners) co
   return last;
 }
 
+std::vector<size_t> Picture::largest_first() const {
+  std::vector<size_t> order(groups.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [this](size_t i) { return groups[i].bytes; });
+  return order;
+}
+
 const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_t bytes) const {
   const auto rank = [&](const NodeState& node) {
     return std::tuple(failed_to_reach(node.id, partners), node.fill(), node.groups);
   };
   const NodeState* best = nullptr;
   for (const auto& [id, node] : nodes) {
-    if (!node.takes_groups() || node.room < bytes || shares_domain(id, partners)) continue;
-    if (best == nullptr || rank(node) < rank(*best)) best = &node;
+    if (!node.takes_groups() || node.room < bytes) continue;
+    if ((best == nullptr || rank(node) < rank(*best)) && !shares_domain(id, partners)) best = &node;
   }
   return best;
 }

@@ -25,6 +25,7 @@ struct NodeState {
   bool ails = false;  // or has lately, so it is given nothing merely to even out the pools
   std::string name;
   std::string domain;
+  std::string machine;  // the same for drives that stop together
   BootId boot;
   uint64_t capacity = 0;
   uint64_t destage_room = 0;
@@ -71,9 +72,13 @@ class Picture {
   bool is_verified(const GroupState& group, NodeId member) const;
   // Whether the members that can be read are sure to have all that is left of the group.
   bool has_source(const GroupState& group) const;
+  // Whether every member serves, and is verified.
+  bool is_whole(const GroupState& group) const;
   // The unheard nodes that serve again, with which the members are yet to be compared.
   std::vector<NodeId> returned(const GroupState& group) const;
 
+  // Indexes of `groups`. The large ones must be placed while nodes still have room for them.
+  std::vector<size_t> largest_first() const;
   // The emptiest node that could join `partners` with `bytes`, in a failure domain of its own.
   // Those that have failed to reach one of them come last, the longest ago first.
   const NodeState* find_home(const std::vector<NodeId>& partners, uint64_t bytes) const;

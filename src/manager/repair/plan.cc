@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "manager/repair/group_size.h"
 #include "manager/repair/new_groups.h"
+#include "protocol/pool/space.h"
 
 namespace millpond::repair {
 
@@ -22,7 +24,7 @@ bool can_finish(const Picture& picture, const GroupState& group) {
 // Plans a move for each member that `must_leave`, as far as there are homes.
 template <class Predicate>
 void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate must_leave,
-                     uint32_t most_incoming = kMaxIncoming) {
+                     uint32_t most_incoming) {
   if (group.is_moving() || !picture.has_source(group)) return;
   std::string reason;
   for (const NodeId id : group.final_nodes()) {
@@ -48,30 +50,81 @@ bool is_lost(const NodeState& node, const std::vector<NodeId>& /*partners*/) {
   return node.presence >= Presence::kLost;
 }
 
-bool is_whole(const Picture& picture, const GroupState& group) {
-  return std::ranges::all_of(group.record.nodes(), [&](NodeId id) {
-    return picture.node(id).presence == Presence::kServing && picture.is_verified(group, id);
+bool is_missing(const GroupState& group, const NodeState& member) {
+  return is_lost(member, {}) || std::ranges::count(group.cramped, member.id) > 0;
+}
+
+void replace_lost(Picture& picture, Plan& plan, uint32_t most_incoming) {
+  for (const size_t index : picture.largest_first()) {
+    GroupState& group = picture.groups[index];
+    const auto lacks_copy = [&](const NodeState& node, const std::vector<NodeId>& /*partners*/) {
+      return is_missing(group, node);
+    };
+    replace_members(picture, group, plan, lacks_copy, most_incoming);
+  }
+}
+
+void replace_unwanted(Picture& picture, Plan& plan, uint32_t most_incoming) {
+  const auto is_unwanted = [&](const NodeState& node, const std::vector<NodeId>& partners) {
+    return node.draining || picture.shares_domain(node.id, partners);
+  };
+  for (const size_t index : picture.largest_first()) {
+    replace_members(picture, picture.groups[index], plan, is_unwanted, most_incoming);
+  }
+}
+
+// Whether only a lack of room keeps the group from replacing a member.
+bool is_homeless(const Picture& picture, const GroupState& group) {
+  if (group.is_moving() || group.bytes == 0 || !picture.has_source(group)) return false;
+  return std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
+    if (!is_missing(group, picture.node(id)) && !picture.node(id).draining) return false;
+    const std::vector<NodeId> partners = without(group.final_nodes(), id);
+    return picture.find_home(partners, group.bytes) == nullptr &&
+           picture.find_home(partners, 0) != nullptr;
   });
 }
 
+// With as many groups as there may be, nodes that want a sibling take one that others can spare.
+void reuse_spare_group(Picture& picture, Plan& plan) {
+  if (picture.groups.size() < most_groups(picture)) return;
+  constexpr size_t kMostAtOnce = 8;
+  GroupState* spare = nullptr;
+  for (const std::vector<NodeId>& members : wanted_siblings(picture)) {
+    if (plan.changes.size() >= kMostAtOnce) return;
+    if (spare == nullptr || spare->is_moving()) spare = find_spare_group(picture);
+    if (spare == nullptr) return;
+    std::vector<NodeId> leaving = spare->final_nodes();
+    std::vector<NodeId> joining = members;
+    for (const NodeId id : leaving) std::erase(joining, id);
+    for (const NodeId id : members) std::erase(leaving, id);
+    const auto can_take = [&](NodeId id) {
+      return picture.node(id).room >= spare->bytes && picture.node(id).incoming < kMaxIncoming;
+    };
+    if (!std::ranges::all_of(joining, can_take)) continue;
+    for (size_t i = 0; i < joining.size(); ++i) picture.add_move(*spare, leaving[i], joining[i]);
+    plan.changes.push_back({spare->record, spare->revision, "other nodes need a group more"});
+  }
+}
+
 // How much fuller than `to` a node must be before data is moved between them: a quarter of its
-// fill, but between one and five hundredths of a pool.
-bool is_much_fuller(const NodeState& from, const NodeState& to) {
-  return from.fill() - to.fill() > std::clamp(from.fill() / 4, 0.01, 0.05);
+// fill, but between one and five hundredths of a pool. The least, if copies wait for room.
+bool is_much_fuller(const NodeState& from, const NodeState& to, bool is_urgent) {
+  return from.fill() - to.fill() > std::clamp(is_urgent ? 0 : from.fill() / 4, 0.01, 0.05);
 }
 
 // Gives `to` the group that brings it nearest to the node that loses it, without passing that node.
-bool even_out(Picture& picture, const NodeState& to, Plan& plan) {
+bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan) {
   GroupState* best = nullptr;
   const NodeState* best_from = nullptr;
   for (GroupState& group : picture.groups) {
     if (group.is_moving() || group.bytes == 0 || group.bytes > to.room) continue;
+    if (!picture.is_whole(group)) continue;
     for (const NodeId id : group.record.nodes()) {
       const NodeState& from = picture.node(id);
       const auto bytes = static_cast<double>(group.bytes);
       const double closing =
           bytes / static_cast<double>(from.capacity) + bytes / static_cast<double>(to.capacity);
-      if (!is_much_fuller(from, to) || closing > 1.25 * (from.fill() - to.fill()) ||
+      if (!is_much_fuller(from, to, is_urgent) || closing > 1.25 * (from.fill() - to.fill()) ||
           picture.shares_domain(to.id, without(group.final_nodes(), id)) ||
           picture.failed_to_reach(to.id, group.final_nodes()) != Time::min()) {
         continue;
@@ -90,11 +143,15 @@ bool even_out(Picture& picture, const NodeState& to, Plan& plan) {
   return true;
 }
 
+// Missing copies come first, unless they fit nowhere. Then the room may be on their partners, which
+// cannot take them, and moving other groups there frees it where it is needed.
 void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
-  if (!plan.changes.empty() || !std::ranges::all_of(picture.groups, [&](const GroupState& group) {
-        return is_whole(picture, group);
-      })) {
-    return;
+  if (!plan.changes.empty()) return;
+  bool is_urgent = false;
+  for (const GroupState& group : picture.groups) {
+    if (picture.is_whole(group)) continue;
+    if (!is_homeless(picture, group)) return;
+    is_urgent = true;
   }
   const NodeState* fullest = nullptr;
   for (const auto& [id, node] : picture.nodes) {
@@ -104,10 +161,10 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
   for (const auto& [id, node] : picture.nodes) {
     if (!node.takes_groups() || node.ails) continue;
     // One that is still copying keeps the imbalance in view, so that the next move need not wait.
-    plan.uneven |=
-        node.incoming > 0 || (is_much_fuller(*fullest, node) && even_out(picture, node, plan));
+    plan.uneven |= node.incoming > 0 || (is_much_fuller(*fullest, node, is_urgent) &&
+                                         even_out(picture, node, is_urgent, plan));
   }
-  if (!act) plan.changes.clear();
+  if (!act && !is_urgent) plan.changes.clear();
 }
 
 bool has_node_to_catch_up(const Picture& picture, const GroupState& group) {
@@ -137,18 +194,9 @@ Plan make_plan(Picture picture, bool rebalance) {
     }
   }
   // Missing copies first, since the moves into a node are limited.
-  for (GroupState& group : picture.groups) {
-    replace_members(
-        picture, group, plan, [&](const NodeState& node, const std::vector<NodeId>& partners) {
-          return is_lost(node, partners) || std::ranges::count(group.cramped, node.id) > 0;
-        });
-  }
-  for (GroupState& group : picture.groups) {
-    replace_members(picture, group, plan,
-                    [&](const NodeState& node, const std::vector<NodeId>& partners) {
-                      return node.draining || picture.shares_domain(node.id, partners);
-                    });
-  }
+  replace_lost(picture, plan, kMaxIncoming);
+  replace_unwanted(picture, plan, kMaxIncoming);
+  reuse_spare_group(picture, plan);
   plan.new_groups = plan_new_groups(picture);
   plan_rebalancing(picture, plan, rebalance);
   return plan;
@@ -157,7 +205,8 @@ Plan make_plan(Picture picture, bool rebalance) {
 Promised room_to_rebuild(Picture picture) {
   Plan unused;
   Promised promised;
-  for (GroupState& group : picture.groups) {
+  for (const size_t index : picture.largest_first()) {
+    GroupState& group = picture.groups[index];
     replace_members(picture, group, unused, is_lost, UINT32_MAX);
     for (int i = 0; i < group.record.joining_size(); ++i) {
       if (!is_lost(picture.node(group.record.leaving(i)), {})) continue;
@@ -168,6 +217,34 @@ Promised room_to_rebuild(Picture picture) {
     if (is_lost(node, {}) && !node.readable) promised[id] = std::max<uint64_t>(node.capacity, 1);
   }
   return promised;
+}
+
+cleaner::Surplus surplus_in(Picture picture) {
+  Plan unused;
+  replace_lost(picture, unused, UINT32_MAX);
+  replace_unwanted(picture, unused, UINT32_MAX);
+  pool::DomainRooms rooms;
+  for (const auto& [id, node] : picture.nodes) {
+    if (node.takes_groups()) rooms[node.domain] += node.room;
+  }
+  cleaner::Surplus surplus{.room = pool::placeable(rooms, picture.copies).value_or(0)};
+  uint64_t homeless = 0;
+  bool whole = true;
+  for (const GroupState& group : picture.groups) {
+    whole &= picture.is_whole(group);
+    if (!is_homeless(picture, group)) continue;
+    homeless += surplus.bytes[group.record.id()] = group.bytes;
+    // The copies that it has now are freed as it goes.
+    for (const NodeId id : group.record.nodes()) {
+      const NodeState& node = picture.node(id);
+      if (node.takes_groups() && !is_missing(group, node)) rooms[node.domain] += group.bytes;
+    }
+  }
+  surplus.is_urgent = homeless > 0 && pool::placeable(rooms, picture.copies) >= homeless &&
+                      surplus.room >= std::min(homeless, pool::kMaxSegmentBlocks * kBlockBytes);
+  if (!surplus.is_urgent) surplus.bytes.clear();
+  if (homeless == 0 && whole) surplus.bytes = excess_in(picture);
+  return surplus;
 }
 
 }  // namespace millpond::repair

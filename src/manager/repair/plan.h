@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manager/repair/picture.h"
+#include "storage/cleaner/surplus.h"
 
 namespace millpond::repair {
 
@@ -25,5 +26,9 @@ Plan make_plan(Picture picture, bool rebalance);
 // What each node has yet to take of the copies that are lost, as far as they fit. A node that is
 // lost itself is promised its whole pool, so that no writer waits for that room any longer.
 Promised room_to_rebuild(Picture picture);
+
+// What the cleaner should move to other groups: all of those that must move and fit on no node, if
+// the pool has room for that. Otherwise, while no copy is missing, what makes groups too large.
+cleaner::Surplus surplus_in(Picture picture);
 
 }  // namespace millpond::repair

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manager/repair/group_size.h"
 #include "manager/repair/plan.h"
 #include "manager/repair/settle.h"
 #include "protocol/cluster/ailment.h"
@@ -54,6 +55,8 @@ class Maintainer {
       const std::set<NodeId> overdue = track_absences();
       Picture picture(view(), options_.reports(), overdue);
       options_.promise(room_to_rebuild(picture));
+      options_.pass_over(groups_to_pass_over(picture));
+      options_.split(surplus_in(picture));
       Result<bool> acted = false;
       if (options_.leads() && view().copies() > 0) {
         acted = co_await attempt(act(std::move(picture)));

@@ -8,6 +8,7 @@
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
 #include "runtime/rpc/network.h"
+#include "storage/cleaner/surplus.h"
 
 namespace millpond::repair {
 
@@ -17,6 +18,10 @@ struct Options {
   std::function<bool()> leads;       // a hint: whether this manager should do the work now
   // Told how much of each pool a rebuild is going to take, which writers should count as used.
   std::function<void(Promised)> promise = [](const Promised&) {};
+  // Told what views should have in `passed_over`.
+  std::function<void(std::string)> pass_over = [](const std::string&) {};
+  // Told what the cleaner should move to other groups.
+  std::function<void(cleaner::Surplus)> split = [](const cleaner::Surplus&) {};
   // Told why copying has made no progress for a while, and nothing once all of it has ended.
   std::function<void(std::string)> complain = [](const std::string&) {};
 };

@@ -189,6 +189,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        // Pools would keep its groups' versions, which the newest store does not reach.
        .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
        .promise = std::bind_front(&Overview::promise, &overview_),
+       .pass_over = std::bind_front(&Overview::pass_over, &overview_),
+       .split = std::bind_front(&cleaner::Cleaner::set_surplus, &cleaner_),
        .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));
 }
 

@@ -1,6 +1,5 @@
 #include "protocol/pool/space.h"
 
-#include <map>
 #include <numeric>
 #include <set>
 
@@ -60,8 +59,12 @@ std::optional<uint64_t> destage_room(const Takers& takers, uint32_t copies) {
 
 std::optional<uint64_t> placeable(const Takers& takers, uint32_t copies,
                                   const std::function<uint64_t(const pb::NodeView&)>& bytes_on) {
-  std::map<std::string_view, uint64_t> by_domain;
+  DomainRooms by_domain;
   for (const pb::NodeView* node : takers) by_domain[node->node().domain()] += bytes_on(*node);
+  return placeable(by_domain, copies);
+}
+
+std::optional<uint64_t> placeable(const DomainRooms& by_domain, uint32_t copies) {
   if (copies == 0 || by_domain.size() < copies) return std::nullopt;
   std::vector<uint64_t> rooms;
   rooms.reserve(by_domain.size());

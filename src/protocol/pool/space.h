@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "protocol/cluster/cluster.pb.h"
@@ -32,8 +34,12 @@ using Takers = std::vector<const pb::NodeView*>;
 // too few failure domains, and only for as long as it is in a group.
 Takers takers_in(const pb::ClusterView& view);
 
-// How many bytes can be placed with all their copies, if each taker has `bytes_on` it. Nothing
-// while there are too few to tell.
+using DomainRooms = std::map<std::string_view, uint64_t>;
+
+// How many bytes can be placed with all their copies. Nothing while there are too few failure
+// domains to tell.
+std::optional<uint64_t> placeable(const DomainRooms& by_domain, uint32_t copies);
+// Likewise, if each taker has `bytes_on` it.
 std::optional<uint64_t> placeable(const Takers& takers, uint32_t copies,
                                   const std::function<uint64_t(const pb::NodeView&)>& bytes_on);
 

@@ -51,7 +51,7 @@ struct Cleaner::State {
   Task<bool> round() {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
-    if (reader.revision() != revision) last_change = env.now();
+    if (reader.revision() != revision || collector.has_surplus()) last_change = env.now();
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
@@ -126,6 +126,8 @@ Task<> Cleaner::run() {
     co_await state_->pause(worked.value_or(false));
   }
 }
+
+void Cleaner::set_surplus(Surplus surplus) { state_->collector.set_surplus(std::move(surplus)); }
 
 uint64_t Cleaner::cleaned_bytes() const { return state_->executor.cleaned_bytes(); }
 

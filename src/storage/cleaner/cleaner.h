@@ -14,6 +14,7 @@
 #include "protocol/meta/client.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/rpc/network.h"
+#include "storage/cleaner/surplus.h"
 
 namespace millpond::cleaner {
 
@@ -58,6 +59,9 @@ class Cleaner {
 
   // Reclaims garbage until cancelled.
   Task<> run();
+
+  // It holds until the next call.
+  void set_surplus(Surplus surplus);
 
   // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
   uint64_t cleaned_bytes() const;

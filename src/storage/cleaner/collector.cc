@@ -40,6 +40,9 @@ constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
+// In one round. While guests write, groups are split an order at a time, unless a rebuild waits.
+constexpr uint64_t kMostSurplusBytes = 4 * kGiB;
+constexpr uint64_t kMostSurplusBytesWhenBusy = kMaxOrderBlocks * kBlockBytes;
 
 using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
 
@@ -308,13 +311,15 @@ Task<> Collector::clean_layers(Round& round) {
   const Time began = env.now();
   std::vector<Holding> work = co_await choose_work(
       round.census, goal, Gaps(directory_.view(), leeway_.of_each_node(), share));
+  co_await add_surplus(round.census, goal, work);
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
   // they fit in the cleaner's reserve, which is at least a 32nd of the pool.
   const auto nodes = std::ranges::count_if(directory_.view().nodes(), &pb::NodeView::up);
   const auto effort = static_cast<uint64_t>(
-      1 + static_cast<double>(nodes) * std::max(goal.idle ? 1.0 : 0.25, 3 * goal.urgency));
+      1 + static_cast<double>(nodes) *
+              std::max(goal.idle || surplus_.is_urgent ? 1.0 : 0.25, 3 * goal.urgency));
   const uint64_t pool_blocks = round.space.live + round.space.garbage + round.space.room;
   round.order_blocks = std::clamp(pool_blocks / 64 / effort, kMinOrderBlocks, kMaxOrderBlocks);
   round.moving.emplace(std::min(effort * round.order_blocks, pool_blocks / 64));
@@ -340,9 +345,7 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
   for (const LayerId id : layers) {
     const Account& account = accounts_.at(id);
     const Census::Layer& layer = *census.find(id);
-    if (!layer.can_clean || !executor_.takes_orders(layer) || env.now() < account.rest_until)
-      continue;
-    if (executor_.herald().spares(id)) continue;
+    if (!may_order(layer)) continue;
     if (goal.idle) untidy_.erase(id);
     if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
     Holding holding = account.holding(layer, env.now());
@@ -362,6 +365,33 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
   work.insert(work.begin(), chores.begin(), chores.end());
   for (const Holding& victims : work) untidy_.insert(victims.layer);
   co_return work;
+}
+
+bool Collector::may_order(const Census::Layer& layer) const {
+  const LayerId id = layer.record.id();
+  return layer.can_clean && executor_.takes_orders(layer) &&
+         tools_.meta.env.now() >= accounts_.at(id).rest_until && !executor_.herald().spares(id);
+}
+
+// It frees nothing, so it comes last, and leaves alone the layers that have other work.
+Task<> Collector::add_surplus(const Census& census, Goal goal, std::vector<Holding>& work) {
+  if (!has_surplus() || (is_behind() && !surplus_.is_urgent)) co_return;
+  Surplus left = surplus_;
+  left.room = std::min(left.room,
+                       goal.idle || left.is_urgent ? kMostSurplusBytes : kMostSurplusBytesWhenBusy);
+  LayerSet busy;
+  for (const Holding& victims : work) busy.insert(victims.layer);
+  for (const auto& [id, account] : accounts_) {
+    if (left.bytes.empty() || left.room == 0) break;
+    const Census::Layer& layer = *census.find(id);
+    if (busy.contains(id) || !may_order(layer)) continue;
+    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
+    Holding victims = account.holding(layer, tools_.meta.env.now());
+    left.take_from(victims);
+    if (victims.segments.empty()) continue;
+    probe("cleaner.group_split");
+    work.push_back(std::move(victims));
+  }
 }
 
 Task<> Collector::clean(Round& round, Holding victims) {

@@ -6,6 +6,7 @@
 #include "storage/cleaner/gaps.h"
 #include "storage/cleaner/leeway.h"
 #include "storage/cleaner/stock.h"
+#include "storage/cleaner/surplus.h"
 
 namespace millpond::cleaner {
 
@@ -21,6 +22,8 @@ class Collector {
   // To be told of every change to the census and the stock. Only those layers are looked at again,
   // unless room is short: then all segments are ranked.
   void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
+  void set_surplus(Surplus surplus) { surplus_ = std::move(surplus); }
+  bool has_surplus() const { return !surplus_.bytes.empty(); }
   // One round. The stock must be older than the census: only then is a layer that the census
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
   // Returns whether more work may be waiting.
@@ -48,6 +51,8 @@ class Collector {
   Task<> scan(Round& round, const Census::Layer& layer);
   Task<> clean_layers(Round& round);
   Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
+  bool may_order(const Census::Layer& layer) const;
+  Task<> add_surplus(const Census& census, Goal goal, std::vector<Holding>& work);
   Task<> clean(Round& round, Holding victims);
   void rest(LayerId layer, const Error& error, Time began);
 
@@ -67,6 +72,7 @@ class Collector {
   LayerSet reviewed_;                   // accounts that may have dead segments
   LayerSet untidy_;                     // those that may be worth cleaning when the pool is idle
   LayerSet pressing_;                   // and when it is busy, with room to spare
+  Surplus surplus_;
 
   uint64_t own_page_blocks_ = 0;  // written by orders since the last inventory
   Duration ranking_time_{};

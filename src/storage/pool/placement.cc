@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/passed_over.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 
@@ -25,6 +26,7 @@ constexpr Duration kTrialLasts = 10s;
 enum class Fitness : uint8_t {
   kOutOfReach,
   kFull,
+  kPassedOver,  // a sibling is as fit, unless that has only just closed
   kDoubtfulInReserve,
   kInReserve,
   kDoubtful,
@@ -37,7 +39,8 @@ enum class Fitness : uint8_t {
 Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
   if (group.closed()) return Fitness::kOutOfReach;
   const Time now = peers.env().now();
-  Fitness worst = Fitness::kGood;
+  Fitness worst =
+      is_passed_over(peers.directory().view(), group.id()) ? Fitness::kPassedOver : Fitness::kGood;
   for (const NodeId id : group.nodes()) {
     const pb::NodeView* node = peers.directory().node(id);
     if (node == nullptr || !node->up() || node->pool_capacity_bytes() == 0) {

@@ -15,10 +15,10 @@ struct Placement {
   bool doubtful = false;  // one of its nodes has just failed a write, but there is no better group
 };
 
-// Gives `preferred` if that is open, healthy, quick and has room. Otherwise draws such a group, so
-// that each node takes writes in proportion to its room, and fewer while it is slower than the
-// others. Gives nothing if no open group has all its nodes up, and throws kNoSpace if those that do
-// are full.
+// Gives `preferred` if that is open, healthy, quick, has room and is not passed over. Otherwise
+// draws such a group, so that each node takes writes in proportion to its room, and fewer while it
+// is slower than the others. Gives nothing if no open group has all its nodes up, and throws
+// kNoSpace if those that do are full.
 std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
                                       uint64_t bytes, Purpose purpose);
 

@@ -226,6 +226,7 @@ class Rig {
       view.set_cluster(cluster.id());
       view.set_copies(cluster.copies());
       view.set_revision(reader.revision());
+      view.set_passed_over(passed_over_);
       for (auto& [record, revision] : co_await reader.list(meta::groups())) {
         view.add_groups()->set_revision(revision);
         *view.mutable_groups()->rbegin()->mutable_group() = record;
@@ -283,13 +284,16 @@ class Rig {
     cluster::Directory own_directory;
     TaskGroup tasks(env);
     tasks.spawn(follow(env, own_directory));
-    co_await repair::maintain(own_network, own_directory, {env, store},
-                              {.delay = repair_delay,
-                               .reports = [this] { return reports; },
-                               .leads = [] { return true; }});
+    co_await repair::maintain(
+        own_network, own_directory, {env, store},
+        {.delay = repair_delay,
+         .reports = [this] { return reports; },
+         .leads = [] { return true; },
+         .pass_over = [this](std::string bits) { passed_over_ = std::move(bits); }});
   }
 
   std::map<NodeId, Duration> heard_;
+  std::string passed_over_;
   SegmentId next_{.layer = 1, .term = 1};
 };
 
