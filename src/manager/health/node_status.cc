@@ -11,20 +11,26 @@
 namespace millpond::manager {
 namespace {
 
+// The totals are what the cluster can use. A node that is down or has failed keeps its last figures
+// in its own row, and the free part of one that is draining takes no data.
 template <class Report>
-void add_space(pb::Space& own, pb::Space& total, const Report& report) {
+void add_space(pb::Space& own, pb::Space& total, const Report& report, const pb::NodeView& node) {
   own.set_used_bytes(report.used_bytes());
   own.set_capacity_bytes(report.capacity_bytes());
+  if (!cluster::is_readable(node)) return;
   total.set_used_bytes(total.used_bytes() + report.used_bytes());
-  total.set_capacity_bytes(total.capacity_bytes() + report.capacity_bytes());
+  total.set_capacity_bytes(total.capacity_bytes() + (node.node().draining()
+                                                         ? report.used_bytes()
+                                                         : report.capacity_bytes()));
 }
 
 pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
-                        const pb::NodeView& view, const Diagnosis& diagnosis) {
+                        const pb::NodeView& view, const Diagnosis& diagnosis, uint32_t groups) {
   const pb::Node& record = view.node();
   pb::NodeStatus& node = *status.add_nodes();
   node.set_name(record.name());
   node.set_up(view.up());
+  node.set_groups(groups);
   node.set_domain(record.domain());
   node.set_draining(record.draining());
   node.set_drive(record.drive());
@@ -38,12 +44,16 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
     node.set_round_trip_microseconds(in_microseconds(*diagnosis.round_trip));
   node.set_drive_microseconds(in_microseconds(diagnosis.drive_write));
   if (const auto* log = liveness.log(record.boot())) {
-    add_space(*node.mutable_log(), *status.mutable_log(), log->report);
+    add_space(*node.mutable_log(), *status.mutable_log(), log->report, view);
     node.set_log_device_written_bytes(log->report.device_written_bytes());
   }
   const auto pool = liveness.last_pool_reports().find(record.id());
   if (pool != liveness.last_pool_reports().end()) {
-    add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second);
+    add_space(*node.mutable_pool(), *status.mutable_pool(), pool->second, view);
+    // The log of a node that is down still matters, until its copies have been rebuilt.
+    if (view.up() || groups > 0) {
+      status.set_unsettled_bytes(status.unsettled_bytes() + pool->second.unsettled_bytes());
+    }
     node.set_pool_device_written_bytes(pool->second.device_written_bytes());
   }
   return node;
@@ -129,8 +139,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
   for (const pb::NodeView& each : view.nodes()) {
     const pb::Node& record = each.node();
     const Diagnosis& diagnosis = diagnoses.at(record.id());
-    pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis);
-    node.set_groups(groups[record.id()]);
+    pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis, groups[record.id()]);
     if (now < record.away_until()) node.set_away_until(record.away_until());
     if (count) {
       const auto found = count->log_disks.find(record.id());

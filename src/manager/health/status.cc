@@ -79,22 +79,25 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
 }
 
 void warn_of_shortfalls(pb::ClusterStatus& status, const pb::ClusterView& view,
-                        const std::map<NodeId, uint64_t>& shortfalls) {
+                        const repair::Assessment& assessment) {
   std::vector<std::string> names;
   uint64_t most = 0;
   for (int i = 0; i < view.nodes_size(); ++i) {
-    const auto shortfall = shortfalls.find(view.nodes(i).node().id());
-    if (shortfall == shortfalls.end()) continue;
+    const pb::Node& node = view.nodes(i).node();
+    const auto shortfall = assessment.shortfalls.find(node.id());
+    if (shortfall == assessment.shortfalls.end()) continue;
     status.mutable_nodes(i)->set_indispensable(true);
-    names.push_back(view.nodes(i).node().name());
+    const std::string& name = node.machine().empty() ? node.name() : node.machine();
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
     most = std::max(most, shortfall->second);
   }
   if (names.empty()) return;
   add(status, Problem::WARNING,
       fmt::format("if {}{} were lost, its copies could not all be rebuilt",
                   names.size() == 1 ? "" : "one of ", names_text("node", names)),
-      fmt::format("the other nodes lack up to {} of room for them", human_size(most)),
-      "add a node, or remove disks or snapshots");
+      fmt::format("up to {} of them would find no room on other machines", human_size(most)),
+      assessment.splitting ? "wait while large groups are split, and see whether this stays"
+                           : "add a node, or remove disks or snapshots");
 }
 
 // One node's word is not enough: the segment may have been deleted while that node was down.
@@ -120,16 +123,13 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
                 const repair::Reports& reports) {
   const repair::Assessment assessment = repair::assess(view, reports);
   status.set_degraded_bytes(assessment.degraded_bytes);
-  for (const auto& [node, report] : reports) {
-    status.set_unsettled_bytes(status.unsettled_bytes() + report.unsettled_bytes());
-  }
   Problem::Severity severity = assessment.whole ? Problem::WARNING : Problem::DEGRADED;
   if (!assessment.available) severity = Problem::UNAVAILABLE;
   for (const std::string& problem : assessment.problems) add(status, severity, problem, "", "");
   if (severity != Problem::WARNING && assessment.problems.empty()) {
     add(status, severity, "some data lacks a copy", "", "repair is under way");
   }
-  if (assessment.whole) warn_of_shortfalls(status, view, assessment.shortfalls);
+  warn_of_shortfalls(status, view, assessment);
 }
 
 // Guests need room now, and after any one node stops.
@@ -219,8 +219,9 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   if (count.stuck.disks != 0) {
     add(status, Problem::DEGRADED, "the log cannot be destaged for " + disks_text(count.stuck),
         count.obstacle,
-        "make room, or run `millpond check`; a disk that has lost its map must be reset or "
-        "removed");
+        "make room, bring back what it names, or run `millpond check`; a disk that has lost its "
+        "map "
+        "must be reset or removed");
   }
   if (count.exposed.disks != 0) {
     add(status, Problem::DEGRADED, "recent writes lack a copy on " + disks_text(count.exposed),

@@ -134,8 +134,6 @@ void rank(std::vector<T>& all) {
 }
 
 Fill add_fill(Fill& total, const pb::Space& space, double device_bytes) {
-  total.used_bytes += space.used_bytes();
-  total.capacity_bytes += space.capacity_bytes();
   total.device_bytes += device_bytes;
   return {space.used_bytes(), space.capacity_bytes(), device_bytes};
 }
@@ -161,6 +159,8 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
                  const std::vector<std::string>& chosen_disks) {
   using pb::Figures;
   Activity activity;
+  activity.log = {status.log().used_bytes(), status.log().capacity_bytes()};
+  activity.pool = {status.pool().used_bytes(), status.pool().capacity_bytes()};
   for (const pb::NodeStatus& node : status.nodes()) {
     const Interval log(before, after, node.log_address());
     const Interval pool(before, after, node.pool_address());

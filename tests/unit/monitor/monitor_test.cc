@@ -45,6 +45,18 @@ pb::ClusterStatus one_host() {
   return status;
 }
 
+TEST(Activity, TakesTheClustersSpaceFromItsStatus) {
+  pb::ClusterStatus status;
+  status.mutable_pool()->set_used_bytes(3);
+  status.mutable_log()->set_capacity_bytes(4);
+  pb::NodeStatus& dead = *status.add_nodes();
+  dead.mutable_pool()->set_used_bytes(5);
+  dead.mutable_log()->set_capacity_bytes(6);
+  const Activity activity = compare(status, {}, {});
+  EXPECT_EQ(activity.pool.used_bytes, 3);
+  EXPECT_EQ(activity.log.capacity_bytes, 4);
+}
+
 TEST(Activity, CoversOnlyTheInterval) {
   FakeHost host;
   host.write(5s, 1s);
