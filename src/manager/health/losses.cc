@@ -1,5 +1,6 @@
 #include "manager/health/losses.h"
 
+#include "manager/commands/loss_finding.h"
 #include "manager/health/problems.h"
 #include "manager/repair/check.h"
 #include "protocol/meta/keys.h"
@@ -56,15 +57,21 @@ Task<bool> Losses::look_for_missing() {
   meta::Reader reader(context_.meta);
   if (co_await meta::went_back_unasked(reader)) co_return false;
   const auto cluster = co_await reader.get(meta::cluster_key());
-  co_await context_.cleaner.check_maps();
-  co_return cluster && !cluster->record.deletion_stopped();
+  const cleaner::MapReport found = co_await context_.cleaner.check_maps();
+  if (!cluster) co_return false;
+  const uint64_t earlier = cluster->record.loss_finding();
+  examined_finding_ = earlier;
+  if (earlier == 0) co_await record_loss_finding(context_.meta, found);
+  if (earlier != 0 && found.victims.empty()) co_await clear_loss_finding(context_.meta, earlier);
+  co_return !cluster->record.deletion_stopped();
 }
 
 Task<> Losses::keep_looking_for_missing() {
   Env& env = context_.env();
   for (Time rested = env.now();; co_await env.sleep(kWatchInterval)) {
     const uint32_t present = leap();
-    if (present == examined_leap_ && context_.cleaner.last_victims().empty()) continue;
+    if (present == examined_leap_ && finding() == 0 && context_.cleaner.last_victims().empty())
+      continue;
     // Health waits for this one, so it does not wait for a rest.
     const bool is_awaited =
         present != examined_leap_ && !context_.roster.records().cluster.deletion_stopped();
@@ -100,6 +107,9 @@ void Losses::judge(pb::ClusterStatus& status) const {
              (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
     add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
         "it is not yet known whether a disk needs them", "wait, or run `millpond check`");
+  } else if (finding() != 0 && finding() != examined_finding_) {
+    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+        "one had, and this manager is still reading the maps", "wait, or run `millpond check`");
   } else if (leap() != examined_leap_ && !status.deletion_stopped()) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         "the metadata once went back in time, and this manager is still reading the maps", "wait");

@@ -4,7 +4,6 @@
 #include "protocol/meta/keys.h"
 #include "storage/pool/peers.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -99,13 +98,20 @@ TEST_P(MissingSegments, HealthIsNotOkOnceACheckHasFoundThem) {
   EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
 }
 
-TEST_P(MissingSegments, WhatACheckHasFoundShouldOutlastItsManager) {
+TEST_P(MissingSegments, WhatACheckHasFoundOutlastsItsManager) {
   erase(/*with_map=*/false);
   ASSERT_GT(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
   ASSERT_TRUE(status_names_the_loss());
   restart(*cluster.members(sim::Role::kManager)[0]);
+  for (int look = 0; look < 100; ++look, world.run_for(100ms)) {
+    ASSERT_NE(command(admin::kStatus, {}).health(), "ok");
+  }
   world.run_for(1min);
-  expect_to_fail("health is not ok", command(admin::kStatus, {}).health() != "ok");
+  EXPECT_TRUE(status_names_the_loss());
+  EXPECT_EQ(run(admin::kRemoveDisks, "d"), "");
+  world.run_for(10s);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+  EXPECT_EQ(cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0).loss_finding(), 0);
 }
 
 TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {

@@ -1,0 +1,16 @@
+// Cluster.loss_finding. Only a reading of all maps finds a segment that no node has, so the
+// cluster's record tells managers that have not made one that they must.
+#pragma once
+
+#include "protocol/meta/client.h"
+#include "storage/cleaner/cleaner.h"
+
+namespace millpond::manager {
+
+// Does nothing unless a disk or snapshot in `found` has lost data.
+Task<> record_loss_finding(meta::Client meta, const cleaner::MapReport& found);
+
+// After a reading of all maps that began under `finding`, and found no victim. A later one stays.
+Task<> clear_loss_finding(meta::Client meta, uint64_t finding);
+
+}  // namespace millpond::manager
