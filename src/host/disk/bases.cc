@@ -161,17 +161,22 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
 
 // To give a patch up cannot be undone, so the pools themselves must have read every copy and found
 // it wrong. The shards, which ordinary reads go to, do not know that a log is missing.
+// Nodes that are no longer asked may have a good copy too, until an operator says otherwise.
 Task<> require_proof_of_loss(const Below& below, map::Extent patch) {
   const pool::Address address = *patch.address;
+  std::set<NodeId> absent = below.pool.absent_keepers(address.group);
   const auto read = co_await attempt(below.pool.read_blocks(address, 1));
-  if (read ? pool::block_of(read->front().tag) != patch.blocks.first
-           : means_lost(read.error(), below.missing)) {
-    co_return;
-  }
+  absent.merge(below.pool.absent_keepers(address.group));
+  for (const NodeId node : below.given_up) absent.erase(node);
+  const bool is_lost = read ? pool::block_of(read->front().tag) != patch.blocks.first
+                            : means_lost(read.error(), below.missing);
+  if (is_lost && absent.empty()) co_return;
   probe("disk.patch_awaited");
-  throw Error(Code::kStale,
-              "the block at byte {} is partly in {}, on a log or pool that may come back",
-              map::patched_by(patch.blocks).first * kBlockBytes, describe(address.segment));
+  throw Error(Code::kStale, "the block at byte {} is partly in {}, on {}",
+              map::patched_by(patch.blocks).first * kBlockBytes, describe(address.segment),
+              is_lost ? "nodes that have been removed or replaced: start one with its old drives, "
+                        "or give them up with `millpond disk accept-loss`"
+                      : "a log or pool that may come back");
 }
 
 // A block is lost only with the patch that it has: nothing else says which sectors

@@ -18,6 +18,7 @@ struct Below {
   // since that may pass.
   const map::Chain& image;
   Missing missing;
+  std::vector<NodeId> given_up;  // see pb::Disk
 };
 
 // The contents of `blocks`, which are in order. It works through them a few hundred at a time, and

@@ -291,9 +291,14 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   const std::shared_ptr<const LayerView> view = stack_.view();
   const map::Chain image = view->below.from(tenure_.record().origin_layer());
   const bool again = met_stale_;
-  std::vector<Remains> bases = co_await read_bases(
-      {context_.env, context_.pool, *view, image, again ? Missing::kLost : Missing::kStale},
-      blocks);
+  const auto& given_up = tenure_.record().given_up_nodes();
+  std::vector<Remains> bases = co_await read_bases({context_.env,
+                                                    context_.pool,
+                                                    *view,
+                                                    image,
+                                                    again ? Missing::kLost : Missing::kStale,
+                                                    {given_up.begin(), given_up.end()}},
+                                                   blocks);
   const auto is_missed = [](const Remains& base) { return base.lost != 0 || base.is_unread; };
   if (again && std::ranges::any_of(bases, is_missed)) {
     meta::Reader reader = meta::Reader::certain(context_.meta);

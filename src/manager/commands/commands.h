@@ -20,6 +20,8 @@ Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request);
 Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request);
 Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request);
 Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request);
+// As accept_loss, or has a disk whose destage waits for absent pools give those up.
+Task<pb::AdminDone> accept_any_loss(Context& context, pb::AcceptLossRequest request);
 
 // attachments.cc
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request);

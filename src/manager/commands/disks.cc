@@ -2,6 +2,8 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
+#include "protocol/meta/obstacle.h"
+#include "protocol/pool/absent_keepers.h"
 
 namespace millpond::manager {
 namespace {
@@ -149,6 +151,24 @@ Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
     return true;
   });
   co_return wanted;
+}
+
+Task<pb::AdminDone> accept_any_loss(Context& context, pb::AcceptLossRequest request) {
+  const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  std::set<NodeId> absent;
+  if (seen.loss().empty() && !meta::obstacle_of(seen).empty()) {
+    const cluster::Directory& directory = context.overview.directory();
+    for (const pb::GroupView& listed : directory.view().groups()) {
+      absent.merge(pool::absent_keepers(listed.group(), directory));
+    }
+  }
+  if (absent.empty()) co_return co_await accept_loss(context, std::move(request));
+  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
+    if (std::ranges::equal(absent, disk.given_up_nodes())) return false;
+    disk.mutable_given_up_nodes()->Assign(absent.begin(), absent.end());
+    return true;
+  });
+  co_return {};
 }
 
 }  // namespace millpond::manager

@@ -220,7 +220,7 @@ void Manager::add_routes() {
   on(admin::kRollback, rollback);
   on(admin::kReset, reset);
   on(admin::kSetLimits, set_limits);
-  on(admin::kAcceptLoss, accept_loss);
+  on(admin::kAcceptLoss, accept_any_loss);
   on(admin::kMigrate, migrate);
   on(admin::kRenew, renew);
   on(admin::kCreateSnapshot, create_snapshot);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/pool/absent_keepers.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
@@ -195,6 +196,12 @@ Task<std::vector<StoredSegment>> Client::inventory(GroupId group) {
     throw Error(Code::kUnavailable, "no node of group {} answers", group);
   }
   co_return std::vector(all.begin(), all.end());
+}
+
+std::set<NodeId> Client::absent_keepers(GroupId group) {
+  const pb::GroupView* view = state_->groups.find(group);
+  if (view == nullptr) return {};
+  return pool::absent_keepers(view->group(), state_->peers.directory());
 }
 
 Task<> Client::erase(std::vector<StoredSegment> segments) {

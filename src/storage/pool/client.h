@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
@@ -77,6 +78,9 @@ class Client : public BlockSource {
   // Every segment that some reachable node of the group holds, committed or not, in order of name.
   // Throws kUnavailable if no node answers.
   Task<std::vector<StoredSegment>> inventory(GroupId group);
+
+  // See protocol/pool/absent_keepers.h. By the newest record that a read has found.
+  std::set<NodeId> absent_keepers(GroupId group);
 
   // Deletes the segments from the nodes that can be reached, and leaves the rest to a later sweep.
   // It ignores `blocks`, and throws nothing.

@@ -67,6 +67,24 @@ class AbsentPatches : public Site {
     }
     return images;
   }
+  // Every node that has the patches, while three new ones take over. A write then needs a patch.
+  void remove_keepers() {
+    detach_clone();
+    world.run_for(1min);
+    for (sim::Member* node : nodes()) node->process.kill();
+    for (int i = 0; i < 3; ++i) cluster.add(sim::Role::kNode);
+    world.run_for(5s);
+    for (sim::Member* node : nodes()) {
+      pb::MemberRequest request;
+      request.set_name(node->name());
+      request.set_force(true);
+      command(admin::kRemoveNode, request);
+    }
+    reopen();
+    write_sectors(4, 1, 9);
+    EXPECT_FALSE(destages(1min));
+    EXPECT_THAT(meta::obstacle_of(record("c")), testing::HasSubstr("accept-loss"));
+  }
   void lose_first_patch() {
     detach_clone();
     world.run_for(1min);
@@ -138,6 +156,25 @@ TEST_P(AbsentPatches, AreKeptWhileThePoolsAreNotMounted) {
   for (size_t i = 0; i < pools.size(); ++i) {
     restart(*nodes()[i], [&] { nodes()[i]->pool().restore(pools[i]); });
   }
+  expect_model();
+}
+
+TEST_P(AbsentPatches, AreKeptWhileTheirNodesAreRemoved) {
+  remove_keepers();
+  for (sim::Member* node : nodes()) restart(*node);
+  expect_model();
+}
+
+TEST_P(AbsentPatches, OfRemovedNodesAreGivenUpOnAnOperatorsWord) {
+  remove_keepers();
+  pb::AcceptLossRequest request;
+  request.set_name("c");
+  command(admin::kAcceptLoss, request);
+  ASSERT_TRUE(has_destaged());
+  EXPECT_FALSE(client->succeeds(client->send_read(0)));
+  write_sectors(0, 4, 8);
+  write_sectors(5, 3, 6);
+  ASSERT_TRUE(destages());
   expect_model();
 }
 
