@@ -11,3 +11,5 @@ And `nbdinfo` with an idle remote VM's token freed its disk, if a killed `nbdcop
 
 **No fix** for the second case until the VM reconnects, which mends the record. Until then the record and the requests are those of
 `Tokens.AToolLetsGoThoughAnEarlierOneWasInterrupted`, where the disk must be freed.
+
+Since 0.7.0, a host older than 0.6.0 [is refused](../upgrade-floor.md), so no more such holds are made.

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, UNANSWERED, Event, Fault, Request, Shape, only, upgraded_at
+from .record import DONE, ENDING, UNANSWERED, Event, Fault, Request, Shape, only
 from .room import Room
 from .stamp import ZERO
 
@@ -43,7 +43,7 @@ def _needs_room(history: History, disk: str, sent: Request) -> bool:
         return False
     life = history.life(disk, history.connections[sent.connection].start)
     return (life.parent is not None or any(cut.start < sent.end for cut in life.cuts)
-            or sent.end - sent.start >= ZEROING_WAITS or sent.start < upgraded_at(history.faults))
+            or sent.end - sent.start >= ZEROING_WAITS)
 
 
 def check_copies(history: History, shape: Shape, findings: Findings) -> None:

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from .findings import Findings, Promise
 from .history import Cut, History, Life
-from .record import DONE, UNANSWERED, Request, Run, upgraded_at
+from .record import DONE, UNANSWERED, Request, Run
 from .register import Register, Span
 from .stamp import GARBAGE, ZERO
 
@@ -34,11 +34,10 @@ class Contents:
         writes: list[tuple[Run, Span]] = [
             (run, Span(-math.inf, -math.inf, run[2], life)) for run in base]
         reads: list[tuple[Run, Span]] = []
-        upgraded = upgraded_at(self._history.faults)
         for sent in life.requests:
             if not sent.changes:
                 reads += [(run, Span(sent.start, sent.end, run[2], sent)) for run in sent.runs]
-            elif (end := _latest_effect(sent, fences[sent.connection], upgraded)) >= sent.start:
+            elif (end := _latest_effect(sent, fences[sent.connection])) >= sent.start:
                 writes.append(((sent.first, sent.last, sent.stamp),
                                Span(sent.start, end, sent.stamp, sent)))
         for cut in life.cuts:
@@ -112,11 +111,11 @@ class Contents:
         return [run for read in seen.values() for run in read.runs]
 
 
-def _latest_effect(write: Request, fenced: float, upgraded: float) -> float:
+def _latest_effect(write: Request, fenced: float) -> float:
     """Earlier than its start if it must have none."""
     if write.outcome == UNANSWERED:
         return fenced
-    in_pieces = write.kind == "write" or write.start < upgraded
+    in_pieces = write.kind == "write"
     if write.outcome == DONE or in_pieces and write.last - write.first > RECORD_SECTORS:
         return write.end
     return -math.inf

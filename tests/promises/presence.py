@@ -9,7 +9,7 @@ from .echoes import Echoes
 from .findings import Findings, Promise
 from .outages import Outages
 from .record import (AWAY, DONE, DRAINED, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command,
-                     Fault, upgraded_at)
+                     Fault)
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
 SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
@@ -23,7 +23,6 @@ class Presence:
         self._away: dict[str, list[tuple[float, float]]] = defaultdict(list)
         self._echoes = Echoes(faults)
         self._removals = [fault for fault in faults if fault.kind == DRAINED]
-        self._upgraded = upgraded_at(faults)
         self._stopped: dict[str, list[Fault]] = defaultdict(list)
         for fault in faults:
             for name in fault.targets:
@@ -76,7 +75,7 @@ class Presence:
                        if node["up"] and self._may_be_up(_name("node", node["name"]), command)}
             findings.check(Promise.PRESENCE, len(running) > self._copies,
                            "health was ok with only", running, "for", command)
-            if status["hosts"] and command.start > self._upgraded:
+            if status["hosts"]:
                 findings.check(Promise.PRESENCE, any(host["up"] for host in status["hosts"]),
                                "health was ok with every host down for", command)
 

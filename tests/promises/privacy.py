@@ -2,17 +2,15 @@
 
 from .findings import Findings, Promise
 from .history import History
-from .record import Cached, upgraded_at
+from .record import Cached
 
 
 def check_cache_files(history: History, files: list[Cached], findings: Findings) -> None:
     """A write can be a part of an image only if its disk had a snapshot afterwards.
 
-    No snapshot of a clone is warmed, so only a host of an earlier release may store one.
+    No snapshot of a clone is warmed.
     """
-    upgraded = upgraded_at(history.faults)
-    shared = {sent.stamp: any(sent.start < cut.end for cut in life.cuts)
-              and (sent.start < upgraded or not life.is_clone)
+    shared = {sent.stamp: any(sent.start < cut.end for cut in life.cuts) and not life.is_clone
               for lives in history.lives.values() for life in lives for sent in life.requests}
     for host, stamp in {(file.host, stamp) for file in files for stamp in file.stamps}:
         if stamp in shared:

@@ -63,7 +63,7 @@ class OldReleases : public testing::Test {
   }
 
   template <class Request, class Reply>
-  Result<Reply> call(rpc::Method<Request, Reply> method, Request request) {
+  Result<Reply> call(rpc::Method<Request, Reply> method, const Request& request) {
     return world.run(client, attempt(network.peer("m0:1").call(method, request, 10s)));
   }
   // The error, if any.
