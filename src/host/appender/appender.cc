@@ -29,7 +29,7 @@ Appender::Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknow
       disk_(disk),
       copies_(links.copies()),
       events_(std::move(events)),
-      inherited_(acknowledged),
+      settled_(acknowledged),
       acknowledged_(acknowledged),
       tasks_(links.env()) {
   CHECK(links_.tenants().emplace(disk_, static_cast<Tenant*>(this)).second);
@@ -59,7 +59,7 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
     // A lease is for a disk and a term, and so outlasts the epoch.
     const size_t before = index_of(*member.link);
     if (before < members_.size() && members_[before].boot == member.boot) {
-      member.lease_until = members_[before].lease_until;
+      member.lease = members_[before].lease;
     } else {
       member.link->renew_now();
     }
@@ -112,7 +112,12 @@ Task<> Appender::wait_for(Seq seq) {
 }
 
 Task<> Appender::wait_for_lease() {
-  while (!has_lease()) {
+  uint64_t least_renewal = 0;
+  if (links_.confirms_reads()) {
+    least_renewal = links_.renewals() + 1;
+    for (const Member& member : members_) member.link->renew_now();
+  }
+  while (!has_lease() || lease_.renewal < least_renewal) {
     check_running();
     co_await leased_.wait();
   }
@@ -128,7 +133,7 @@ size_t Appender::index_of(const NodeLink& link) const {
 }
 
 std::optional<pb::Mark> Appender::mark() const {
-  if (acknowledged_ == inherited_) return std::nullopt;
+  if (acknowledged_ <= settled_) return std::nullopt;
   pb::Mark mark;
   mark.set_disk(disk_);
   mark.set_epoch(epoch_.id());
@@ -136,19 +141,19 @@ std::optional<pb::Mark> Appender::mark() const {
   return mark;
 }
 
-void Appender::on_lease(const NodeLink& link, Time until) {
+void Appender::on_lease(const NodeLink& link, Lease lease) {
   const size_t index = index_of(link);
   if (index == members_.size() || members_[index].boot != link.boot()) return;
-  members_[index].lease_until = until;
+  members_[index].lease = lease;
   update_lease();
 }
 
 // The lease lasts while `copies` members' grants do.
 void Appender::update_lease() {
-  absl::InlinedVector<Time, 4> grants;
-  for (const Member& member : members_) grants.push_back(member.lease_until);
-  std::ranges::sort(grants, std::greater());
-  lease_until_ = grants[copies_ - 1];
+  absl::InlinedVector<Lease, 4> grants;
+  for (const Member& member : members_) grants.push_back(member.lease);
+  std::ranges::sort(grants, std::greater(), &Lease::renewal);
+  lease_ = grants[copies_ - 1];
   leased_.notify_all();
 }
 

@@ -53,7 +53,9 @@ class Appender : private Tenant {
   // Both throw kFenced once stopped.
   Task<> wait_for(Seq seq);
   Task<> wait_for_lease();
-  bool has_lease() const { return !stopped_ && links_.env().now() < lease_until_; }
+  bool has_lease() const { return !stopped_ && links_.env().now() < lease_.until; }
+  // Whether a read that comes now need not call wait_for_lease().
+  bool may_read_at_once() const { return has_lease() && !links_.confirms_reads(); }
 
   // Gives up the unacknowledged records and the lease, for good.
   void stop();
@@ -62,7 +64,7 @@ class Appender : private Tenant {
   struct Member {
     std::shared_ptr<NodeLink> link;
     BootId boot;
-    Time lease_until = Time::min();
+    Lease lease;
 
     bool reachable() const {
       return link->connected() && (link->boot().empty() || link->boot() == boot);
@@ -88,11 +90,12 @@ class Appender : private Tenant {
   uint32_t term() const override { return log::term_of(epoch_.id()); }
   bool uses(const NodeLink& link) const override { return index_of(link) < members_.size(); }
   std::optional<pb::Mark> mark() const override;
-  void on_lease(const NodeLink& link, Time until) override;
+  void on_lease(const NodeLink& link, Lease lease) override;
   void on_fenced() override;
   void on_ack(NodeLink& link, const log::Ack& ack) override;
   void on_reconnect(const NodeLink& link) override;
   void on_destage_wanted() override { events_.destage_wanted(); }
+  void on_destaged(Seq through) override { settled_ = std::max(settled_, through); }
 
   size_t index_of(const NodeLink& link) const;
   void update_lease();
@@ -113,7 +116,7 @@ class Appender : private Tenant {
   pb::Epoch epoch_;
   std::vector<Member> members_;
 
-  const Seq inherited_;
+  Seq settled_;  // the records up to here were inherited, or have been destaged
   Seq acknowledged_;
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;
@@ -123,7 +126,7 @@ class Appender : private Tenant {
   bool wedged_ = false;
   bool spoiled_ = false;
 
-  Time lease_until_ = Time::min();
+  Lease lease_;
   Condition leased_;
   bool stopped_ = false;
 

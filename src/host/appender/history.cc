@@ -40,21 +40,55 @@ Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testi
 }
 
 // Restored metadata may be from before a destage, which had the logs release the disk's records.
+// A log that has released none may be an old copy, so one alone never vouches for the tail. Nor
+// does it with a log that holds none of it, which may have been the spare.
 bool may_be_released(const pb::Epoch& epoch, int copies, const Testimonies& testimonies) {
-  const auto cannot_vouch = [&](const pb::Member& member) {
+  int cannot_vouch = 0;
+  int holders = 0;
+  for (const pb::Member& member : epoch.members()) {
     const auto found = testimonies.find(member.node());
-    if (found == testimonies.end()) return true;
-    const Testimony& testimony = found->second;
-    return is_useless(member, testimony) || !testimony.unbroken ||
-           (testimony.boot == member.boot() && testimony.headers.empty());
-  };
-  return std::ranges::count_if(epoch.members(), cannot_vouch) >= copies;
+    if (found == testimonies.end() || is_useless(member, found->second) ||
+        !found->second.unbroken) {
+      ++cannot_vouch;
+    } else if (!found->second.headers.empty()) {
+      ++holders;
+    } else if (found->second.boot == member.boot()) {
+      ++cannot_vouch;
+    }
+  }
+  return cannot_vouch >= copies || (cannot_vouch > 0 && holders < 2);
+}
+
+Seq last_of(const std::map<log::EpochId, Seq>& lasts, const pb::Epoch& epoch) {
+  const auto found = lasts.find(epoch.id());
+  return found == lasts.end() ? 0 : found->second;
+}
+
+// Rot in a log's last batch passes for a tear. A power cut can tear a record on all its logs, so
+// that alone raises no doubt: one of them must be lost too.
+bool may_have_rotted(const pb::Epoch& epoch, Seq seq, int copies, const Testimonies& testimonies) {
+  int torn = 0;
+  int useless = 0;
+  for (const pb::Member& member : epoch.members()) {
+    const auto found = testimonies.find(member.node());
+    if (found == testimonies.end()) continue;
+    if (is_useless(member, found->second)) {
+      ++useless;
+    } else if (last_of(found->second.torn, epoch) >= seq) {
+      ++torn;
+    }
+  }
+  return torn > 0 && useless > 0 && torn + useless >= copies;
 }
 
 History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
   History history{.mark = disk.destaged()};
   for (const pb::Epoch& epoch : disk.epochs()) {
     history.mark = std::max(history.mark, epoch.has_end() ? epoch.end() : epoch.acknowledged());
+    if (epoch.has_end()) continue;
+    for (const auto& [node, testimony] : testimonies) {
+      history.mark = std::max(history.mark, last_of(testimony.acknowledged, epoch));
+    }
   }
   for (const pb::Cut& cut : disk.cuts()) history.mark = std::max(history.mark, cut.through());
 
@@ -140,6 +174,9 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   }
   if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
   history.loss = loss.words();
+  history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);
+  });
   return history;
 }
 

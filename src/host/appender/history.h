@@ -22,6 +22,8 @@ struct Testimony {
   Seq unread =
       0;  // if it is `damaged` only in that it did not give records that it lists, the last
   std::vector<log::RecordHeader> headers;
+  std::map<log::EpochId, Seq> acknowledged;  // see SurveyReply
+  std::map<log::EpochId, Seq> torn;
 };
 using Testimonies = std::map<NodeId, Testimony>;
 
@@ -32,6 +34,8 @@ struct History {
   std::vector<log::RecordHeader> records;
   // If not empty, why acknowledged records may be missing from it.
   std::string loss;
+  // The next record was in a torn batch, and no log can deny that it was acknowledged.
+  bool is_doubtful = false;
 };
 
 // Whether record `seq` counts if it is found in `epoch`.

@@ -59,6 +59,9 @@ bool Links::responsive(NodeId node) const {
 
 void Links::release(const pb::Disk& before, const pb::Disk& after) {
   const pb::Release release = log::release_for(after);
+  if (const auto found = tenants().find(after.id()); found != tenants().end()) {
+    found->second->on_destaged(after.destaged());
+  }
   for (const NodeId node : members_of(before)) {
     if (const auto found = links_.find(node); found != links_.end())
       found->second->release(release);

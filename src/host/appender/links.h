@@ -30,6 +30,11 @@ class Links {
   admission::Credits& credits() { return shared_.credits; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
+  // The number of the last renewal that has been sent to any log.
+  uint64_t renewals() const { return shared_.renewals; }
+  // Whether each read waits for renewals that were sent after it came.
+  bool confirms_reads() const { return confirms_reads_; }
+  void set_confirms_reads(bool confirms) { confirms_reads_ = confirms; }
   int copies() const { return static_cast<int>(directory().view().copies()); }
 
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of
@@ -74,6 +79,7 @@ class Links {
 
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
+  bool confirms_reads_ = false;
   std::vector<const pb::NodeView*> ranked_;
   uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;

@@ -1,6 +1,6 @@
-// Keeps the marks of a host's disks in the metadata, off the path of any write. Nothing on a log
-// shows that it is an old copy, so this is how a takeover knows of writes that every log has lost.
-// Owned by the host's thread.
+// Keeps the marks of a host's disks in the metadata, off the path of any write. Renewals take them
+// to the logs much sooner, but nothing on a log shows that it is an old copy. So this is how a
+// takeover knows of writes that every log of the epoch has lost. Owned by the host's thread.
 //
 // A mark is only ever too low. It stays with its host until a claim has copied it to its epoch.
 #pragma once

@@ -136,8 +136,9 @@ Task<> NodeLink::renew() {
     pb::Tenure& tenure = *request.add_disks();
     tenure.set_disk(disk);
     tenure.set_term(tenant->term());
+    if (std::optional<pb::Mark> mark = tenant->mark()) *request.add_marks() = std::move(*mark);
   }
-  const Time asked = env().now();
+  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
   const pb::RenewReply reply =
       co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
   if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
@@ -162,7 +163,7 @@ Task<> NodeLink::renew() {
     if (Tenant* tenant = tenant_of(tenure)) tenant->on_fenced();
   }
   for (const pb::Tenure& tenure : request.disks()) {
-    if (Tenant* tenant = tenant_of(tenure)) tenant->on_lease(*this, asked + kUsableLease);
+    if (Tenant* tenant = tenant_of(tenure)) tenant->on_lease(*this, lease);
   }
 }
 

@@ -33,6 +33,7 @@ class NodeLink {
     Tenants tenants;
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
+    uint64_t renewals = 0;    // that have been sent
     Condition news;           // a node has been heard from after a silence, or under a new boot id
     std::function<bool()> reaches_pool = [] { return true; };
   };

@@ -32,6 +32,10 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
                       .log = reply.log(),
                       .damaged = reply.damaged(),
                       .unbroken = reply.unbroken()};
+  for (const pb::RecordName& last : reply.acknowledged()) {
+    testimony.acknowledged[last.epoch()] = last.seq();
+  }
+  for (const pb::RecordName& last : reply.torn()) testimony.torn[last.epoch()] = last.seq();
   const Bytes headers = Bytes::copy(reply.headers());
   for (size_t at = 0; at < headers.size(); at += sizeof(log::RecordHeader)) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));

@@ -55,7 +55,7 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
     co_await turnstile_.admit_read(length, position);
     request.note_admitted();
   }
-  if (!appender_->has_lease()) {
+  if (!appender_->may_read_at_once()) {
     const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
     co_await appender_->wait_for_lease();
   }

@@ -42,10 +42,13 @@ struct Entry {
   uint64_t lost : 1 = 0;  // its data was found damaged
   uint64_t pointer : 1 = 0;
   uint64_t copied : 1 = 0;  // forward, so it may lie after later records
-  uint64_t unused : 3 = 0;
+  uint64_t torn : 1 = 0;    // of a mark: see Marks
+  uint64_t unused : 2 = 0;
   uint32_t data_checksum = 0;
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 
+  // Records count from 1. Every version takes a record 0 for one that has been destaged.
+  bool is_mark() const { return seq == 0; }
   uint64_t position() const { return sector * kSectorBytes; }
   uint64_t guest_bytes() const { return zero || lost ? 0 : pointer ? log::kPointerBytes : length; }
   // As they are stored.

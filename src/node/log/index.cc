@@ -74,6 +74,17 @@ std::string Index::headers(DiskId disk, Seq after) const {
   return headers;
 }
 
+bool Index::shows(const pb::Mark& mark) const {
+  const Entry* last = find(mark.disk(), mark.epoch(), mark.acknowledged());
+  if (last == nullptr) return false;
+  const Entries& entries = find(mark.disk())->epochs.at(mark.epoch());
+  Seq shown = last->mark;
+  for (auto entry = entries.upper_bound(shown); shown < last->seq; ++entry) {
+    if (entry->seq != ++shown || entry->lost) return false;
+  }
+  return true;
+}
+
 void Index::add(const Listing& listing) {
   const Entry& entry = listing.entry;
   space_.add(listing);
@@ -104,6 +115,10 @@ void Index::drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator fr
 }
 
 void Index::release(const pb::Release& release) {
+  marks_.forget_if(release.disk(), [&](log::EpochId epoch, Seq seq) {
+    const Span counts = what_counts(release, epoch);
+    return seq <= counts.after || counts.through != UINT64_MAX;
+  });
   const auto found = disks_.find(release.disk());
   if (found == disks_.end()) return;
   auto& [id, disk] = *found;

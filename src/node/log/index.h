@@ -8,6 +8,7 @@
 #include <map>
 #include <vector>
 
+#include "node/log/marks.h"
 #include "node/log/space.h"
 #include "protocol/log/log.pb.h"
 
@@ -33,7 +34,10 @@ class Index {
     Seq last_seq = 0;  // the highest that it has held
   };
 
-  explicit Index(Space& space) : space_(space) {}
+  explicit Index(Space& space) : space_(space), marks_(space) {}
+
+  // They are released with the records that they speak of.
+  Marks& marks() { return marks_; }
 
   // Pointers last until the index next changes.
   const absl::btree_map<DiskId, Disk>& disks() const { return disks_; }
@@ -45,6 +49,9 @@ class Index {
   std::vector<Listing> between(uint64_t start, uint64_t end) const;
   // A RecordHeader for each of the disk's intact records past `after`.
   std::string headers(DiskId disk, Seq after) const;
+
+  // Whether its intact records would show a takeover as much as `mark` does.
+  bool shows(const pb::Mark& mark) const;
 
   // Replaces any earlier copy of the record.
   void add(const Listing& listing);
@@ -62,6 +69,7 @@ class Index {
 
   Space& space_;
   absl::btree_map<DiskId, Disk> disks_;
+  Marks marks_;
 };
 
 }  // namespace millpond::logstore

@@ -18,6 +18,7 @@ constexpr size_t kParallelReads = 8;
 struct Slot {
   Stored stored;
   enum : uint8_t { kWanted, kFound, kMissing, kUnreadable } state = kWanted;
+  bool was_bad = false;  // at an earlier read
 
   uint64_t start() const { return stored.listing.entry.position(); }
   uint64_t end() const { return start() + stored.listing.entry.data_bytes(); }
@@ -37,8 +38,13 @@ Task<> read_run(Device& device, Index& index, std::span<Slot*> run) {
       slot->state = Slot::kUnreadable;
       continue;
     }
+    std::optional<Bytes> data = window->data(listing.entry);
+    if (!data && !std::exchange(slot->was_bad, true)) {
+      probe("log.record_read_again");
+      continue;
+    }
     slot->state = Slot::kFound;
-    if (std::optional<Bytes> data = window->data(listing.entry)) {
+    if (data) {
       slot->stored.data = std::move(*data);
       continue;
     }

@@ -18,8 +18,8 @@ struct Found {
 
 // The data of each wanted record that the index holds, checked against its checksum, in the order
 // asked. Only the name in each listing is used. A record that moves meanwhile is followed. One
-// that is damaged is marked lost, and comes back with no data; one that is released, or that the
-// device will not read, is left out.
+// that fails its checksum at two reads is marked lost, and comes back with no data; one that is
+// released, or that the device will not read, is left out.
 Task<Found> read_records(Env& env, Device& device, Index& index, std::vector<Listing> wanted);
 
 }  // namespace millpond::logstore

@@ -187,4 +187,15 @@ Task<> Reclaimer::audit_stragglers(meta::Client meta) {
   }
 }
 
+// An owner states a mark in every renewal until it releases it, so these have missed their release.
+Task<> Reclaimer::audit_marks(meta::Client meta) {
+  while (true) {
+    co_await env_.sleep(kLongestAuditGap);
+    const std::vector<DiskId> disks = index_.marks().take_unstated();
+    for (const auto piece : in_pieces(disks, meta::kMaxOperations)) {
+      if (!co_await attempt(audit(meta, piece))) break;
+    }
+  }
+}
+
 }  // namespace millpond::logstore

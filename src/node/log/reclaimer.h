@@ -26,9 +26,10 @@ class Reclaimer {
   // Releases whatever the metadata says no longer counts, for every disk.
   Task<> audit_all(meta::Client meta);
 
-  // Both run until cancelled.
+  // These run until cancelled.
   Task<> ask_owners();
   Task<> audit_stragglers(meta::Client meta);
+  Task<> audit_marks(meta::Client meta);
 
  private:
   // Starts afresh whenever the disk's oldest records are released.

@@ -14,6 +14,7 @@ namespace millpond::logstore {
 namespace {
 
 constexpr size_t kParallelScans = 16;
+constexpr int kMostRereads = 3;
 
 // The batches of one generation in a chunk.
 struct Scan {
@@ -22,6 +23,8 @@ struct Scan {
   uint64_t end = 0;            // of that batch
   bool gap = false;            // a batch was passed over that was known to be durable
   std::vector<std::pair<uint64_t, uint64_t>> torn;  // start and end of the others passed over
+  bool has_torn_batch = false;                      // whose header is good
+  std::vector<Listing> dropped;                     // what the tables of those list
 };
 
 std::vector<Header> batch_headers(const Window& chunk) {
@@ -58,6 +61,8 @@ Scan scan(const Window& chunk, Generation generation, bool newest) {
     std::optional<std::vector<Listing>> table = chunk.batch_table(header);
     if (!(table && verify(chunk, *table)) && header.position >= durable_end) {
       probe("log.torn_tail");
+      scan.has_torn_batch = true;
+      if (table) scan.dropped.insert(scan.dropped.end(), table->begin(), table->end());
       continue;
     }
     if (header.position != scan.end) {
@@ -91,9 +96,11 @@ class Recovery {
 
  private:
   Task<Window> read(uint64_t start, uint64_t end);
+  Task<bool> was_misread(Window& window, uint64_t start, uint64_t end);
   Task<Window> read_chunk(ChunkId chunk) {
     return read(layout_.start_of(chunk), layout_.end_of(chunk));
   }
+  Task<Scan> scan_surely(Window& chunk, Generation generation, bool newest);
   void note(ChunkId chunk, const Header& header);
   Task<> read_ends(ChunkId chunk, std::vector<ChunkId>& headless);
   Task<> find_generations();
@@ -134,6 +141,31 @@ Task<Window> Recovery::read(uint64_t start, uint64_t end) {
     if (window) co_return std::move(*window);
     probe("log.start_waited_for_read");
     if (env_.now() >= deadline) co_return co_await device_.salvage(start, end, bad_blocks_);
+  }
+}
+
+// A drive may give wrong bytes once, and they would pass for damage or for the log's end. If these
+// blocks of `window` differ at a second read, it is read again whole.
+Task<bool> Recovery::was_misread(Window& window, uint64_t start, uint64_t end) {
+  const Result<Window> again = co_await attempt(device_.read(start, end));
+  if (!again || again->bytes() == window.bytes().slice(start - window.start(), end - start)) {
+    co_return false;
+  }
+  probe("log.start_misread");
+  window = co_await read(window.start(), window.end());
+  co_return true;
+}
+
+Task<Scan> Recovery::scan_surely(Window& chunk, Generation generation, bool newest) {
+  for (int rereads = 0;; ++rereads) {
+    Scan found = scan(chunk, generation, newest);
+    const auto is_lost = [](const Listing& listing) { return listing.entry.lost != 0; };
+    const bool is_clean = !found.gap && found.torn.empty() && !found.has_torn_batch &&
+                          std::ranges::none_of(found.listings, is_lost);
+    const uint64_t start = is_clean ? found.end : chunk.start();
+    const uint64_t end = is_clean ? found.end + kBlockBytes : chunk.end();
+    if (rereads == kMostRereads || end > chunk.end()) co_return found;
+    if (!co_await was_misread(chunk, start, end)) co_return found;
   }
 }
 
@@ -207,11 +239,14 @@ bool Recovery::may_be_unread(const Window& chunk, const Scan& tail, Generation g
 // A chunk's later batches may land without its first, so one that is named as next is searched too.
 Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
   for (;; ++generation) {
-    const Window window = co_await read_chunk(chunk);
-    const Scan tail = scan(window, generation, true);
+    Window window = co_await read_chunk(chunk);
+    const Scan tail = co_await scan_surely(window, generation, true);
     if (tail.gap) report_damage(chunk);
     if (may_be_unread(window, tail, generation)) report_damage(chunk);
     if (tail.last) note(chunk, latest_ = *tail.last);
+    for (const auto& [disk, epoch, entry] : tail.dropped) {
+      if (!entry.is_mark() && !entry.copied) index_.marks().raise({disk, epoch, true}, entry.seq);
+    }
     co_await cover(tail, chunk);
     if (!tail.last || tail.last->next >= prepared_) {
       co_return Head{chunk, generation, tail.end, tail.listings};
@@ -223,11 +258,13 @@ Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
 
 void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
   for (const Listing& listing : listings) {
-    if (layout_.chunk_at(listing.entry.position()) == chunk) {
+    if (layout_.chunk_at(listing.entry.position()) != chunk) {
+      report_damage(chunk);
+    } else if (listing.entry.is_mark()) {
+      index_.marks().restore(listing);
+    } else {
       index_.add(listing);
       lender_.recognise(listing);
-    } else {
-      report_damage(chunk);
     }
   }
 }
@@ -236,7 +273,8 @@ Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
   std::optional<std::vector<Listing>> listings = co_await device_.read_summary(chunk, generation);
   if (!listings) {
     probe("log.summary_bad");
-    Scan batches = scan(co_await read_chunk(chunk), generation, false);
+    Window window = co_await read_chunk(chunk);
+    Scan batches = co_await scan_surely(window, generation, false);
     if (batches.gap || !batches.last || batches.last->next == kNoChunk) report_damage(chunk);
     listings = std::move(batches.listings);
   }

@@ -10,7 +10,8 @@
 //                              its batches run to a closing one     they are believed
 //                              otherwise                            damage; keep what is good
 //   the newest                 a batch is bad, and no later one     torn: write over it, or cover
-//                                says that it was durable             it if a good one follows
+//                                says that it was durable             it if a good one follows;
+//                                                                     mark how far its records went
 //                              another batch's table is bad         damage; keep what is good
 //                              another batch's data is bad          those records are marked lost
 //                              its last batch closes it             its summary is written again

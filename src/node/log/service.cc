@@ -231,6 +231,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   for (const pb::Tenure& tenure : request.disks()) {
     if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
   }
+  for (const pb::Mark& mark : request.marks()) writer_.submit(mark);
   co_return reply;
 }
 
@@ -248,6 +249,7 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
   reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
   reply.set_headers(index_.headers(disk, request.after()));
+  index_.marks().describe(disk, reply);
   co_return reply;
 }
 
@@ -301,6 +303,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(live_floor_.run());
   upkeep.spawn(reclaimer_.ask_owners());
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
+  upkeep.spawn(reclaimer_.audit_marks(meta));
   upkeep.spawn(compactor_.run());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));

@@ -37,6 +37,7 @@ class Space {
 
   explicit Space(const Layout& layout);
 
+  const Layout& layout() const { return layout_; }
   const Chunk& chunk(ChunkId id) const { return chunks_[id]; }
   // Three measures of the records that count.
   uint64_t live_bytes() const { return live_bytes_; }

@@ -21,6 +21,8 @@ constexpr size_t kMostInFlight = 8;
 // Damage to a batch passes for a torn write until a later one vouches for it. An empty one does,
 // if no other has come in this time.
 constexpr Duration kVouchAfter = 50ms;
+// In a batch for which guests wait.
+constexpr size_t kMostMarks = 512;
 // While guests write, a new log rests this many times as long as it pre-writes, unless it runs
 // short.
 constexpr int kPreparingRest = 20;
@@ -54,6 +56,12 @@ void Writer::submit(Append append) {
   ++lane.submitted;
   lane.queue.push_back(std::move(append));
   arrived_.notify_all();
+}
+
+void Writer::submit(const pb::Mark& mark) {
+  if (mark.acknowledged() == 0 || index_.shows(mark)) return;
+  index_.marks().raise({mark.disk(), mark.epoch()}, mark.acknowledged());
+  if (has_marks_to_write()) settled_.notify_all();
 }
 
 Task<> Writer::settle() {
@@ -122,6 +130,22 @@ void Writer::take_from(LaneId lane, Batch& batch) {
   }
 }
 
+// They never take room that is reserved, nor make records wait for a chunk.
+bool Writer::has_marks_to_write() {
+  return index_.marks().any_due(head_.generation) && failure_.empty() &&
+         space_.allows(Claim::kOrdinary, 1) && space_.first_free();
+}
+
+void Writer::take_marks(Batch& batch) {
+  while (has_marks_to_write() && (batch.appends.empty() || batch.marks.size() < kMostMarks)) {
+    if (room_after(batch.listings() + 1, batch.data_bytes) < 0) {
+      batch.overflows = true;
+      return;
+    }
+    batch.marks.push_back(index_.marks().take_due(head_.chunk));
+  }
+}
+
 Writer::Batch Writer::take_batch() {
   if (!lanes_[kSmall].queue.empty()) shared_until_ = env_.now() + kSharedFor;
   Batch batch;
@@ -129,6 +153,7 @@ Writer::Batch Writer::take_batch() {
   for (size_t i = 0; i < kLanes && !batch.stays_empty; ++i) {
     take_from(static_cast<LaneId>((first + i) % kLanes), batch);
   }
+  take_marks(batch);
   for (size_t i = 0; i < kLanes; ++i)
     batch.settled[i] = lanes_[i].submitted - lanes_[i].queue.size();
   return batch;
@@ -138,7 +163,7 @@ Writer::Batch Writer::take_batch() {
 std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
   const bool nearly_full =
       !batch.appends.empty() &&
-      room_after(batch.appends.size(), batch.data_bytes) < static_cast<int64_t>(2 * kBlockBytes);
+      room_after(batch.listings(), batch.data_bytes) < static_cast<int64_t>(2 * kBlockBytes);
   const bool is_asked = to_close_ == head_.generation && failure_.empty();
   const bool closes =
       batch.overflows || ((nearly_full || is_asked) && space_.allows(Claim::kOrdinary, 1));
@@ -157,12 +182,14 @@ Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
                       .damaged = damaged_,
                       .unsettled = static_cast<uint32_t>(head_.position - in_flight_.front())};
   std::vector<Bytes> data;
-  data.reserve(batch.appends.size());
-  batch.placed.reserve(batch.appends.size());
+  data.reserve(batch.listings());
+  batch.placed.reserve(batch.listings());
   for (Append& append : batch.appends) {
     batch.placed.push_back(append.listing);
     data.push_back(std::move(append.data));
   }
+  batch.placed.insert(batch.placed.end(), batch.marks.begin(), batch.marks.end());
+  data.resize(batch.listings());
   const uint64_t batch_end = head_.position + framed_bytes(data.size(), batch.data_bytes);
   Window window =
       device_.allocate(head_.position, next ? device_.layout().end_of(head_.chunk) : batch_end);
@@ -216,9 +243,12 @@ void Writer::move_to(ChunkId next) {
   head_ = {next, head_.generation + 1, device_.layout().start_of(next), {}};
 }
 
-// The same batch records a floor that has risen, so that a start does not bring back what is free.
+// The same batch records a floor that has risen, so that a start does not bring back what is free,
+// and the marks that are due.
 Task<> Writer::vouch_when_quiet() {
-  const auto is_due = [this] { return !is_vouched_for_ || written_floor_ < space_.floor(); };
+  const auto is_due = [this] {
+    return !is_vouched_for_ || written_floor_ < space_.floor() || has_marks_to_write();
+  };
   while (true) {
     while (!is_due()) co_await settled_.wait_until(env_.now() + 250ms);
     const uint64_t before = distance();
@@ -243,7 +273,7 @@ Task<> Writer::write_batches() {
     }
     const std::optional<ChunkId> next = choose_next(batch);
     bool blocked = false;
-    if (!batch.appends.empty() || next || (wanted && failure_.empty() && room_after(0, 0) >= 0)) {
+    if (batch.listings() > 0 || next || (wanted && failure_.empty() && room_after(0, 0) >= 0)) {
       Window window = lay_out(batch, next);
       tasks_.spawn(write(std::move(batch), std::move(window)));
       co_await (next || wanted ? await_all_landed() : await_room());

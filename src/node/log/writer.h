@@ -38,6 +38,9 @@ class Writer {
   Writer(Env& env, Device& device, Space& space, Index& index, Recovered start, Report report);
 
   void submit(Append append);
+  // The mark goes with the next batch, or with an empty one if none comes soon. Nobody waits for
+  // it.
+  void submit(const pb::Mark& mark);
   // Returns once all that had been submitted is durable and indexed, or has been refused.
   Task<> settle();
 
@@ -75,12 +78,15 @@ class Writer {
   struct Batch {
     std::vector<Append> appends;
     std::vector<Append> refused;
+    std::vector<Listing> marks;
     uint64_t data_bytes = 0;
     Generation floor = 0;                    // in its header
     bool overflows = false;                  // something is waiting for the next chunk
     bool stays_empty = false;                // so that the chunk which it closes is free at once
     std::array<uint64_t, kLanes> settled{};  // each lane's count, once it has landed
-    std::vector<Listing> placed;             // the listings of its appends, with their places
+    std::vector<Listing> placed;             // its appends and then its marks, with their places
+
+    uint64_t listings() const { return appends.size() + marks.size(); }
   };
 
   Task<> write_batches();
@@ -89,6 +95,8 @@ class Writer {
   Task<> prepare_chunks();
   Batch take_batch();
   void take_from(LaneId lane, Batch& batch);
+  bool has_marks_to_write();
+  void take_marks(Batch& batch);
   uint64_t share_of(LaneId lane) const;
   int64_t room_after(uint64_t listings, uint64_t data_bytes) const;
   std::optional<ChunkId> choose_next(const Batch& batch) const;

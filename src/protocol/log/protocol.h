@@ -39,7 +39,8 @@ struct Ack {
 inline constexpr rpc::Notice<rpc::Raw> kAcks{0x0302};
 
 // Grants a read lease, for kLease from when it was asked, on each disk whose term is not fenced.
-// It counts only for epochs that name the boot id in the reply.
+// It counts only for epochs that name the boot id in the reply. The log stores the request's
+// marks soon afterwards, and gives them to surveys.
 inline constexpr rpc::Method<pb::RenewRequest, pb::RenewReply> kRenew{0x0303};
 
 // Fences the disk's earlier terms, waits out their leases and accepted appends, and lists headers.

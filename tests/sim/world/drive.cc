@@ -40,6 +40,11 @@ class Drive::Handle final : public File {
     if (drive_.bad_byte >= offset && drive_.bad_byte < offset + size) {
       throw Error(Code::kIo, "a sector is bad");
     }
+    if (drive_.misread_byte >= offset && drive_.misread_byte < offset + size) {
+      Bytes wrong = Bytes::copy(drive_.peek(offset, size));
+      wrong.mutable_data()[std::exchange(drive_.misread_byte, UINT64_MAX) - offset] ^= 1;
+      co_return wrong;
+    }
     co_return drive_.peek(offset, size);
   }
 

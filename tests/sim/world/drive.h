@@ -68,7 +68,8 @@ class Drive {
   // In bytes a second, or zero for any. Writes queue for it, and reads do not.
   uint64_t write_speed = 0;
   double read_error_rate = 0;
-  uint64_t bad_byte = UINT64_MAX;  // every read that covers it fails
+  uint64_t bad_byte = UINT64_MAX;      // every read that covers it fails
+  uint64_t misread_byte = UINT64_MAX;  // the next read that covers it gives it wrong
   // Covers syncs too. A failed write may have happened in part, and a failed sync loses data.
   double write_error_rate = 0;
   // The file system is full: a write to a block that takes no space yet fails.

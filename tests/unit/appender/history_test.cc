@@ -134,6 +134,57 @@ TEST(History, AnEndOrACutProvesThatRecordsExisted) {
   EXPECT_NE(judge(cut, 2, empty)->loss, "");
 }
 
+TEST(History, SoDoesAMarkOfAnOpenEpoch) {
+  Testimonies testimonies{{0, holding({})}, {1, holding({})}, {2, holding({})}};
+  pb::Disk disk;
+  add_epoch(disk, 1, 3, 0);
+  add_epoch(disk, 2, 3);
+  testimonies[2].acknowledged = {{1, 4}, {3, 4}};
+  EXPECT_EQ(judge(disk, 2, testimonies)->loss, "");
+  testimonies[2].acknowledged[2] = 1;
+  EXPECT_NE(judge(disk, 2, testimonies)->loss, "");
+}
+
+TEST(History, ATornRecordIsDoubtfulOnlyIfItsPartnerIsLost) {
+  const Testimony sound{.boot = "a later boot"};
+  const Testimony gone{.gone = true};
+  Testimony torn = sound;
+  torn.torn[1] = 1;
+  const auto is_doubtful = [](int copies, const std::vector<Testimony>& answers) {
+    pb::Disk disk;
+    add_epoch(disk, 1, copies + 1);
+    Testimonies testimonies;
+    for (const Testimony& answer : answers) testimonies.emplace(testimonies.size(), answer);
+    return judge(disk, copies, testimonies).value().is_doubtful;
+  };
+  EXPECT_TRUE(is_doubtful(2, {torn, gone, sound}));
+  EXPECT_FALSE(is_doubtful(2, {torn, torn, torn})) << "a power cut";
+  EXPECT_FALSE(is_doubtful(2, {sound, gone, sound}));
+  EXPECT_FALSE(is_doubtful(2, {torn, gone, holding({header(1, 1)})}));
+  EXPECT_FALSE(is_doubtful(3, {torn, gone, sound, sound}));
+  EXPECT_TRUE(is_doubtful(3, {torn, gone, gone, sound}));
+}
+
+TEST(History, AfterARestoreOneLogAloneVouchesForNoTail) {
+  const Testimony reused{.boot = "a later boot"};
+  const Testimony empty{.boot = "a later boot", .unbroken = true};
+  Testimony holder = empty;
+  holder.headers = {header(1, 1)};
+  const auto serves = [](const std::vector<Testimony>& answers) {
+    pb::Disk disk;
+    disk.set_term(meta::first_count(1));
+    add_epoch(disk, 1, static_cast<int>(answers.size()));
+    Testimonies testimonies;
+    for (const Testimony& answer : answers) testimonies.emplace(testimonies.size(), answer);
+    return judge(disk, 2, testimonies).value().loss.empty();
+  };
+  EXPECT_FALSE(serves({holder, reused}));
+  EXPECT_FALSE(serves({holder, reused, empty}));
+  EXPECT_FALSE(serves({empty, reused, empty}));
+  EXPECT_TRUE(serves({holder, holder, reused}));
+  EXPECT_TRUE(serves({empty, empty, empty}));
+}
+
 // A disk whose epoch knows its three logs, all of which have restarted since.
 class RecordedLoss : public testing::Test {
  protected:

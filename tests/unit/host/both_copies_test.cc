@@ -1,6 +1,7 @@
 // Faults that take both copies of a write. None can be survived, and none may go unreported.
 #include <gmock/gmock.h>
 
+#include "protocol/cluster/figures.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
@@ -69,6 +70,22 @@ class BothCopies : public Site {
       ASSERT_TRUE(rot(first->log(), plan.log_bytes, block));
       second->log().wipe();
       second->pool().wipe();
+    });
+  }
+
+  // The metadata is away from before a last write until the logs have been put back or lost.
+  void go_back_without_the_metadata(Duration after, bool is_partner_lost) {
+    client->write(0, 1);
+    const Logs old{first->log().save(), second->log().save()};
+    manager().kill();
+    client->write(0, 2);
+    world.run_for(after);
+    second->damaged = true;
+    crash([&] {
+      first->log().restore(old[0]);
+      second->log().restore(is_partner_lost ? sim::Drive::Image() : old[1]);
+      if (is_partner_lost) second->pool().wipe();
+      cluster.start(*cluster.members(sim::Role::kManager)[0]);
     });
   }
 
@@ -196,33 +213,40 @@ TEST_P(BothCopies, WritesThatAMountHidAreServedUnaided) {
   expect_to_fail("the disk serves its last write", client && client->read(0) == 2);
 }
 
-// No fix is possible for the last three: the drives and the metadata are just as they would be if
-// the write had never been acknowledged.
-
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);
   expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
 }
 
 TEST_P(BothCopies, LogsThatArePutBackToBeforeALastWriteAreReported) {
-  client->write(0, 1);
-  Logs old{first->log().save(), second->log().save()};
-  client->write(0, 2);
-  swap_logs(old);
-  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+  go_back_without_the_metadata(300ms, /*is_partner_lost=*/false);
+  EXPECT_TRUE(is_down_for_a_loss());
 }
 
 TEST_P(BothCopies, ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported) {
+  go_back_without_the_metadata(300ms, /*is_partner_lost=*/true);
+  EXPECT_TRUE(is_down_for_a_loss());
+}
+
+// Nobody else has heard of it, so every drive is as if it had never been sent.
+TEST_P(BothCopies, AWriteThatIsLostBeforeTheNextRenewalLeavesTheDiskAsItWasBefore) {
+  go_back_without_the_metadata(0ms, /*is_partner_lost=*/false);
+  EXPECT_TRUE(reads_or_reports(1));
+}
+
+TEST_P(BothCopies, AnIdleHostsMarksAreWrittenOnce) {
+  const auto written = [&] {
+    rpc::Caller& log = stage.network.peer(spare->drives[0].log_address);
+    return world.run(stage.process, log.call(cluster::kFigures, {}, 1s))
+        .log()
+        .device_written_bytes();
+  };
+  world.run_for(2s);
+  const uint64_t before = written();
   client->write(0, 1);
-  const sim::Drive::Image old = first->log().save();
-  client->write(0, 2);
-  second->damaged = true;
-  crash([&] {
-    first->log().restore(old);
-    second->log().wipe();
-    second->pool().wipe();
-  });
-  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+  world.run_for(5s);
+  ASSERT_EQ(record().destaged(), 0U);
+  EXPECT_EQ(written(), before + kBlockBytes);
 }
 
 }  // namespace

@@ -241,11 +241,13 @@ class WedgedBehindAnother : public Wedged {
     reset_to("e@new");
     snapshot("d@later");
     EXPECT_TRUE(eventually([&] { return !meta::obstacle_of(record("e")).empty(); }));
-    host(1).pause();
+    // It keeps its disk, and never hears of the room.
+    wires.cut(manager(), host(1));
     set_room(true);
     EXPECT_TRUE(eventually([&] { return record().cuts_size() == 1; }));
     set_room(false);
-    host(1).resume();
+    world.run_for(3s);
+    wires.heal(manager(), host(1));
     world.run_for(20s);
     EXPECT_EQ(record("e").cuts_size(), 1);
   }

@@ -185,6 +185,33 @@ class DamageTest : public testing::Test, protected Rig {
   Seq churned_ = 0;
 };
 
+TEST_F(DamageTest, ARecordThatIsMisreadOnceIsNotLost) {
+  append_through(1);
+  drive().misread_byte = position_of({});
+  EXPECT_THAT(fetch(1, {{}}), ElementsAre(Name{}));
+  EXPECT_EQ(drive().misread_byte, UINT64_MAX);
+  EXPECT_FALSE(survey(1).damaged());
+}
+
+TEST_F(DamageTest, NorIsOneWhoseBatchIsMisreadAtAStart) {
+  append_through(3);
+  for (const Seq seq : {3, 2}) {
+    for (const uint64_t before_data : {uint64_t{0}, kBlockBytes}) {
+      node.cut_power();
+      // Opening the log reads its first bytes for the superblock.
+      launch();
+      for (const uint64_t reads = drive().counts().reads; drive().counts().reads < reads + 8;) {
+        world.run_for(10us);
+      }
+      drive().misread_byte = position_of({.seq = seq}) - before_data;
+      world.run_for(1s);
+      ASSERT_EQ(drive().misread_byte, UINT64_MAX);
+      ASSERT_FALSE(report().damaged());
+      ASSERT_EQ(report().used_bytes(), 3 * (kBlockBytes + sizeof(Listing)));
+    }
+  }
+}
+
 TEST_F(DamageTest, ABadLastBatchIsATornTail) {
   append_through(3);
   drive().flip_bit(position_of({.seq = 3}) + 1000);

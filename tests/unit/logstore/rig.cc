@@ -127,6 +127,17 @@ pb::RenewReply Rig::renew(DiskId disk, uint32_t term, SessionId session) {
   return world.run(host, connection_->call(log::kRenew, request, 1min));
 }
 
+void Rig::state_marks(const std::vector<Name>& marks) {
+  pb::RenewRequest request;
+  for (const Name& name : marks) {
+    pb::Mark& mark = *request.add_marks();
+    mark.set_disk(name.disk);
+    mark.set_epoch(name.epoch);
+    mark.set_acknowledged(name.seq);
+  }
+  world.run(host, connection_->call(log::kRenew, request, 1min));
+}
+
 std::set<Name> Rig::fetch(DiskId disk, const std::set<Name>& names) {
   std::set<Name> found;
   for (auto name = names.begin(); name != names.end();) {
