@@ -82,9 +82,13 @@ Task<> Clients::Use::until_dropped_or(Task<> event) {
   co_await over.get();
 }
 
+// The level is zero while a manager does not know it.
 bool Clients::has_old_peers() const {
-  const uint32_t level = context_.links.directory().view().level();
-  return level != 0 && level < cluster::kAttachmentsLevel;
+  return context_.links.directory().view().level() != 0 && may_have_old_peers();
+}
+
+bool Clients::may_have_old_peers() const {
+  return context_.links.directory().view().level() < cluster::kAttachmentsLevel;
 }
 
 std::shared_ptr<Clients::Presence> Clients::find(DiskId disk, const pb::Client& client) const {
@@ -152,7 +156,7 @@ void Clients::tidy(pb::Disk& disk) const {
       // A pinned process may have hung up only because its host had stopped answering.
       const bool is_needed = client.has_process()
                                  ? outcome == Outcome::kStays || !has_exited(client)
-                                 : has_old_peers() && meta::token_fits(disk, client.token());
+                                 : may_have_old_peers() && meta::token_fits(disk, client.token());
       if (!is_needed || !client.id().empty()) gone.push_back(client);
       continue;
     }
@@ -172,7 +176,7 @@ void Clients::tidy(pb::Disk& disk) const {
                                std::bind_front(meta::is_same, std::cref(attachment.client())));
   };
   meta::erase_attachments(disk, is_gone, last);
-  meta::unpin(disk, unpinned);
+  meta::unpin(disk, unpinned, context_.host);
 }
 
 OwnedDisks::Edit Clients::tidying(OwnedDisks::Edit edit) const {

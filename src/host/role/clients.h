@@ -51,7 +51,7 @@ class Clients {
   Clients(disk::Context& context, OwnedDisks& disks)
       : context_(context), disks_(disks), tasks_(context.env) {}
 
-  // Whether a program of 0.6.0 may be in the cluster, and give its users names that are not
+  // Whether a program of 0.6.0 is in the cluster, and gives its users names that are not
   // recorded.
   bool has_old_peers() const;
 
@@ -98,6 +98,7 @@ class Clients {
   };
 
   std::shared_ptr<Presence> find(DiskId disk, const pb::Client& client) const;
+  bool may_have_old_peers() const;
   bool has_exited(const pb::Client& client) const;
   Outcome outcome_of(DiskId disk, const pb::Attachment& attachment) const;
   void tidy_connected(pb::Disk& disk) const;

@@ -56,7 +56,7 @@ void check_not_pinned(const pb::Disk& disk, const Caller& caller) {
   });
   for (const pb::Attachment& pin : disk.attachments()) {
     if (meta::is_live(disk, pin) || !is_named_by(pin, caller)) continue;
-    if (has_another && pin.client().host() != caller.host) continue;
+    if ((has_another || pin.may_move()) && pin.client().host() != caller.host) continue;
     probe("host.former_client_refused");
     throw Error(Code::kDenied,
                 "the disk that {0} knew as {1} has been taken from it, reset, renamed or removed. "

@@ -96,8 +96,7 @@ Task<Rope> Visit::read(uint64_t offset, uint32_t length) {
   for (;;) {
     const pb::VisitData reply = co_await ask_owner(control::kVisitRead, offset, length);
     Bytes data = Bytes::copy(reply.data());
-    if (!reply.has_checksum() || checksum(data) == reply.checksum())
-      co_return Rope{std::move(data)};
+    if (checksum(data) == reply.checksum()) co_return Rope{std::move(data)};
   }
 }
 

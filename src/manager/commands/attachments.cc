@@ -150,8 +150,8 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-  co_return co_await try_change(context, present,
-                                [&](pb::Disk& record) { meta::unpin(record, request.askers()); });
+  co_return co_await try_change(
+      context, present, [&](pb::Disk& record) { meta::unpin(record, request.askers(), host); });
 }
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,

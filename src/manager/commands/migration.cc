@@ -10,16 +10,42 @@
 namespace millpond::manager {
 namespace {
 
-// The record still shows a destination that died with its host.
-Task<bool> is_under_way(Context& context, pb::Disk disk, std::string host) {
+// The attachment that is next, if its client is connected. The record still shows one that died
+// with its host.
+Task<std::optional<pb::Attachment>> find_connected_next(Context& context, pb::Disk disk) {
   const pb::Attachment* next = meta::find_next(disk);
-  if (next == nullptr || next->client().host() != host) co_return false;
+  if (next == nullptr) co_return std::nullopt;
   pb::ClientsQuery query;
   pb::ClientsQuery::Entry& entry = *query.add_entries();
   entry.set_disk(disk.id());
   *entry.mutable_client() = next->client();
   const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
-  co_return sightings.front() == pb::Whereabouts::CONNECTED;
+  co_return sightings.front() == pb::Whereabouts::CONNECTED ? std::optional(*next) : std::nullopt;
+}
+
+// A VM may have moved without having written. If its source has let go, even unnoticed so far, its
+// migration is over, and is not to be called off. Gives the disk's record after that.
+Task<meta::Versioned<pb::Disk>> finish_if_moved(Context& context, pb::Disk seen) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const pb::Attachment* next = meta::find_next(present.record);
+  if (next == nullptr || next->unconfirmed()) co_return present;
+  if (meta::has_source(present.record, *next)) {
+    const auto is_next = [](const pb::Attachment& each) {
+      return each.state() == pb::Attachment::NEXT;
+    };
+    co_await attempt(check_unused(context, reader, present.record, {}, is_next));
+    meta::Reader later(context.meta, meta::Urgency::kUrgent);
+    present = co_await reread(later, seen);
+    next = meta::find_next(present.record);
+    if (next == nullptr || next->unconfirmed() || meta::has_source(present.record, *next)) {
+      co_return present;
+    }
+  }
+  co_await try_change(context, present, [migration = next->migration()](pb::Disk& disk) {
+    meta::finish_migration(disk, migration, std::nullopt);
+  });
+  throw Error(Code::kStale, "the last migration has been finished");
 }
 
 bool is_in_use_on(const pb::Disk& disk, const std::function<bool(const std::string&)>& hosts) {
@@ -72,18 +98,19 @@ void let_tokens_return(pb::Disk& disk, const std::string& host) {
 }
 
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
-  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  co_return co_await try_change(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
-    if (disk.migration().id() == seen.migration().id()) meta::cancel_migration(disk);
-  });
+  co_return co_await try_change(context, co_await finish_if_moved(context, seen),
+                                [&](pb::Disk& disk) {
+                                  if (disk.migration().id() == seen.migration().id())
+                                    meta::cancel_migration(disk);
+                                });
 }
 
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen,
                        pb::Outcome& outcome) {
   const int64_t now_there = co_await time_on(context, request.host());
-  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
-  const bool under_way = co_await is_under_way(context, present.record, request.host());
+  const meta::Versioned<pb::Disk> present = co_await finish_if_moved(context, seen);
+  const auto next = co_await find_connected_next(context, present.record);
+  const bool under_way = next && next->client().host() == request.host();
   if (context.roster.host(request.host()) == nullptr) throw no_such_member("host", request.host());
   const pb::Host host = *context.roster.host(request.host());
   pb::Disk disk = present.record;
@@ -94,8 +121,15 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
                 disk.name());
   }
+  if (!is_done && next && !under_way && !meta::came_by_name(*next)) {
+    throw Error(
+        Code::kBusy,
+        "disk {0} is still migrating to {1}. If its VM has moved there, quit the source. To "
+        "cut the destination off, run `millpond disk migrate {0} --cancel`",
+        disk.name(), next->client().host());
+  }
   if (!is_done && !under_way) begin(context.env(), disk, request, host, now_there);
-  meta::unpin(disk, request.askers());
+  meta::unpin(disk, request.askers(), host.name());
   let_tokens_return(disk, host.name());
   const pb::Attachment* destination = meta::find_destination(disk, disk.migration().id());
   if (is_done && destination == nullptr && kind_for(request, disk, host)) {

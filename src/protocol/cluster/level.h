@@ -10,8 +10,6 @@ namespace millpond::cluster {
 
 // That of 0.6.0, the oldest release that this one works with.
 inline constexpr uint32_t kOldestLevel = 2;
-// Export names that say which snapshot of a name is meant.
-inline constexpr uint32_t kPinnedSnapshotsLevel = 2;
 // Attachments, and every other form that 0.6.0 cannot read.
 inline constexpr uint32_t kAttachmentsLevel = 3;
 

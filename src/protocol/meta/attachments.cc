@@ -196,7 +196,9 @@ pb::Pins pins_of(const pb::Disk& disk) {
   pins.set_name(disk.name());
   for (const pb::Attachment& attachment : disk.attachments()) {
     if (came_by_name(attachment) && attachment.client().has_process()) {
-      (*pins.add_attachments() = attachment).set_state(pb::Attachment::ENDED);
+      pb::Attachment& pin = *pins.add_attachments() = attachment;
+      pin.set_state(pb::Attachment::ENDED);
+      pin.clear_may_move();
     }
   }
   return pins;
@@ -208,10 +210,14 @@ void inherit(pb::Disk& disk, const pb::Pins& pins) {
   }
 }
 
-void unpin(pb::Disk& disk, const Processes& processes) {
-  erase_attachments(disk, [&](const pb::Attachment& attachment) {
+void unpin(pb::Disk& disk, const Processes& processes, const std::string& host) {
+  const auto is_theirs = [&](const pb::Attachment& attachment) {
     return !is_live(disk, attachment) && is_among(attachment.client(), processes);
+  };
+  erase_attachments(disk, [&](const pb::Attachment& attachment) {
+    return is_theirs(attachment) && attachment.client().host() == host;
   });
+  for (pb::Attachment* pin : select(disk, is_theirs)) pin->set_may_move(true);
 }
 
 uint64_t make_token(const pb::Disk& disk, uint32_t chance) {

@@ -74,7 +74,8 @@ void cut_off(pb::Disk& disk, const AttachmentFilter& doomed = {}, LastRecord las
 // Of a disk whose attachments have ended: those whom the next disk of its name must keep out.
 pb::Pins pins_of(const pb::Disk& disk);
 void inherit(pb::Disk& disk, const pb::Pins& pins);
-void unpin(pb::Disk& disk, const Processes& processes);
+// Lets them come by name on `host`. They stay out of the other hosts that they have left.
+void unpin(pb::Disk& disk, const Processes& processes, const std::string& host);
 
 // A token of 0.6.0 is `chance` and a check that ties it to the disk's present incarnation.
 uint64_t make_token(const pb::Disk& disk, uint32_t chance);
