@@ -51,12 +51,12 @@ struct StrictExports final : nbd::Exports {
   Task<Names> list() override {
     co_return std::make_shared<std::vector<std::string>>(std::vector<std::string>{"d", "d@s"});
   }
-  Task<nbd::ExportInfo> describe(std::string name) override {
+  Task<nbd::ExportInfo> describe(std::string name, Peer /*peer*/) override {
     if (name != "d" && name != "d@s") throw Error(Code::kNotFound, "there is no {}", name);
     co_return nbd::ExportInfo{kSize, name == "d@s"};
   }
   Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer /*peer*/) override {
-    const nbd::ExportInfo info = co_await describe(std::move(name));
+    const nbd::ExportInfo info = co_await describe(std::move(name), {});
     co_return std::make_unique<StrictExport>(info.read_only, opened);
   }
 

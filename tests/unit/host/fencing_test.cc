@@ -1,7 +1,7 @@
 // What a host may still do with a disk that has been taken from it.
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
-#include "unit/host/holding.h"
+#include "unit/host/clients_site.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -107,10 +107,10 @@ TEST_P(Fencing, AnOldOwnerCommitsNothing) {
   expect_no_answers();
 }
 
-using Barring = Site;
-INSTANTIATE_TEST_SUITE_P(Seeds, Barring, kSeeds);
+using FormerClients = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, FormerClients, kSeeds);
 
-TEST_P(Barring, LastsUntilAnAttach) {
+TEST_P(FormerClients, LastsUntilAnAttach) {
   wires.isolate(host(0));
   open(1)->write(0, 1);
   wires.rejoin(host(0));
@@ -121,7 +121,7 @@ TEST_P(Barring, LastsUntilAnAttach) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, AStoppingHostHandsADiskOnlyToItsOwnClient) {
+TEST_P(FormerClients, AStoppingHostHandsADiskOnlyToItsOwnClient) {
   client->write(0, 1);
   // A write in flight keeps the host stopping for a while.
   create("e");
@@ -140,23 +140,20 @@ TEST_P(Barring, AStoppingHostHandsADiskOnlyToItsOwnClient) {
   EXPECT_FALSE(try_open(0));
 }
 
-TEST_P(Barring, OutlastsAnAttachThatWasOrderedBeforeIt) {
+TEST_P(FormerClients, OutlastsAnAttachThatWasOrderedBeforeIt) {
   pb::AttachOrder late;
   late.set_disk(record().id());
-  late.set_unbar_before(record().term());
+  late.set_seen_term(record().term());
   wires.isolate(host(0));
   open(1)->write(0, 1);
   wires.rejoin(host(0));
   world.run_for(5s);
   rpc::Caller& old_owner = stage.network.peer(host(0).name() + ":1");
-  const Result<pb::Done> attached =
-      world.run(stage.process, attempt(old_owner.call(control::kAttach, late, kPatience)));
-  ASSERT_FALSE(attached);
-  EXPECT_EQ(attached.error().code(), Code::kBusy);
+  world.run(stage.process, attempt(old_owner.call(control::kAttach, late, kPatience)));
   EXPECT_FALSE(try_open(0));
 }
 
-TEST_P(Barring, KeepsAClientThatAResetCutOffFromTheNewContents) {
+TEST_P(FormerClients, KeepsAClientThatAResetCutOffFromTheNewContents) {
   client->write(0, 1);
   snapshot("d@s");
   client->write(0, 2);
@@ -170,7 +167,7 @@ TEST_P(Barring, KeepsAClientThatAResetCutOffFromTheNewContents) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
+TEST_P(FormerClients, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
   client->write(0, 1);
   snapshot("d@s");
   client->write(0, 2);
@@ -186,7 +183,7 @@ TEST_P(Barring, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
+TEST_P(FormerClients, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
   client->write(0, 1);
   snapshot("d@s");
   client->write(0, 2);
@@ -203,7 +200,7 @@ TEST_P(Barring, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, KeepsARestartedHostsClientFromAnImportedBackup) {
+TEST_P(FormerClients, KeepsARestartedHostsClientFromAnImportedBackup) {
   client->write(0, 1);
   snapshot("d@base");
   make_clone("d@base", "staged");
@@ -224,7 +221,7 @@ TEST_P(Barring, KeepsARestartedHostsClientFromAnImportedBackup) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
-TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {
+TEST_P(FormerClients, RefusesAnOpenThatEndsAfterAMigration) {
   cluster.store().latency = {20ms, 20ms};
   int refused = 0;
   for (Duration lead = 0ms; lead < 500ms; lead += 10ms) {
@@ -243,7 +240,7 @@ TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {
     healing.spawn(after(300ms, [this] { wires.heal_all(); }));
     world.run_for(lead);
     if (const std::unique_ptr<Client> latecomer = try_open(0, name)) {
-      EXPECT_EQ(record(name).holds(0).state(), pb::Hold::HELD) << name;
+      EXPECT_EQ(record(name).attachments(0).state(), pb::Attachment::ACTIVE) << name;
     } else {
       ++refused;
     }
@@ -253,7 +250,7 @@ TEST_P(Barring, RefusesAnOpenThatEndsAfterAMigrationsBar) {
   EXPECT_LT(refused, 50);
 }
 
-TEST_P(Barring, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
+TEST_P(FormerClients, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
   pb::MigrateRequest migrate;
   migrate.add_names("d");
   migrate.set_host(host(1).name());
@@ -270,7 +267,7 @@ TEST_P(Barring, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
   EXPECT_EQ(client->read(0), 1);
 }
 
-TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {
+TEST_P(FormerClients, SparesAHostWhoseDiskNobodyElseUsed) {
   client->write(0, 1);
   wires.isolate(host(0));
   ASSERT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
@@ -279,7 +276,7 @@ TEST_P(Barring, SparesAHostWhoseDiskNobodyElseUsed) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
-TEST_P(Barring, HoldsOnAHostThatCannotAsk) {
+TEST_P(FormerClients, HoldsOnAHostThatCannotAsk) {
   wires.cut(host(0), manager());
   EXPECT_TRUE(try_open(0));
   wires.isolate(host(0));
@@ -287,7 +284,7 @@ TEST_P(Barring, HoldsOnAHostThatCannotAsk) {
   EXPECT_FALSE(try_open(0));
 }
 
-TEST_P(Barring, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
+TEST_P(FormerClients, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
   client->write(0, 1);
   // A manager of 0.3.0 renames a disk that is held. The owner never hears of the commit.
   pb::RenameOrder order;
@@ -301,14 +298,21 @@ TEST_P(Barring, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
   EXPECT_EQ(client->read(0), 1);
 }
 
-// The same, with all that a manager does. A rename is refused until the VM's hold is suspended.
-TEST_P(Barring, NorAfterARenameThatItNeverHeardOf) {
+// The same, with all that a manager does. A rename is refused until the VM has let go.
+TEST_P(FormerClients, NorAfterARenameThatItNeverHeardOf) {
   client->write(0, 1);
   pb::RenameRequest rename;
   rename.set_name("d");
   rename.set_new_name("e");
+  // As after a forced detach that could not destage.
   wires.reset_connections(host(0));
-  ASSERT_TRUE(eventually([&] { return record().holds(0).state() == pb::Hold::SUSPENDED; }));
+  client.reset();
+  pb::UnusedOrder excuse;
+  excuse.set_disk(record().id());
+  *excuse.add_askers() = meta::to_record(sim::kOldProgram);
+  rpc::Caller& owner = stage.network.peer(host(0).name() + ":1");
+  world.run(stage.process, owner.call(control::kRequireUnused, excuse, kPatience));
+  ASSERT_EQ(record().attachments(0).state(), pb::Attachment::IDLE);
   world.run_for(5s);
   cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
     if (!record("e").name().empty() && wires.reaches(host(0), manager())) {
@@ -321,37 +325,10 @@ TEST_P(Barring, NorAfterARenameThatItNeverHeardOf) {
   cluster.store().on_commit = nullptr;
 }
 
-using BarringTokens = Holding;
-INSTANTIATE_TEST_SUITE_P(Seeds, BarringTokens, kSeeds);
+using FormerProcesses = ClientsSite;
+INSTANTIATE_TEST_SUITE_P(Seeds, FormerProcesses, kSeeds);
 
-TEST_P(BarringTokens, ANewVmWithOneWaitsForTheOldVmToExit) {
-  const std::string name = name_with_token(0);
-  attach(1, /*force=*/true);
-  open(1, "d", newcomer())->say_goodbye();
-  ASSERT_FALSE(try_open(0, "d", newcomer()));
-  EXPECT_FALSE(try_open(0, name, newcomer({.program = "qemu-system-x86"})));
-}
-
-TEST_P(BarringTokens, ANewVmWaitsForAnOldQemuWithOneToExitOrForAnAttach) {
-  for (const bool exits : {true, false}) {
-    stop_vm();
-    const std::string name = name_with_token(0);
-    vm = start({.program = "qemu-system-x86"});
-    client = open(0, name, vm->name());
-    client->write(0, 3);
-    attach(1, /*force=*/true);
-    open(1, "d", newcomer())->say_goodbye();
-    EXPECT_FALSE(try_open(0, "d", newcomer()));
-    exits ? stop_vm() : attach(0);
-    open(0, "d", newcomer())->say_goodbye();
-    for (const size_t index : {0, 1}) EXPECT_FALSE(try_open(index, name, newcomer()));
-  }
-}
-
-using BarringProcesses = Holding;
-INSTANTIATE_TEST_SUITE_P(Seeds, BarringProcesses, kSeeds);
-
-TEST_P(BarringProcesses, AnOldOneIsRefusedByEveryHostOfItsMachineUntilItAsks) {
+TEST_P(FormerProcesses, AnOldOneIsRefusedByEveryHostOfItsMachineUntilItAsks) {
   attach(1, /*force=*/true);
   EXPECT_FALSE(try_open(1, "d", vm->name()));
   EXPECT_THAT(refusal, HasSubstr("taken from it"));
@@ -364,7 +341,7 @@ TEST_P(BarringProcesses, AnOldOneIsRefusedByEveryHostOfItsMachineUntilItAsks) {
   open(1, "d", vm->name())->write(0, 3);
 }
 
-TEST_P(BarringProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
+TEST_P(FormerProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
   pb::CreateDiskRequest request;
   request.set_name("d");
   request.set_size(record().size());
@@ -374,7 +351,7 @@ TEST_P(BarringProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
   EXPECT_FALSE(try_open(1, "d", vm->name()));
 }
 
-TEST_P(BarringProcesses, OneThatTookItsDiskAlongMayOpenItAgain) {
+TEST_P(FormerProcesses, OneThatTookItsDiskAlongMayOpenItAgain) {
   ASSERT_EQ(migrate(1), "");
   for (const size_t index : {1, 1, 2, 2}) {
     if (index == 2 && record().owner() == host(1).name()) {
@@ -388,7 +365,7 @@ TEST_P(BarringProcesses, OneThatTookItsDiskAlongMayOpenItAgain) {
   }
 }
 
-TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {
+TEST_P(FormerClients, ANewConnectionWaitsOutABrokenOne) {
   // The long write is numbered piece by piece, and its last piece long after the break.
   constexpr uint32_t kBlocks = 512;
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
@@ -402,7 +379,7 @@ TEST_P(Barring, ANewConnectionWaitsOutABrokenOne) {
   EXPECT_EQ(client->read(kBlocks - 1), 2);
 }
 
-TEST_P(Barring, ANewConnectionSeesNoWriteOfABrokenOneAppear) {
+TEST_P(FormerClients, ANewConnectionSeesNoWriteOfABrokenOneAppear) {
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 300ms);
   client->send_write(0, 1);
   world.run_for(50ms);

@@ -1,11 +1,11 @@
 // Forced commands, and a VM that starts on an attached disk after they have begun.
 #include "protocol/control/host_methods.h"
-#include "unit/host/holding.h"
+#include "unit/host/clients_site.h"
 
 namespace millpond::host {
 namespace {
 
-class Force : public Holding {
+class Force : public ClientsSite {
  protected:
   // The VM starts at each point of the command's course, until the command has had its way first.
   template <class Request>
@@ -59,7 +59,7 @@ TEST_P(Force, IsNotHeldUpByAVisitorThatHasGone) {
 }
 
 // An order to attach shares an opening that is under way on its host, whatever began that.
-TEST_P(Force, AnAttachTakesTheHoldThoughTheDiskIsOnItsWayAlready) {
+TEST_P(Force, AnAttachEndsTheAttachmentThoughTheDiskIsOnItsWayAlready) {
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 20ms);
   cluster.store().latency = {20ms, 20ms};
   for (Duration lead = 0ms; lead < 400ms; lead += 20ms) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/era.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
@@ -65,8 +66,9 @@ class LateOrders : public Site {
     world.run_for(1min);
     EXPECT_EQ(record().owner(), before.owner());
     EXPECT_EQ(record().term(), before.term());
-    EXPECT_THAT(record().displaced(), IsEmpty());
-    EXPECT_THAT(record().barred(), IsEmpty());
+    for (const pb::Disk disk = record(); const pb::Attachment& attachment : disk.attachments()) {
+      EXPECT_TRUE(meta::is_live(disk, attachment));
+    }
     open(0)->write(1, 2);
   }
 

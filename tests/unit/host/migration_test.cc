@@ -2,13 +2,13 @@
 #include "protocol/meta/migration.h"
 
 #include "runtime/base/checksum.h"
-#include "unit/host/holding.h"
+#include "unit/host/clients_site.h"
 #include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
 
-class Migrating : public Holding {};
+class Migrating : public ClientsSite {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Migrating, kSeeds);
 
 TEST_P(Migrating, IsRetriedAfterTheDestinationsMachineFails) {
@@ -59,11 +59,11 @@ TEST_P(Migrating, ReachesAHostThatLostTheDiskToAFailover) {
   const size_t owner = record().owner() == host(1).name() ? 1 : 2;
   pb::Disk disk = record();
   // The source is a VM that has not been back since the failover.
-  pb::Hold& hold = *disk.add_holds();
+  pb::Attachment& source = *disk.add_attachments();
   vm = start();
-  *hold.mutable_client() = meta_client(*vm);
-  hold.mutable_client()->set_host(host(owner).name());
-  hold.set_incarnation(disk.intent());
+  *source.mutable_client() = meta_client(*vm);
+  source.mutable_client()->set_host(host(owner).name());
+  source.set_incarnation(disk.intent());
   plant(disk);
   ASSERT_EQ(migrate(0), "");
   const auto moved = open(0, "d", newcomer());
@@ -118,13 +118,6 @@ TEST_P(Migrating, ForceCutsOffAnIdleDestination) {
   EXPECT_TRUE(eventually([&] { return !moved->is_open(); }, 2s));
 }
 
-TEST_P(Migrating, TheHooksLeaveIsNotForAVmThatStartsAfresh) {
-  ASSERT_EQ(migrate(1, /*incoming_only=*/true), "");
-  EXPECT_FALSE(try_open(1, "d", newcomer({.program = "qemu-system-x86", .starts_afresh = true})));
-  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
-  open(1, "d", newcomer())->write(0, 3);
-}
-
 // The source's host dies as the source is killed, and so never sees it go.
 TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   ASSERT_EQ(migrate(1), "");
@@ -136,7 +129,7 @@ TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
 }
 
 // A QEMU that has not written is migrating to host1, and a script on host0 reads its disk.
-class MigratingBesideAReader : public Holding {
+class MigratingBesideAReader : public ClientsSite {
  protected:
   static Peer qemu() { return {.program = "qemu-system-x86"}; }
 
@@ -214,20 +207,6 @@ TEST_P(MigratingBesideAReader, ASecondStartIsRefusedAfterALateCancelToo) {
   EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
 }
 
-TEST_P(MigratingBesideAReader, NorDoesASecondStartWithTheVmsToken) {
-  stop_vm();
-  world.run_for(5s);
-  reader = open(0, "d", newcomer(qemu()));
-  const std::string name = name_with_token(0);
-  vm = start(qemu());
-  client = open(0, name, vm->name());
-  ASSERT_EQ(migrate(1), "");
-  moved = open(1, name, newcomer(qemu()));
-  finish();
-  EXPECT_FALSE(try_open(0, name, newcomer(qemu())));
-  moved->write(0, 3);
-}
-
 TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
   world.run_for(2s);
   for (const sim::Member* node : nodes()) node->pool().full = true;
@@ -275,7 +254,7 @@ TEST_P(Migrating, NeedsNoClocksThatAgree) {
   host(2).clock_lead = -1h;
   client = open(1, "d", newcomer());
   ASSERT_EQ(migrate(2), "");
-  world.run_for(meta::kLeaveSeconds * 1s + 1s);
+  world.run_for(meta::kSecondsToComeByName * 1s + 1s);
   EXPECT_FALSE(try_open(2, "d", newcomer()));
 }
 

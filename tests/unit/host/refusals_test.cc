@@ -1,7 +1,6 @@
 // A plain refusal means that nothing was done. One that follows some of the work must say so.
 #include <gmock/gmock.h>
 
-#include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/receipts.h"
 #include "unit/host/site.h"
@@ -88,9 +87,8 @@ TEST_P(Refusals, OfForceThatCameTooLateSayToRepeatIt) {
   client->write(0, 1);
 }
 
-TEST_P(Refusals, OfAnAttachThatLiftedABarAreLeftOpen) {
+TEST_P(Refusals, OfAnAttachThatHadMovedTheDiskAreLeftOpen) {
   attach(1, /*force=*/true);
-  ASSERT_EQ(record().barred_size(), 1);
   world.run_for(2s);
   cluster.store().latency = {5ms, 5ms};
   const auto attached = begin_attach(0, /*force=*/true);
@@ -98,10 +96,10 @@ TEST_P(Refusals, OfAnAttachThatLiftedABarAreLeftOpen) {
   // The answer is lost, the idle disk moves on, and the command is repeated.
   wires.cut(stage.process, manager());
   world.run_for(3s);
-  const std::unique_ptr<Client> other = open(2);
+  const sim::Program program(wires);
+  const std::unique_ptr<Client> other = open(2, "d", program.name());
   wires.heal_all();
   EXPECT_THAT(refusal_of(attached), is_open_refusal("in use on host2"));
-  EXPECT_FALSE(meta::is_barred(record(), host(0).name()));
 }
 
 TEST_P(Refusals, OfAnAttachThatWasOvertakenAreLeftOpen) {

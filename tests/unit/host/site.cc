@@ -1,6 +1,6 @@
 #include "unit/host/site.h"
 
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/mix.h"
 
@@ -9,7 +9,7 @@
 namespace millpond::host {
 namespace {
 
-sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes) {
+sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name) {
   sim::Plan plan{};
   plan.copies = 2;
   plan.nodes = plan.hosts = 3;
@@ -19,6 +19,7 @@ sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes) {
   plan.cache_bytes = kMiB;
   plan.host_bytes = 64 * kMiB;
   plan.repair_delay = 1min;
+  plan.open_by_name = open_by_name;
   return plan;
 }
 
@@ -107,12 +108,12 @@ int Client::read(uint64_t block) {
   return *data.data();
 }
 
-Site::Site(uint64_t pool_bytes, uint64_t log_bytes)
-    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes)) {
+Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name)
+    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes, open_by_name)) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");
-  client = open(0);
+  client = open(0, open_by_name ? "d" : attach(0));
   world.run_for(2s);
   const pb::Epoch epoch = record().epochs().at(0);
   first = member_of(epoch.members().at(0).node());
@@ -160,13 +161,15 @@ void Site::make_clone(const std::string& snapshot, const std::string& name) {
   command(admin::kClone, request);
 }
 
-void Site::attach(size_t host, bool force) {
+std::string Site::attach(size_t host, bool force) {
   pb::AttachRequest request;
   request.add_names("d");
   request.set_host(sim::Cluster::host_name(host));
   request.set_force(force);
   *request.add_askers() = meta::to_record(sim::kOldProgram);
-  admin::require_success(command(admin::kAttach, request));
+  const pb::Outcomes outcomes = command(admin::kAttach, request);
+  admin::require_success(outcomes);
+  return outcomes.outcomes(0).export_name().empty() ? "d" : outcomes.outcomes(0).export_name();
 }
 
 void Site::detach(bool force) {

@@ -65,7 +65,8 @@ class Site : public testing::TestWithParam<int> {
  protected:
   static constexpr uint64_t kDiskBlocks = 1024;
 
-  explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB);
+  explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB,
+                bool open_by_name = true);
 
   sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
@@ -85,7 +86,8 @@ class Site : public testing::TestWithParam<int> {
   void create(const std::string& disk, uint64_t blocks = kDiskBlocks);
   void snapshot(const std::string& path);
   void make_clone(const std::string& snapshot, const std::string& name);
-  void attach(size_t host, bool force = false);
+  // Gives the name to open.
+  std::string attach(size_t host, bool force = false);
   void detach(bool force = false);
   void accept_loss();
 

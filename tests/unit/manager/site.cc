@@ -10,6 +10,14 @@
 #include "sim/world/remote_store.h"
 
 namespace millpond::manager {
+namespace {
+
+Task<pb::Attached> as_attached(Task<pb::Done> change) {
+  co_await change;
+  co_return {};
+}
+
+}  // namespace
 
 class Site::StoreLink : public meta::Store {
  public:
@@ -133,7 +141,7 @@ Task<> Site::run_host(Host& host) {
   rpc::Router router;
   router.on(control::kAttach, [&](const pb::AttachOrder& order) {
     const auto from = order.take_from() != 0 ? std::optional(order.take_from()) : std::nullopt;
-    return change_owner(host, order.disk(), from, true);
+    return as_attached(change_owner(host, order.disk(), from, true));
   });
   router.on(control::kDetach, [&](const pb::DetachOrder& order) {
     if (order.force()) in_use.erase(order.disk());

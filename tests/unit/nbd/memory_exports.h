@@ -115,7 +115,7 @@ class MemoryExports final : public Exports {
     co_return std::make_shared<const std::vector<std::string>>(std::move(names));
   }
 
-  Task<ExportInfo> describe(std::string name) override { co_return find(name).info; }
+  Task<ExportInfo> describe(std::string name, Peer /*peer*/) override { co_return find(name).info; }
 
   Task<std::unique_ptr<Export>> open(std::string name, Peer /*peer*/) override {
     if (find(name).busy) throw Error(Code::kBusy, "{} is in use on another host", name);

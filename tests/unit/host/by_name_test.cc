@@ -1,32 +1,33 @@
-// Clients that keep their disks, or stay out, across their connections.
+// Clients that open disks by their plain names, and keep them or stay out across their connections.
 #include "protocol/meta/keys.h"
 #include "protocol/meta/migration.h"
-#include "unit/host/holding.h"
+#include "unit/host/clients_site.h"
 
 namespace millpond::host {
 namespace {
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Holding, kSeeds);
+class ByName : public ClientsSite {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ByName, kSeeds);
 
-TEST_P(Holding, OutlastsARestartOfTheHost) {
+TEST_P(ByName, OutlastsARestartOfTheHost) {
   restart_host(0);
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, OutlastsAnOrderlyStop) {
+TEST_P(ByName, OutlastsAnOrderlyStop) {
   cluster.members(sim::Role::kHost)[0]->stop.set();
   ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
   restart_host(0, 200ms);
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, OutlastsAFailoverThatServedNobody) {
+TEST_P(ByName, OutlastsAFailoverThatServedNobody) {
   restart_host(0, 10s);
   ASSERT_NE(record().owner(), host(0).name());
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, EndsWithAProcessThatExitsUnseen) {
+TEST_P(ByName, EndsWithAProcessThatExitsUnseen) {
   restart_host(0);
   stop_vm();
   EXPECT_THAT(info().clients(), testing::IsEmpty());
@@ -35,7 +36,7 @@ TEST_P(Holding, EndsWithAProcessThatExitsUnseen) {
 }
 
 // The host does not watch a connection while its opening waits for etcd.
-TEST_P(Holding, EndsWithAProcessWhoseConnectionSeemsOpen) {
+TEST_P(ByName, EndsWithAProcessWhoseConnectionSeemsOpen) {
   restart_host(0);
   client = open(0, "d", vm->name());
   vm.reset();
@@ -44,24 +45,24 @@ TEST_P(Holding, EndsWithAProcessWhoseConnectionSeemsOpen) {
   EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
 }
 
-TEST_P(Holding, EndsWhenItsClientHangsUp) {
+TEST_P(ByName, EndsWhenItsClientHangsUp) {
   client.reset();
   EXPECT_EQ(reset(), "");
   EXPECT_EQ(open(0, "d", vm->name())->read(0), 1);
 }
 
-TEST_P(Holding, LastsWhileAnyConnectionDoes) {
+TEST_P(ByName, LastsWhileAnyConnectionDoes) {
   const auto second = open(0, "d", vm->name());
   second->write(1, 1);
   client.reset();
   world.run_for(1s);
   restart_host(0);
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, IsShownWithItsConnection) {
+TEST_P(ByName, IsShownWithItsConnection) {
   ASSERT_EQ(info().clients_size(), 1);
-  EXPECT_EQ(info().clients(0).hold().client().process().pid(), vm->name().pid);
+  EXPECT_EQ(info().clients(0).attachment().client().process().pid(), vm->name().pid);
   EXPECT_TRUE(info().clients(0).connected());
   restart_host(0);
   EXPECT_TRUE(info().clients(0).has_connected() && !info().clients(0).connected());
@@ -69,7 +70,7 @@ TEST_P(Holding, IsShownWithItsConnection) {
   EXPECT_FALSE(info().clients(0).has_connected());
 }
 
-TEST_P(Holding, CostsNoCommitBeyondTheClaim) {
+TEST_P(ByName, CostsNoCommitBeyondTheClaim) {
   create("e");
   world.run_for(1s);
   int commits = 0;
@@ -83,7 +84,7 @@ TEST_P(Holding, CostsNoCommitBeyondTheClaim) {
   cluster.store().on_commit = nullptr;
 }
 
-TEST_P(Holding, ASecondVmOnOneHostNeverWrites) {
+TEST_P(ByName, ASecondVmOnOneHostNeverWrites) {
   const ProcessName& name = newcomer();
   auto twin = open(0, "d", name);
   EXPECT_EQ(twin->read(0), 2);
@@ -98,7 +99,7 @@ TEST_P(Holding, ASecondVmOnOneHostNeverWrites) {
   EXPECT_EQ(twin->read(0), 2);
 }
 
-TEST_P(Holding, AReaderThatCameFirstKeepsNobodyFromWriting) {
+TEST_P(ByName, AReaderThatCameFirstKeepsNobodyFromWriting) {
   stop_vm();
   const ProcessName& watcher = newcomer();
   auto reader = open(0, "d", watcher);
@@ -112,7 +113,7 @@ TEST_P(Holding, AReaderThatCameFirstKeepsNobodyFromWriting) {
   open(0, "d", vm->name())->write(0, 5);
 }
 
-TEST_P(Holding, NorDoesItAfterARestartOfTheHost) {
+TEST_P(ByName, NorDoesItAfterARestartOfTheHost) {
   stop_vm();
   const ProcessName& watcher = newcomer();
   auto reader = open(0, "d", watcher);
@@ -124,8 +125,8 @@ TEST_P(Holding, NorDoesItAfterARestartOfTheHost) {
   EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
 }
 
-// The host dies as it commits the hold: with the disk here, detached, and still to be recovered.
-TEST_P(Holding, NorDoesAnOpeningThatWasNeverAnswered) {
+// The host dies as it commits the attachment: with the disk here, detached, and still to be recovered.
+TEST_P(ByName, NorDoesAnOpeningThatWasNeverAnswered) {
   const std::array<std::function<void()>, 3> preparations{[] {}, [&] { detach(/*force=*/true); },
                                                           [&] {
                                                             attach(1, /*force=*/true);
@@ -138,22 +139,22 @@ TEST_P(Holding, NorDoesAnOpeningThatWasNeverAnswered) {
     const Process unanswered = start();
     TaskGroup killer(stage.env);
     cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
-      if (meta::find_hold(record(), meta_client(*unanswered)) == nullptr) return;
+      if (meta::find_attachment(record(), meta_client(*unanswered)) == nullptr) return;
       killer.spawn(after(0ns, [&] { host(0).kill(); }));
     };
     ASSERT_FALSE(try_open(0, "d", unanswered->name()));
     cluster.store().on_commit = nullptr;
     killer.cancel();
     restart_host(0);
-    ASSERT_NE(meta::find_hold(record(), meta_client(*unanswered)), nullptr);
+    ASSERT_NE(meta::find_attachment(record(), meta_client(*unanswered)), nullptr);
     vm = start();
     client = open(0, "d", vm->name());
     client->write(0, 3);
   }
 }
 
-// Its hold is granted while a write of the client before it is numbered, and that is then lost.
-TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
+// It opens the disk while a write of the client before it is numbered, and that is then lost.
+TEST_P(ByName, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
   client->send_write(0, 9);
   world.run_for(10ms);
@@ -162,7 +163,7 @@ TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   TaskGroup killer(stage.env);
   killer.spawn(after(100ms, [&] { host(0).kill(); }));
   ASSERT_FALSE(try_open(0, "d", vm->name()));
-  ASSERT_NE(meta::find_hold(record(), meta_client(*vm)), nullptr);
+  ASSERT_NE(meta::find_attachment(record(), meta_client(*vm)), nullptr);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
     // The dead host's sockets would still deliver the write.
     for (sim::Member* node : nodes()) wires.reset_connections(node->process);
@@ -173,10 +174,10 @@ TEST_P(Holding, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   ASSERT_EQ(client->read(0), 2);
   client->write(0, 2);
   restart_host(0);
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, NoClientIsServedWhoseHoldCannotBeStored) {
+TEST_P(ByName, NoClientIsServedWhoseAttachmentCannotBeStored) {
   manager().pause();
   EXPECT_FALSE(try_open(0, "d", newcomer()));
   EXPECT_THAT(refusal, HasSubstr("no manager or etcd answers"));
@@ -186,7 +187,7 @@ TEST_P(Holding, NoClientIsServedWhoseHoldCannotBeStored) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
-TEST_P(Holding, AClientThatComesDuringAShortOutageWaitsForItsHold) {
+TEST_P(ByName, AClientThatComesDuringAShortOutageWaitsForItsAttachment) {
   stop_vm();
   world.run_for(100ms);
   manager().pause();
@@ -196,65 +197,28 @@ TEST_P(Holding, AClientThatComesDuringAShortOutageWaitsForItsHold) {
   client = open(0, "d", vm->name());
   client->write(0, 2);
   restart_host(0);
-  expect_held();
+  expect_in_use();
 }
 
-TEST_P(Holding, OneThatAnOlderReleaseServedWithNoHoldIsBarredWithItsHost) {
-  host(0).kill();
-  pb::Disk disk = record();
-  disk.clear_holds();
-  plant(disk);
-  open(1, "d", newcomer())->write(0, 4);
-  restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  EXPECT_EQ(open(0, "d", newcomer())->read(0), 4);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-}
-
-TEST_P(Holding, SoItIsByARollback) {
-  host(0).kill();
-  pb::Disk disk = record();
-  disk.clear_holds();
-  plant(disk);
-  world.run_for(5s);
-  ASSERT_EQ(reset(), "");
-  ASSERT_THAT(record().holds(), testing::IsEmpty());
-  restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-}
-
-TEST_P(Holding, AVmThatLostItsDiskStaysOutAfterAnAttach) {
+TEST_P(ByName, AVmThatLostItsDiskStaysOutAfterAnAttach) {
   host(0).kill();
   open(1, "d", newcomer())->write(0, 3);
   restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
-  EXPECT_FALSE(try_open(0, "d", newcomer()));
-  EXPECT_THAT(refusal, HasSubstr("may still be running"));
+  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
   attach(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
   open(0, "d", newcomer())->write(0, 4);
 }
 
-TEST_P(Holding, ItsMachineNeedsNoAttachOnceItHasGone) {
-  host(0).kill();
-  open(1, "d", newcomer())->write(0, 3);
-  restart_host(0);
-  stop_vm();
-  vm = start();
-  client = open(0, "d", vm->name());
-  client->write(0, 4);
-  restart_host(0);
-  EXPECT_EQ(open(0, "d", vm->name())->read(0), 4);
-}
-
-TEST_P(Holding, AForcedAttachTakesItOnItsOwnHostToo) {
+TEST_P(ByName, AForcedAttachTakesItOnItsOwnHostToo) {
   attach(0, /*force=*/true);
   EXPECT_TRUE(eventually([&] { return !client->is_open(); }));
   EXPECT_FALSE(try_open(0, "d", vm->name()));
   open(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(Holding, AForcedDetachOnlySuspendsIt) {
+TEST_P(ByName, AForcedDetachOnlyMakesItIdle) {
   detach(/*force=*/true);
   client = open(0, "d", vm->name());
   client->write(0, 3);
@@ -263,7 +227,7 @@ TEST_P(Holding, AForcedDetachOnlySuspendsIt) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
-TEST_P(Holding, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
+TEST_P(ByName, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
   cluster.store().latency = {20ms, 20ms};
   for (Duration lead = 0ms; lead < 300ms; lead += 10ms) {
     stop_vm();
@@ -284,31 +248,26 @@ TEST_P(Holding, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
   }
 }
 
-TEST_P(Holding, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
-  ASSERT_NO_FATAL_FAILURE(come_back_without_the_metadata());
+TEST_P(ByName, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
+  manager().pause();
+  wires.reset_connections(host(0));
+  client = open(0, "d", vm->name());
+  client->write(0, 2);
   manager().resume();
   world.run_for(10s);
-  EXPECT_EQ(record().holds(0).state(), pb::Hold::HELD);
-  const auto other = open(0, "d", newcomer());
-  EXPECT_FALSE(other->succeeds(other->send_write(0, 4)));
-  client->write(0, 5);
+  expect_in_use();
 }
 
-TEST_P(Holding, OneThatComesBackWithoutTheMetadataAndIsCutOffKeepsItsDisk) {
-  ASSERT_NO_FATAL_FAILURE(come_back_without_the_metadata());
-  // The host can now never learn how its commit ended, and so cuts the VM off.
-  plant(record());
-  cluster.store().compact(cluster.store().revision());
-  world.run_for(5s);
-  manager().resume();
-  world.run_for(10s);
-  ASSERT_FALSE(client->is_open());
-  const auto other = open(0, "d", newcomer());
-  EXPECT_FALSE(other->succeeds(other->send_write(0, 4)));
-  EXPECT_EQ(open(0, "d", vm->name())->read(0), 3);
+// It may have read what the other went on to change.
+TEST_P(ByName, AClientThatSawAnotherWriteNeverWrites) {
+  const auto twin = open(0, "d", newcomer());
+  client->write(0, 3);
+  stop_vm();
+  world.run_for(1s);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
 }
 
-TEST_P(Holding, AFormerClientStaysOutOfTheNextDiskOfThatName) {
+TEST_P(ByName, AFormerClientStaysOutOfTheNextDiskOfThatName) {
   ASSERT_EQ(reset(/*force=*/true), "");
   remove();
   world.run_for(3min);
@@ -316,10 +275,10 @@ TEST_P(Holding, AFormerClientStaysOutOfTheNextDiskOfThatName) {
   attach(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
   open(0, "d", newcomer())->write(0, 3);
-  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
 }
 
-TEST_P(Holding, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
+TEST_P(ByName, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
   host(0).kill();
   world.run_for(5s);
   remove();
@@ -329,16 +288,16 @@ TEST_P(Holding, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
-TEST_P(Holding, AFormerClientIsForgottenOnceItExits) {
+TEST_P(ByName, AFormerClientIsForgottenOnceItExits) {
   ASSERT_EQ(reset(/*force=*/true), "");
   remove();
-  ASSERT_THAT(cluster.store().records(meta::former_clients()), testing::SizeIs(1));
+  ASSERT_THAT(cluster.store().records(meta::pins()), testing::SizeIs(1));
   stop_vm();
   world.run_for(2min);
-  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
 }
 
-TEST_P(Holding, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
+TEST_P(ByName, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
   detach(/*force=*/true);
   ASSERT_EQ(rename("d", "e"), "");
   create("d");
@@ -347,7 +306,7 @@ TEST_P(Holding, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
   open(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(Holding, NorDoesItGetItsOwnOtherDisk) {
+TEST_P(ByName, NorDoesItGetItsOwnOtherDisk) {
   create("new");
   const auto second_drive = open(0, "new", vm->name());
   second_drive->write(0, 7);
@@ -359,19 +318,7 @@ TEST_P(Holding, NorDoesItGetItsOwnOtherDisk) {
   EXPECT_EQ(open(0, "new", vm->name())->read(0), 7);
 }
 
-TEST_P(Holding, NorDoesOneWhoseDiskAnOlderReleaseRenamed) {
-  create("e");
-  pb::Disk namesake = record("e");
-  pb::Hold& entry = *namesake.add_holds() = record().holds(0);
-  entry.set_state(pb::Hold::RENAMED);
-  entry.set_disk(record().id());
-  plant(namesake);
-  restart_host(0);
-  EXPECT_FALSE(try_open(0, "e", vm->name()));
-  EXPECT_THAT(refusal, HasSubstr("renamed"));
-}
-
-TEST_P(Holding, ASnapshotsReaderGetsNoOtherByItsName) {
+TEST_P(ByName, ASnapshotsReaderGetsNoOtherByItsName) {
   const std::string name = name_with_token(0, "d@s");
   EXPECT_EQ(open(0, name)->read(0), 1);
   ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
@@ -381,7 +328,7 @@ TEST_P(Holding, ASnapshotsReaderGetsNoOtherByItsName) {
   EXPECT_EQ(open(0, name_with_token(0, "d@s"))->read(0), 2);
 }
 
-TEST_P(Holding, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
+TEST_P(ByName, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
   stop_vm();
   const std::string name = name_with_token(0, "d@s");
   ASSERT_EQ(rename("d", "old"), "");
@@ -391,7 +338,7 @@ TEST_P(Holding, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
   EXPECT_EQ(open(0, name)->read(0), 1);
 }
 
-TEST_P(Holding, AQemuGetsNoOtherSnapshotByAPlainName) {
+TEST_P(ByName, AQemuGetsNoOtherSnapshotByAPlainName) {
   Process reader = start({.program = "qemu-system-x86"});
   EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
   restart_host(0);
@@ -405,10 +352,10 @@ TEST_P(Holding, AQemuGetsNoOtherSnapshotByAPlainName) {
   EXPECT_EQ(open(0, "d@s", start({.program = "qemu-img"})->name())->read(0), 2);
   reader.reset();
   world.run_for(2min);
-  EXPECT_THAT(cluster.store().records(meta::former_clients()), testing::IsEmpty());
+  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
 }
 
-TEST_P(Holding, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
+TEST_P(ByName, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
   host(0).kill();
   TaskGroup starting(stage.env);
   starting.spawn(after(300ms, [&] { cluster.start(*cluster.members(sim::Role::kHost)[0]); }));
@@ -417,7 +364,7 @@ TEST_P(Holding, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
   open(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(Holding, OutlastsTheClosingOfASecondDriveOfItsQemu) {
+TEST_P(ByName, OutlastsTheClosingOfASecondDriveOfItsQemu) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
@@ -431,7 +378,7 @@ TEST_P(Holding, OutlastsTheClosingOfASecondDriveOfItsQemu) {
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(Holding, OutlastsTheClosingOfAWritableSecondDrive) {
+TEST_P(ByName, OutlastsTheClosingOfAWritableSecondDrive) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
@@ -449,7 +396,7 @@ TEST_P(Holding, OutlastsTheClosingOfAWritableSecondDrive) {
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(Holding, OutlastsThatTooIfTheFirstDriveHasWritten) {
+TEST_P(ByName, OutlastsThatTooIfTheFirstDriveHasWritten) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
@@ -461,7 +408,7 @@ TEST_P(Holding, OutlastsThatTooIfTheFirstDriveHasWritten) {
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
 }
 
-TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
+TEST_P(ByName, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
   client = open(0, "d", qemu);
@@ -471,7 +418,7 @@ TEST_P(Holding, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(Holding, TheLastOfTwoClientsWritesWithoutTheMetadata) {
+TEST_P(ByName, TheLastOfTwoClientsWritesWithoutTheMetadata) {
   const ProcessName& next = newcomer();
   const auto last = open(0, "d", next);
   stop_vm();
@@ -485,7 +432,7 @@ TEST_P(Holding, TheLastOfTwoClientsWritesWithoutTheMetadata) {
   open(0, "d", next)->write(0, 5);
 }
 
-TEST_P(Holding, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
+TEST_P(ByName, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
   const auto reader = open(0, "d", newcomer());
   stop_vm();
   world.run_for(1s);
@@ -493,34 +440,7 @@ TEST_P(Holding, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
   open(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(Holding, ATokenIsOneClientWhateverItsProcess) {
-  stop_vm();
-  const std::string name = name_with_token(0);
-  client = open(0, name, start()->name());
-  client->write(0, 3);
-  restart_host(0);
-  EXPECT_THAT(reset(), HasSubstr("the client with the token"));
-  client = open(0, name, newcomer());
-  client->write(0, 4);
-  attach(1, /*force=*/true);
-  attach(0);
-  EXPECT_FALSE(try_open(0, name, newcomer()));
-  open(0, name_with_token(0), newcomer())->write(0, 5);
-}
-
-TEST_P(Holding, ATokenFitsOneIncarnation) {
-  stop_vm();
-  const std::string name = name_with_token(0);
-  ASSERT_EQ(reset(), "");
-  EXPECT_FALSE(try_open(0, name));
-  EXPECT_THAT(refusal, HasSubstr("--token"));
-  for (const char* wrong : {"d~", "d~1", "d~0000000000000000", "d@s~1"}) {
-    EXPECT_FALSE(try_open(0, wrong));
-    EXPECT_THAT(refusal, HasSubstr("not a valid token"));
-  }
-}
-
-TEST_P(Holding, AVmThatMovedWhileSuspendedHoldsItsDisk) {
+TEST_P(ByName, AVmThatMovedWhileSuspendedKeepsItsDisk) {
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, "d", newcomer());
   stop_vm();
@@ -531,29 +451,28 @@ TEST_P(Holding, AVmThatMovedWhileSuspendedHoldsItsDisk) {
   moved->write(0, 3);
 }
 
-TEST_P(Holding, AVmThatMovesTwiceWithoutWritingKeepsItsDisk) {
+TEST_P(ByName, AVmThatMovesTwiceWithoutWritingKeepsItsDisk) {
   ASSERT_EQ(migrate(1), "");
   const ProcessName& second = newcomer();
   auto moved = open(1, "d", second);
   stop_vm();
   ASSERT_EQ(migrate(2), "");
   const auto third = open(2, "d", newcomer());
-  EXPECT_FALSE(moved->succeeds(moved->send_read(0)));
+  EXPECT_EQ(moved->read(0), 2);
   EXPECT_EQ(open(1, "d", second)->read(0), 2);
   third->write(0, 3);
 }
 
-TEST_P(Holding, AMigrationsSourceTakesAVmAgainOnceTheOldOneHasExited) {
+TEST_P(ByName, AMigrationsSourceTakesANewVmButNotTheOldOne) {
   ASSERT_EQ(migrate(1), "");
   const auto moved = open(1, "d", newcomer());
   moved->write(0, 3);
   host(1).kill();
-  EXPECT_FALSE(try_open(0, "d", newcomer()));
-  stop_vm();
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
   EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
 }
 
-TEST_P(Holding, ASourceThatHangsUpAndLivesOnStaysOut) {
+TEST_P(ByName, ASourceThatHangsUpAndLivesOnStaysOut) {
   ASSERT_EQ(migrate(1), "");
   open(1, "d", newcomer())->write(0, 3);
   client.reset();
@@ -561,7 +480,7 @@ TEST_P(Holding, ASourceThatHangsUpAndLivesOnStaysOut) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
-TEST_P(Holding, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
+TEST_P(ByName, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
   restart_host(0, 10s);
   const size_t owner = record().owner() == host(1).name() ? 1 : 2;
   ASSERT_EQ(migrate(owner), "");
@@ -569,7 +488,7 @@ TEST_P(Holding, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
   EXPECT_FALSE(try_open(0, "d", vm->name()));
 }
 
-TEST_P(Holding, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
+TEST_P(ByName, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
   pb::LimitsRequest limits;
   limits.set_name("d");
   limits.set_bytes_per_second(64 * kKiB);
@@ -583,17 +502,15 @@ TEST_P(Holding, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
   EXPECT_LT(world.now() - start, 13s);
 }
 
-TEST_P(Holding, ALeaveThatNobodyUsesLapses) {
+TEST_P(ByName, AMigrationThatNobodyUsesLapses) {
   ASSERT_EQ(migrate(1), "");
-  world.run_for(meta::kLeaveSeconds * 1s + 1s);
+  world.run_for(meta::kSecondsToComeByName * 1s + 1s);
   EXPECT_EQ(info().migrating_to(), "");
   EXPECT_FALSE(try_open(1, "d", newcomer()));
-  world.run_for(1min);
-  EXPECT_EQ(record().migration().to(), "");
   client->write(0, 3);
 }
 
-TEST_P(Holding, ALeaveIsForOneClient) {
+TEST_P(ByName, AMigrationIsForOneClient) {
   ASSERT_EQ(migrate(1), "");
   open(1, "d", start()->name())->read(0);
   EXPECT_FALSE(try_open(1, "d", newcomer()));
@@ -602,7 +519,7 @@ TEST_P(Holding, ALeaveIsForOneClient) {
   open(1, "d", newcomer())->write(0, 4);
 }
 
-TEST_P(Holding, AResetNeitherWipesNorShrinksUnasked) {
+TEST_P(ByName, AResetNeitherWipesNorShrinksUnasked) {
   create("home");
   pb::ResetRequest request;
   request.set_snapshot("d@s");

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/meta/holds.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 
@@ -13,14 +13,15 @@ using testing::HasSubstr;
 
 // The disk's client is a VM, which has written since the snapshot d@s. Like QEMU, it does not come
 // back until a test has it open the disk again.
-class Holding : public Site {
+class ClientsSite : public Site {
  protected:
   using Process = std::unique_ptr<sim::Program>;
 
-  Holding() {
+  explicit ClientsSite(bool open_by_name = true) : Site(256 * kMiB, 4 * kMiB, open_by_name) {
     client.reset();
     world.run_for(100ms);
-    client = open(0, "d", vm->name());
+    vms_name = name_for(pb::Attachment::VM, 0);
+    client = open(0, vms_name, vm->name());
     client->write(0, 1);
     snapshot("d@s");
     client->write(0, 2);
@@ -48,16 +49,6 @@ class Holding : public Site {
   void restart_host(size_t index, Duration down = 0s) {
     restart(*cluster.members(sim::Role::kHost)[index], [&] { world.run_for(down); });
     world.run_for(3s);
-  }
-
-  // The host does not hear that it has suspended the hold. The manager is left paused.
-  void come_back_without_the_metadata() {
-    cluster.store().latency = {20ms, 20ms};
-    wires.reset_connections(host(0));
-    ASSERT_TRUE(eventually([&] { return record().holds(0).state() == pb::Hold::SUSPENDED; }));
-    manager().pause();
-    client = open(0, "d", vm->name());
-    client->write(0, 3);
   }
 
   // Each gives the refusal, if there is one.
@@ -90,14 +81,31 @@ class Holding : public Site {
     const Result<pb::AdminDone> done = try_command(admin::kRename, request);
     return done ? "" : done.error().what();
   }
-  std::string name_with_token(size_t index, const std::string& name = "d") {
+  // What `disk attach` prints. Empty if it fails, with the reason in `refusal`.
+  std::string name_for(pb::Attachment::Kind kind, size_t index, const std::string& name = "d") {
     pb::AttachRequest request;
-    request.add_names(name);
     request.set_host(host(index).name());
-    request.set_token(true);
-    return command(admin::kAttach, request).outcomes(0).export_name();
+    kind == pb::Attachment::RELAYED ? request.set_token(true) : request.set_kind(kind);
+    return printed(admin::kAttach, request, name);
   }
-  // Stores what only an older release would have.
+  std::string name_with_token(size_t index, const std::string& name = "d") {
+    return name_for(pb::Attachment::RELAYED, index, name);
+  }
+  // Likewise, for `disk migrate`.
+  std::string name_of_next(size_t to) {
+    pb::MigrateRequest request;
+    request.set_host(host(to).name());
+    return printed(admin::kMigrate, request, "d");
+  }
+  template <class Request>
+  std::string printed(rpc::Method<Request, pb::Outcomes> method, Request request,
+                      const std::string& name) {
+    request.add_names(name);
+    const pb::Outcome outcome = command(method, request).outcomes(0);
+    refusal = outcome.error();
+    return outcome.export_name().empty() && refusal.empty() ? name : outcome.export_name();
+  }
+  // Stores what 0.6.0 would have.
   void plant(const pb::Disk& disk) {
     pb::CommitRequest commit;
     pb::Entry& put = *commit.add_puts();
@@ -111,7 +119,7 @@ class Holding : public Site {
     return command(admin::kDiskInfo, request);
   }
 
-  void expect_held() {
+  void expect_in_use() {
     const auto in_use = HasSubstr(fmt::format("in use on host0 by guest (pid {})", vm->name().pid));
     EXPECT_THAT(reset(), in_use);
     EXPECT_THAT(run(admin::kDetach), in_use);
@@ -121,18 +129,19 @@ class Holding : public Site {
     EXPECT_THAT(run(admin::kAttach, elsewhere), in_use);
     for (const size_t other : {1, 2}) {
       EXPECT_FALSE(try_open(other, "d", newcomer()));
-      EXPECT_THAT(refusal, in_use);
+      EXPECT_THAT(refusal, plan.open_by_name ? in_use : HasSubstr("no attachment"));
     }
-    const auto twin = open(0, "d", newcomer());
+    const auto twin = open(0, plan.open_by_name ? "d" : name_for(pb::Attachment::TOOL, 0), newcomer());
     EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
     ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
     EXPECT_THAT(run(admin::kRemoveDisks), in_use);
-    client = open(0, "d", vm->name());
+    client = open(0, vms_name, vm->name());
     EXPECT_EQ(client->read(0), 2);
     client->write(0, 4);
   }
 
   Process vm = start();
+  std::string vms_name;
 
  private:
   std::vector<Process> newcomers_;

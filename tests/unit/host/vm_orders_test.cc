@@ -1,0 +1,228 @@
+// What libvirt's hook and service ask of a host: VMs that start, migrate, and resume from a save.
+#include "protocol/control/host_methods.h"
+#include "unit/host/clients_site.h"
+
+namespace millpond::host {
+namespace {
+
+// The disk has no client.
+class VmOrders : public ClientsSite {
+ protected:
+  struct Vm {
+    Process process;
+    std::unique_ptr<Client> disk;
+  };
+
+  VmOrders() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
+
+  static pb::VmOrder order_for(size_t index, const std::string& name = "d") {
+    pb::VmOrder order;
+    order.set_name(name);
+    order.set_pid_file(fmt::format("/run/machine{}/vm.pid", index));
+    return order;
+  }
+  template <class Reply>
+  bool tell(size_t index, rpc::Method<pb::VmOrder, Reply> method, const pb::VmOrder& order) {
+    rpc::Caller& peer = stage.network.peer(host(index).name() + ":1");
+    const auto done = world.run(stage.process, attempt(peer.call(method, order, kPatience)));
+    refusal = done ? "" : done.error().what();
+    return done.has_value();
+  }
+
+  // It has no disk if it is refused.
+  Vm launch(size_t index, const pb::VmOrder& order) {
+    if (!tell(index, control::kAttachVm, order)) return {};
+    Vm launched{.process = start()};
+    wires.pid_files[order.pid_file()] = launched.process->name().pid;
+    launched.disk = open(index, order.name(), launched.process->name());
+    return launched;
+  }
+  Vm boot(size_t index) { return launch(index, order_for(index)); }
+  Vm resume(size_t index, const pb::Process& stamp, bool migrating = false) {
+    pb::VmOrder order = order_for(index);
+    *order.mutable_resumes() = stamp;
+    order.set_migrating(migrating);
+    return launch(index, order);
+  }
+  Vm migrate_in(size_t index, const Vm& source) {
+    return resume(index, meta::to_record(source.process->name()), /*migrating=*/true);
+  }
+  pb::Process save(size_t index, Vm saved) {
+    const pb::Process stamp = meta::to_record(saved.process->name());
+    saved = {};
+    EXPECT_TRUE(tell(index, control::kReleaseVm, order_for(index))) << refusal;
+    return stamp;
+  }
+  pb::Process write_and_save() {
+    Vm running = boot(0);
+    running.disk->write(0, 3);
+    return save(0, std::move(running));
+  }
+  void expect_unfit(const pb::Process& stamp) {
+    EXPECT_FALSE(resume(1, stamp).disk);
+    EXPECT_THAT(refusal, HasSubstr("since this VM last used it"));
+  }
+  void roll_back(const std::string& path) {
+    pb::SnapshotRequest request;
+    request.set_snapshot(path);
+    command(admin::kRollback, request);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, VmOrders, kSeeds);
+
+TEST_P(VmOrders, OnlyTheProcessInThePidFileOpensThePlainName) {
+  for (const char* name : {"d", "d@s"}) {
+    const pb::VmOrder order = order_for(0, name);
+    ASSERT_TRUE(tell(0, control::kAttachVm, order));
+    EXPECT_FALSE(try_open(0, name, newcomer()));
+    Vm running = launch(0, order);
+    EXPECT_FALSE(try_open(0, name, newcomer()));
+    restart_host(0);
+    const ProcessName& impostor = newcomer();
+    wires.pid_files[order.pid_file()] = impostor.pid;
+    EXPECT_FALSE(try_open(0, name, impostor));
+    EXPECT_TRUE(try_open(0, name, running.process->name()));
+  }
+}
+
+TEST_P(VmOrders, AVmGetsNoOtherSnapshotByItsName) {
+  const Vm running = launch(0, order_for(0, "d@s"));
+  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+  snapshot("d@s");
+  EXPECT_FALSE(try_open(0, "d@s", running.process->name()));
+  EXPECT_THAT(refusal, HasSubstr("another snapshot"));
+}
+
+TEST_P(VmOrders, ASecondStartIsRefusedAndItsReleaseHarmsNobody) {
+  const Vm running = boot(0);
+  for (const size_t index : {0, 1}) {
+    pb::VmOrder twin = order_for(index);
+    twin.set_pid_file("/run/twin.pid");
+    EXPECT_FALSE(launch(index, twin).disk);
+    EXPECT_THAT(refusal, HasSubstr("in use on host0"));
+    EXPECT_TRUE(tell(index, control::kReleaseVm, twin));
+  }
+  running.disk->write(0, 3);
+}
+
+TEST_P(VmOrders, VmsThatOnlyReadShareADisk) {
+  std::vector<Vm> readers;
+  for (const char* pid_file : {"/run/a.pid", "/run/b.pid"}) {
+    pb::VmOrder order = order_for(0);
+    order.set_pid_file(pid_file);
+    order.set_read_only(true);
+    readers.push_back(launch(0, order));
+  }
+  for (const Vm& reader : readers) {
+    EXPECT_EQ(reader.disk->read(0), 2);
+    EXPECT_FALSE(reader.disk->succeeds(reader.disk->send_write(0, 3)));
+  }
+}
+
+TEST_P(VmOrders, ADestinationWritesOnceItIsConfirmed) {
+  const Vm source = boot(0);
+  const Vm moved = migrate_in(1, source);
+  const Client::Ticket write = moved.disk->send_write(0, 4);
+  world.run_for(5s);
+  source.disk->write(0, 3);
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  EXPECT_TRUE(moved.disk->succeeds(write, 100ms));
+  EXPECT_FALSE(source.disk->succeeds(source.disk->send_write(0, 5)));
+  EXPECT_EQ(moved.disk->read(0), 4);
+}
+
+TEST_P(VmOrders, ACopyOfTheDiskOntoItselfNeverLands) {
+  Vm source = boot(0);
+  Vm mirror = migrate_in(1, source);
+  EXPECT_FALSE(mirror.disk->succeeds(mirror.disk->send_write(0, 9)));
+  EXPECT_TRUE(mirror.disk->is_open());
+  source.disk->write(0, 3);
+  const Client::Ticket write = mirror.disk->send_write(0, 9);
+  source = {};
+  EXPECT_FALSE(mirror.disk->succeeds(write));
+  save(1, std::move(mirror));
+  EXPECT_EQ(boot(0).disk->read(0), 3);
+}
+
+TEST_P(VmOrders, AVmThatHasLostItsDiskDoesNotRegainItByMigrating) {
+  const Vm stale = boot(0);
+  detach(/*force=*/true);
+  Vm rightful = boot(2);
+  rightful.disk->write(0, 3);
+  EXPECT_FALSE(migrate_in(1, stale).disk);
+  save(2, std::move(rightful));
+  EXPECT_FALSE(migrate_in(1, stale).disk);
+}
+
+TEST_P(VmOrders, ASaveResumesUntilTheDiskIsWritten) {
+  const pb::Process first = write_and_save();
+  EXPECT_EQ(open(2, name_for(pb::Attachment::TOOL, 2), newcomer())->read(0), 3);
+  save(1, resume(1, first));
+  Vm again = resume(0, first);
+  ASSERT_TRUE(again.disk) << refusal;
+  again.disk->write(0, 4);
+  const pb::Process second = save(0, std::move(again));
+  expect_unfit(first);
+  save(1, resume(1, second));
+  open(2, name_for(pb::Attachment::TOOL, 2), newcomer())->write(0, 5);
+  expect_unfit(second);
+}
+
+TEST_P(VmOrders, ASaveResumesThoughItsHostNeverSawItStop) {
+  Vm running = boot(0);
+  running.disk->write(0, 3);
+  const pb::Process stamp = meta::to_record(running.process->name());
+  host(0).kill();
+  running = {};
+  EXPECT_TRUE(resume(1, stamp).disk) << refusal;
+}
+
+TEST_P(VmOrders, ASaveFitsTheSnapshotThatWasTakenOfItAndNoOther) {
+  const pb::Process stamp = write_and_save();
+  snapshot("d@saved");
+  roll_back("d@s");
+  expect_unfit(stamp);
+  roll_back("d@saved");
+  EXPECT_TRUE(resume(1, stamp).disk) << refusal;
+}
+
+TEST_P(VmOrders, ASnapshotTakenAfterALaterWriteDoesNotFitASave) {
+  const pb::Process stamp = write_and_save();
+  Vm running = resume(0, stamp);
+  running.disk->write(0, 4);
+  snapshot("d@later");
+  save(0, std::move(running));
+  roll_back("d@later");
+  expect_unfit(stamp);
+}
+
+TEST_P(VmOrders, AWriteBetweenTheCheckAndTheStartKeepsASaveOut) {
+  pb::VmOrder order = order_for(0);
+  *order.mutable_resumes() = write_and_save();
+  ASSERT_TRUE(tell(0, control::kAttachVm, order));
+  open(0, name_for(pb::Attachment::TOOL, 0), newcomer())->write(0, 5);
+  const ProcessName& restored = newcomer();
+  wires.pid_files[order.pid_file()] = restored.pid;
+  EXPECT_FALSE(try_open(0, "d", restored));
+}
+
+TEST_P(VmOrders, NoSaveFitsADiskWhoseLossWasAccepted) {
+  delay_destage(1h);
+  Vm running = boot(0);
+  running.disk->write(0, 3);
+  world.run_for(2s);
+  const pb::Process stamp = meta::to_record(running.process->name());
+  host(0).kill();
+  running = {};
+  for (sim::Member* node : nodes()) {
+    node->damaged = true;
+    restart(*node, [&] { node->log().wipe(); });
+  }
+  delay_destage(0s);
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 2min));
+  accept_loss();
+  expect_unfit(stamp);
+}
+
+}  // namespace
+}  // namespace millpond::host
