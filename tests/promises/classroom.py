@@ -11,7 +11,7 @@ import threading
 import time
 
 from .guest import MOST_SECTORS, Guest, sweep
-from .record import DONE, Sighting
+from .record import DONE, VM, Sighting
 from .site import Site
 from .stamp import SECTOR
 
@@ -68,11 +68,11 @@ class Classroom(threading.Thread):
         self._seats.append(seat)
         self._site.disks.append(seat)
         host = self._host()
-        guest = Guest(self._pond, seat, host, self._site.edges, self._rng.random(),
-                      token=self._pond.token_if_needed(seat, host))
-        guest.start()
-        time.sleep(self._rng.uniform(0.2, 1))
-        guest.kill()
+        if name := self._pond.attach(seat, host, VM):
+            guest = Guest(self._pond, seat, host, name, self._site.edges, self._rng.random())
+            guest.start()
+            time.sleep(self._rng.uniform(0.2, 1))
+            guest.kill()
         self._site.insist("disk", "detach", seat, "--force")
         if len(self._seats) > SEATS:
             old, host = self._seats.pop(0), self._host()

@@ -2,19 +2,22 @@
 
 import itertools
 import random
+import secrets
 import threading
 import time
 
 from .guest import DISK_SECTORS, LEAVING, Guest
-from .link import record_file
+from .link import Link, knock, record_file
 from .meddling import draw
-from .record import DONE, UNANSWERED
+from .pond import Name
+from .record import DONE, ID_DIGITS, RELAYED, TOOL, UNANSWERED, VM
 from .site import Site, any_of
 from .stamp import SECTOR
 
 STALL = 1.0
 ZOMBIE_LIFE = 8.0
-TUNNELLED = 0.3  # Of the guests on local hosts.
+KINDS = {VM: 5, TOOL: 2, RELAYED: 3}  # Of the guests on local hosts.
+REMEMBERED = 8  # Names that its guests have had.
 
 
 class Desk(threading.Thread):
@@ -33,9 +36,8 @@ class Desk(threading.Thread):
         self._snapshots: list[str] = []
         self._unread: list[str] = []
         self._litter: list[str] = []
-        self._tunnels = site.pond.tunnels
         self._freed: list[str] = []  # Names.
-        self._tokens: list[str] = []  # For its disk, and not yet given to a guest.
+        self._former: list[tuple[str, Name]] = []  # With their hosts.
         self._turn = threading.Lock()  # Another desk holds it while it snapshots this one's disk.
         self.guests: list[Guest] = []  # The last is the VM, and the others are its zombies.
 
@@ -44,7 +46,8 @@ class Desk(threading.Thread):
                    self._move: 2, self._force: 2, self._start_twice: 1, self._detach: 1,
                    self._roll_back: 2, self._reset: 2, self._replace: 1, self._migrate: 3,
                    self._resize: 1, self._rename: 1, self._limit: 1, self._ask_amiss: 1,
-                   self._export: 2, self._look: 4}
+                   self._export: 2, self._look: 4, self._intrude: 4, self._disconnect: 1,
+                   self._race: 1}
         with self._turn:
             self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
@@ -62,13 +65,10 @@ class Desk(threading.Thread):
             self.guests.pop(0).kill(LEAVING)
 
     def revive(self) -> None:
-        """Starts the VM afresh, with the attach that its host may need.
-
-        That spares a hold of this very process, so it comes through no tunnel.
-        """
+        """Starts the VM afresh. A forced attach would spare this process's own attachments."""
         self._kill_guests()
-        self._tunnels = False
-        self._boot(self._host(), "--force")
+        self._site.insist("disk", "detach", self._disk, "--force")
+        self._boot(self._host())
 
     def _tend(self) -> None:
         now, vm = time.monotonic(), self.guests[-1]
@@ -78,7 +78,7 @@ class Desk(threading.Thread):
             if self._rng.random() < 0.2:
                 self._rng.choice([self._roll_back, self._reset])()
             elif vm.connected or self._rng.random() < 0.5:
-                self._start_guest(self._host(but=vm.host))
+                self._boot(self._host(but=vm.host))
             else:
                 self._boot(self._host(), "--force")
         if self._litter:
@@ -110,6 +110,8 @@ class Desk(threading.Thread):
         for snapshot in self._any(self._site.snapshots):
             if self._site.read_whole(snapshot, self._host(), 3) and snapshot in self._unread:
                 self._unread.remove(snapshot)
+            if self._rng.random() < 0.2:
+                knock(Link(self._pond, snapshot, self._host(), Name()), 1)
 
     def _learn(self, snapshot: str) -> None:
         """Clones are judged against their snapshot's contents, so it is read before it goes."""
@@ -144,8 +146,8 @@ class Desk(threading.Thread):
     def _migrate(self) -> None:
         """The destination reads beside the source. It may write before the cancel, or too late."""
         host, destination = self._host(but=self.guests[-1].host), None
-        if self._pond.command("disk", "migrate", self._disk, "--to", host).outcome == DONE:
-            destination = self._start_guest(host, writing=False)
+        if name := self._pond.migrate(self._disk, host, self._kind(VM, RELAYED)):
+            destination = self._start_guest(host, self._for_old_host(host, name), writing=False)
             time.sleep(self._rng.uniform(0, 1.5))
             destination.writing = self._rng.random() < 0.7
             time.sleep(self._rng.choice([0, 0.1, 0.7, 1.5]))
@@ -158,11 +160,30 @@ class Desk(threading.Thread):
         self._boot(self._host(but=self.guests[-1].host), "--force")
 
     def _start_twice(self) -> None:
-        self._start_guest(self._host())
-        self.guests.insert(0, self.guests.pop())
+        self._boot(self._host(), zombie=True)
+
+    def _race(self) -> None:
+        """The VM stops, and two are given names before either starts."""
+        self._kill_guests()
+        hosts = [self._host(), self._host()]
+        for host, name in [(host, self._attach(host)) for host in hosts]:
+            self._start_guest(host, name or Name())
+
+    def _intrude(self) -> None:
+        """By no name, a made-up one, the VM's or an earlier guest's, perhaps on another host."""
+        made_up = Name(secrets.token_hex(ID_DIGITS // 2), VM)
+        host, name = self._rng.choice([(self._host(), Name()), (self._host(), made_up),
+                                       *self._former[-1:] * 4, *self._former])
+        if len(name.token) in (0, ID_DIGITS):  # Two clients with one token of 0.6.0 take turns.
+            self._start_guest(host if self._rng.random() < 0.8 else self._host(), name, zombie=True)
+
+    def _disconnect(self) -> None:
+        self._pond.command("disk", "disconnect", self._disk)
 
     def _detach(self) -> None:
         self._site.insist("disk", "detach", self._disk, "--force")
+        time.sleep(self._rng.choice([0, 0.6]))
+        self._boot(self._host())
 
     def _roll_back(self) -> None:
         for snapshot in self._any(self._snapshots):
@@ -183,8 +204,6 @@ class Desk(threading.Thread):
         if outcome == UNANSWERED:
             self._replace()  # It may yet happen, at any time.
             return
-        if outcome == DONE and self._rng.random() < 0.9:
-            self._tokens.clear()
         for guest in self.guests:
             guest.hold(False)
         if outcome == DONE or not self.guests:
@@ -240,32 +259,40 @@ class Desk(threading.Thread):
                     self._site.make("disk", "create", self._disk,
                                     "--size", str(DISK_SECTORS * SECTOR)))
         self._site.disks.append(self._disk)
-        self._tokens.clear()
-        self._start_guest(self._host())
+        self._boot(self._host())
         if old:
             self._site.disks.remove(old)
             while self._snapshots:
                 self._drop_snapshot()
             self._litter.append(old)
 
-    def _boot(self, host: str, *options: str) -> None:
-        if token := self._pond.attach(self._disk, host, *options):
-            self._tokens.append(token)
-        self._start_guest(host)
+    def _boot(self, host: str, *options: str, zombie: bool = False) -> None:
+        """A guest that is given no name tries the plain one."""
+        name = self._attach(host, *options)
+        self._start_guest(host, name or self._for_old_host(host, Name()), zombie=zombie or not name)
 
-    def _token(self, host: str) -> str:
-        """With none to spare, one is asked for where that moves no disk."""
-        if not (self._pond.is_remote(host) or self._tunnels and self._rng.random() < TUNNELLED):
-            return ""
-        return self._tokens.pop() if self._tokens else self._pond.attach(
-            self._disk, self.guests[-1].host if self.guests else host)
+    def _attach(self, host: str, *options: str) -> Name | None:
+        return self._pond.attach(self._disk, host, self._kind(*KINDS), *options)
 
-    def _start_guest(self, host: str, writing: bool = True) -> Guest:
-        guest = Guest(self._pond, self._disk, host, self._site.edges, self._rng.random(),
-                      token=self._token(host))
+    def _kind(self, *kinds: str) -> str:
+        kind = self._rng.choices(kinds, [KINDS[kind] for kind in kinds])[0]
+        return VM if kind == RELAYED and not self._pond.tunnels else kind
+
+    def _for_old_host(self, host: str, name: Name) -> Name:
+        """A token of 0.6.0 is good on any host, so one is asked for where that moves no disk."""
+        needs_one = self._pond.upgrading() and self._pond.is_remote(host) and not name.token
+        if not (needs_one and self.guests):
+            return name
+        return self._pond.attach(self._disk, self.guests[-1].host, RELAYED) or name
+
+    def _start_guest(self, host: str, name: Name, writing: bool = True,
+                     zombie: bool = False) -> Guest:
+        guest = Guest(self._pond, self._disk, host, name, self._site.edges, self._rng.random())
         guest.writing = writing
         guest.start()
-        self.guests.append(guest)
+        self.guests.insert(0 if zombie else len(self.guests), guest)
+        if not zombie:
+            self._former = [*self._former[-REMEMBERED:], (host, name)]
         return guest
 
     def _kill_guests(self, spare: int = 0) -> None:

@@ -42,8 +42,9 @@ class DevPond(Pond):
 
     def make(self, nodes: int, options: list[str]) -> None:
         """Leaves it stopped. The last of the guests' hosts is reached over TLS."""
-        self._dev("up", *options, "--nodes", str(nodes), program=self.release)
-        self._options = options
+        self._options = [*options, "--open-by-name", "false"]
+        self._dev("up", *(options if self.release else self._options), "--nodes", str(nodes),
+                  program=self.release)
         self._note_ports()
         self.outdated = set(self.names() if self.release else [])
         self.down()
@@ -57,6 +58,9 @@ class DevPond(Pond):
     def is_redesigned(self) -> bool:
         """Whether the program that makes the cluster has drives, shards, cache files and holds."""
         return "--drives" in self._dev("up", "--help", program=self.release)
+
+    def upgrading(self) -> bool:
+        return bool(self.outdated)
 
     def add_node(self) -> str:
         """Makes a new one, which is stopped again."""

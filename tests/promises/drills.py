@@ -10,7 +10,7 @@ from .demands import demand_health
 from .dev import DevPond
 from .faults import Faults
 from .guest import Guest
-from .record import DRILL, Fault
+from .record import DRILL, VM, Fault
 from .site import Site
 from .stamp import SECTOR
 from .storm import Storms
@@ -25,17 +25,18 @@ def timed_guests(site: Site, name: str, rng: random.Random) -> Iterator[Callable
     """Every host has a guest. Yields a way to start a host's guest on another."""
     guests: list[Guest] = []
     disks = {host: f"{site.prefix}{name}-{host}" for host in site.pond.hosts}
-    tokens: dict[str, list[str]] = {}
 
     def boot(disk: str, host: str) -> None:
-        token = tokens[disk].pop() * site.pond.is_remote(host)
-        guests.append(Guest(site.pond, disk, host, EDGES, rng.random(), streams=False, token=token))
+        deadline = time.monotonic() + LASTING
+        while not (name := site.pond.attach(disk, host, VM)):
+            if time.monotonic() > deadline:
+                return
+        guests.append(Guest(site.pond, disk, host, name, EDGES, rng.random(), streams=False))
         guests[-1].start()
 
     try:
         for host, disk in disks.items():
             if site.make("disk", "create", disk, "--size", str(EDGES[-1] * SECTOR)):
-                tokens[disk] = [site.pond.attach(disk, host), site.pond.attach(disk, host)]
                 boot(disk, host)
         yield lambda host: boot(disks[host], rng.choice(sorted(disks.keys() - {host})))
     finally:

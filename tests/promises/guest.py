@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 
 from .link import Link
-from .pond import Pond
-from .record import DONE, Sighting
+from .pond import Name, Pond
+from .record import DONE, TOOL, Sighting
 
 DISK_SECTORS = 8192  # Of a new disk.
 MOST_SECTORS = 10240
@@ -35,11 +35,13 @@ def strides(kind: str, sectors: int) -> list[Plan]:
 
 def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], bool]) -> str:
     """Reads, writes or trims a whole export. Returns DONE, the first error, or "" if cut short."""
-    token = pond.holders.pop(export, "") if pond.is_remote(host) else ""
-    link = Link(pond, export, host, token := token or pond.token_if_needed(export, host))
+    kept = pond.kept.pop((export, host), None)
+    if not (name := kept or pond.attach(export, host, TOOL)):
+        return ""
+    link = Link(pond, export, host, name)
     try:
         if not link.open(give_up):
-            return ""
+            return sweep(pond, export, host, kind, give_up) if kept and link.is_unattached() else ""
         plans = strides(kind, link.sectors())
         while link.alive and (plans or link.pending) and not give_up():
             if plans and len(link.pending) < 4:
@@ -50,18 +52,18 @@ def sweep(pond: Pond, export: str, host: str, kind: str, give_up: Callable[[], b
         return "" if plans or link.pending else DONE
     finally:
         link.leave(0 if give_up() else LEAVING)
-        if token and link.may_hold():
-            pond.holders[export] = token
+        if name.token and link.may_hold():
+            pond.kept[export, host] = name
 
 
 class Guest(threading.Thread):
     """A VM on one host. Like QEMU, it reconnects for ever and resends what was not answered."""
 
-    def __init__(self, pond: Pond, disk: str, host: str, edges: list[int], seed: float,
-                 streams: bool = True, token: str = "") -> None:
+    def __init__(self, pond: Pond, disk: str, host: str, name: Name, edges: list[int], seed: float,
+                 streams: bool = True) -> None:
         """With `streams`, it sometimes keeps large writes queued, which go straight to the pool."""
         super().__init__(daemon=True)
-        self.disk, self.host = disk, host
+        self.disk, self.host, self.export_name = disk, host, name
         self.born = self.last_answer = time.monotonic()
         self.last_write = 0.0
         self.connected = False
@@ -74,7 +76,7 @@ class Guest(threading.Thread):
                                          else math.inf)
         self._large_left = 0  # Writes of the present stream.
         self._recent = [0]
-        self._token, self._patience = token, 0.0
+        self._patience = 0.0
         self._killed = threading.Event()
         self._held = False
         self._opening = threading.Lock()
@@ -108,7 +110,7 @@ class Guest(threading.Thread):
         with self._opening:
             if self._held:
                 return None
-            link = Link(self._pond, self.disk, self.host, self._token)
+            link = Link(self._pond, self.disk, self.host, self.export_name)
             if link.open(lambda: self._held or self._killed.is_set()):
                 return link
             link.close()

@@ -51,5 +51,4 @@ class Hog:
         return self._sweep(disk, kind, patience(self._pond)) == DONE
 
     def _sweep(self, disk: str, kind: str, deadline: float) -> str:
-        self._pond.command("disk", "attach", disk, "--host", self.host)
         return sweep(self._pond, disk, self.host, kind, lambda: time.monotonic() > deadline)

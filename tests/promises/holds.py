@@ -19,7 +19,8 @@ def check_holds(history: History, findings: Findings) -> None:
         if command.words[1] not in VERBS:
             continue
         disk = command.words[2].partition("@")[0]
-        links = [link for life in history.lives[disk] for link in life.connections]
+        links = [link for life in history.lives[disk] for link in life.connections
+                 if not link.second_process]
         attach = command.words[1] == "attach"
         # A disk with no recorded connection is QEMU's, which `check_naps` judges.
         if IN_USE in command.output and (links or attach):
@@ -66,9 +67,16 @@ def _may_hold(link: Connection, refusal: Command, history: History) -> bool:
             and refusal.start < _forced(link, history))
 
 
+def released_at(link: Connection, history: History) -> float:
+    """When its host had surely recorded that its client had closed the disk, if ever."""
+    due = _recorded(link.end, history)
+    stays = link.dropped or link.vanished or _hung_up(link) or _restarted(link, due, history)
+    return math.inf if stays else due
+
+
 def _hung_up(link: Connection) -> bool:
-    """With a token and no goodbye, which may be the doing of a proxy."""
-    return bool(link.token) and not (link.let_go or link.vanished or link.refused)
+    """Relayed, and with no goodbye, which may be the doing of a proxy."""
+    return link.relayed and not (link.let_go or link.vanished or link.refused)
 
 
 def _recorded(closed: float, history: History) -> float:
@@ -101,4 +109,4 @@ def _forced(link: Connection, history: History) -> float:
     return min((command.end for command in history.runs_of("disk")
                 if command.words[2:3] == [link.export] and "--force" in command.words
                 and command.outcome == DONE and command.start > link.end
-                and (link.token or command.words[1:5] != own)), default=math.inf)
+                and (link.relayed or command.words[1:5] != own)), default=math.inf)

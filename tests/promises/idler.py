@@ -7,7 +7,7 @@ import time
 
 from .guest import DISK_SECTORS, strides
 from .link import Link
-from .record import DONE, HOLD
+from .record import DONE, HOLD, TOOL, VM
 from .site import Site, any_of
 from .stamp import SECTOR
 
@@ -28,15 +28,21 @@ class Idler(threading.Thread):
                 return
             disk, host = f"{self.name}-{number}", self._rng.choice(self._hosts)
             if self._site.make("disk", "create", disk, "--size", str(DISK_SECTORS * SECTOR)):
-                token = self._pond.attach(disk, host) * self._pond.is_remote(host)
-                link, deadline = Link(self._pond, disk, host, token), time.monotonic() + 5
-                if link.open(lambda: time.monotonic() > deadline):
-                    self._try(link, disk, self._rng.choice(
-                        [other for other in self._pond.hosts if other != host]))
-                else:
-                    link.close()
+                self._open(disk, host)
                 self._site.insist("disk", "detach", disk, "--force")
                 self._site.insist("disk", "rm", disk)
+
+    def _open(self, disk: str, host: str) -> None:
+        """A name for another host is printed first. It lasts if the client is a tool."""
+        elsewhere = self._rng.choice([other for other in self._pond.hosts if other != host])
+        if spare := self._pond.attach(disk, elsewhere, TOOL):
+            self._pond.kept[disk, elsewhere] = spare
+        if name := self._pond.attach(disk, host, self._rng.choice([VM, TOOL])):
+            link, deadline = Link(self._pond, disk, host, name), time.monotonic() + 5
+            if link.open(lambda: time.monotonic() > deadline):
+                self._try(link, disk, elsewhere)
+            else:
+                link.close()
 
     def _ask_amiss(self, link: Link, disk: str, elsewhere: str) -> None:
         """What is refused because of a client must not happen once the client has gone."""
@@ -50,7 +56,7 @@ class Idler(threading.Thread):
             self._pond.command("disk", *self._rng.choice(
                 [attach, attach, attach, ("detach", disk), ("rm", disk), *resets]))
         self._pond.command("disk", "info", disk, "--json")
-        link.leave(1)
+        link.leave(self._rng.choice([0, 1]))
         for _ in range(self._rng.choice([2, 6, 15])):
             if self._site.calm.wait(1):
                 return

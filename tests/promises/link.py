@@ -15,8 +15,8 @@ from pathlib import Path
 
 import nbd
 
-from .pond import Pond
-from .record import DONE, Connection, Request
+from .pond import Name, Pond
+from .record import DONE, UNATTACHED, Connection, Request
 from .stamp import SECTOR, ZERO, identify, payload
 from .tunnel import Tunnel
 
@@ -30,10 +30,12 @@ _numbers = itertools.count(os.getpid() * 10**8)  # Loads that share a cluster sh
 class Link:
     """Owned by one thread. Every write gets a new stamp, so a resent one is told from the first."""
 
-    def __init__(self, pond: Pond, export: str, host: str, token: str = "") -> None:
-        """With a token, it reaches a local host through a tunnel."""
+    def __init__(self, pond: Pond, export: str, host: str, name: Name,
+                 second_process: bool = False) -> None:
+        """If it is relayed, it reaches a local host through a tunnel."""
         self._pond = pond
-        self._record = Connection(next(_numbers), export, host, time.monotonic(), token=token)
+        self._record = Connection(next(_numbers), export, host, time.monotonic(), token=name.token,
+                                  kind=name.kind, second_process=second_process)
         self.tunnel: Tunnel | None = None
         self._socket: socket.socket | None = None
         self._handle = nbd.NBD()
@@ -42,9 +44,13 @@ class Link:
         self.alive = False
 
     def open(self, give_up: Callable[[], bool]) -> bool:
+        said: list[str] = []  # libnbd gives the words of a refusal only to its log.
+        self._handle.set_debug_callback(lambda _, line: said.append(line))
+        self._handle.set_debug(True)
+        self._handle.set_strict_mode(self._handle.get_strict_mode() & ~nbd.STRICT_COMMANDS)
         try:
             address, token = self._pond.hosts[self._record.host], self._record.token
-            if token and isinstance(address, Path):
+            if self._record.relayed and self._pond.tunnels and isinstance(address, Path):
                 self.tunnel, self._record.proxied = Tunnel(address), True
             self._socket = (self.tunnel.near if self.tunnel
                             else self._pond.connect(self._record.host))
@@ -60,9 +66,13 @@ class Link:
             self.alive = self._handle.aio_is_ready()
         except (OSError, nbd.Error) as error:
             self._record.error = str(error)
+        self._handle.set_debug(False)
         if self.alive:
+            self._record.read_only = self._handle.is_read_only()
             self._record.opened = time.monotonic()
             self._record.sectors = self._handle.get_size() // SECTOR
+        else:
+            self._record.error += "".join(f"; {line}" for line in said if "error message" in line)
         return self.alive
 
     def sectors(self) -> int:
@@ -109,7 +119,7 @@ class Link:
         self._record.end, self._record.vanished = time.monotonic(), True
 
     def leave(self, patience: float) -> None:
-        """Closes the disk as QEMU does. A client with no token need only hang up."""
+        """Closes the disk as QEMU does. A client with no token only hangs up."""
         def wait_while(busy: Callable[[], object]) -> None:
             while self.alive and busy() and time.monotonic() < deadline:
                 self.collect()
@@ -128,9 +138,12 @@ class Link:
                     self._record.let_go = self._handle.aio_is_closed() and not self._record.error
         self.close()
 
+    def is_unattached(self) -> bool:
+        return UNATTACHED in self._record.error
+
     def may_hold(self) -> bool:
         """Once it is closed."""
-        return not (self._record.let_go or self._record.refused)
+        return not (self._record.let_go or self.is_unattached())
 
     def close(self) -> None:
         """Hangs up without a word, as a killed client does."""
@@ -176,6 +189,13 @@ class Link:
                 self._handle.aio_notify_write()
             else:
                 self._handle.aio_notify_read()
+
+
+def knock(link: Link, patience: float) -> None:
+    """Only tries to open it."""
+    deadline = time.monotonic() + patience
+    link.open(lambda: time.monotonic() > deadline)
+    link.close()
 
 
 @functools.cache

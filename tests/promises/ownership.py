@@ -88,9 +88,9 @@ class Ownership:
             if sent.outcome == "EPERM":
                 link = self._history.connections[sent.connection]
                 life = self._history.life(self._disk, link.start)
-                findings.check(Promise.NO_ERRORS, self._may_have_migrated(link, sent.end)
-                               or sent.changes and may_have_had_a_rival(life, link, sent.end),
-                               self._disk, sent)
+                excused = self._may_have_migrated(link, sent.end) or (
+                    sent.changes and may_have_had_a_rival(self._history, life, link, sent.end))
+                findings.check(Promise.NO_ERRORS, excused, self._disk, sent)
             elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
                                 ousted, "and yet acknowledged", sent)
@@ -101,7 +101,8 @@ class Ownership:
             lifted = min((leave.start for leave in self._leaves
                           if leave.host == host and leave.end > claim.start), default=math.inf)
             for new in self._links:
-                if new.host == host and ousted < new.start and (new.opened or new.end) < lifted:
+                if (new.host == host and not new.token and ousted < new.start
+                        and (new.opened or new.end) < lifted):
                     findings.check(Promise.BARRED, new.opened is None, claim.link,
                                    "lost its disk at", ousted, "and with no attach came", new)
 
@@ -140,7 +141,7 @@ class Ownership:
         """Whether the disk was taken from under this link, and not given up by an idle host.
 
         A host that has restarted is barred too, unless it may have had the client again since.
-        A client with a token is not of its host's machine, and `check_tokens` keeps it out.
+        This is for clients that came by the plain name. `check_tokens` keeps the others out.
         """
         old, ousted = claim.link, self._ousted[claim.link.id]
         rewound = old.id in self._rewinds and self._rewinds[old.id].end == ousted

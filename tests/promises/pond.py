@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import signal
 import socket
 import subprocess
@@ -10,15 +9,31 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from .meddling import Meddling
-from .record import DONE, OPEN, REFUSED, UNANSWERED, Command, Demand, Recorder
+from .record import DONE, OPEN, REFUSED, RELAYED, TOOL, UNANSWERED, VM, Command, Demand, Recorder
 
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "millpond"
 COMMAND_LIMIT = 120.0
 
 Address = Path | tuple[str, int]  # A unix socket, or a port that needs TLS.
+
+KIND_OPTIONS: dict[str, list[str]] = {VM: ["--qemu"], TOOL: [], RELAYED: ["--token"]}
+
+
+class Name(NamedTuple):
+    """What a client adds to the name of a disk or a snapshot. By default, nothing."""
+
+    token: str = ""
+    kind: str = TOOL
+
+
+def printed_token(command: Command) -> str | None:
+    """Of `disk attach` or `disk migrate`. A manager of 0.6.0 prints nothing for the second."""
+    if command.outcome != DONE:
+        return None
+    return "".join(entry["export"] for entry in json.loads(command.output)).partition("~")[2]
 
 
 class Pond:
@@ -31,25 +46,38 @@ class Pond:
         self.remote_key = Path()
         self.tunnels = False  # Whether guests may come through proxies.
         self.doubted: set[str] = set()  # Every word of the commands that were not answered.
-        self.holders: dict[str, str] = {}  # For a disk, a token whose pass over it was cut short.
+        self.kept: dict[tuple[str, str], Name] = {}  # For the next pass over an export on a host.
         self.faults_end = 0.0  # Until then, faults that this process does not know of may go on.
 
     def tables(self, role: str) -> dict[str, dict[str, Any]]:
         """What the configuration says of each process of a role."""
         return dict(tomllib.loads(self.config.read_text()).get(role, {}))
 
+    def upgrading(self) -> bool:
+        """Whether a process still runs 0.6.0."""
+        return False
+
     def is_remote(self, host: str) -> bool:
         return not isinstance(self.hosts[host], Path)
 
-    def attach(self, disk: str, host: str, *options: str) -> str:
-        """Returns a new token, if it succeeds."""
-        wanted = ["--token"] * (self.tunnels or any(map(self.is_remote, self.hosts)))
-        command = self.command("disk", "attach", disk, "--host", host, *options, *wanted)
-        found = re.search(r"~([0-9a-f]{16})", command.output)
-        return found[1] if found and command.outcome == DONE else ""
+    def attach(self, export: str, host: str, kind: str, *options: str) -> Name | None:
+        """A remote host's client is always relayed."""
+        kind = RELAYED if self.is_remote(host) and "@" not in export else kind
+        token = printed_token(self.command("disk", "attach", export, "--host", host, *options,
+                                           *KIND_OPTIONS[kind], "--json"))
+        return None if token is None else Name(token, kind)
 
-    def token_if_needed(self, disk: str, host: str) -> str:
-        return self.attach(disk, host) if self.is_remote(host) and "@" not in disk else ""
+    def migrate(self, disk: str, host: str, kind: str) -> Name | None:
+        """Only a listing tells whether the destination is relayed because its source is."""
+        kind = RELAYED if self.is_remote(host) else kind
+        token = printed_token(self.command("disk", "migrate", disk, "--to", host,
+                                           *KIND_OPTIONS[kind], "--json"))
+        if not token or kind == RELAYED:
+            return None if token is None else Name(token, kind)
+        info = self.command("disk", "info", disk, "--json")
+        clients = json.loads(info.output)["clients"] if info.outcome == DONE else []
+        return next((Name(token, client["kind"]) for client in clients
+                     if client["token"] == token), None)
 
     def connect(self, host: str) -> socket.socket:
         address = self.hosts[host]

@@ -26,6 +26,7 @@ STORM_NAME = rf"{STORMS}[0-9a-f]+"  # How all the disks of one storm begin.
 LOOKALIKE = "importing-1@exporting-1"  # A user's disk and snapshot, which must stay.
 TEMPORARY = re.compile(r"(?:^|@)(import|export)ing-(?!1\b)")
 IN_USE = "in use"
+UNATTACHED = "has no attachment"  # What a host says of a name that leads nowhere.
 NO_HOST = "no host is up"
 NO_SOCKET = "no host's socket is open"
 NO_ETCD = "etcd does not answer"
@@ -35,6 +36,9 @@ NO_SPACE = "No space left on device"
 
 LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's temporary.
 HOLD = 77.0  # For how long a client that has vanished may keep its disk.
+
+VM, TOOL, RELAYED = "vm", "tool", "relayed"  # The kinds of attachment.
+ID_DIGITS = 32  # Of an attachment. A snapshot's token, or one of 0.6.0, has fewer.
 
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
@@ -70,10 +74,21 @@ class Connection:
     dropped: bool = False  # Whether it was the host that ended it.
     sectors: int = 0  # The size that it was told.
     vanished: bool = False  # Whether the client fell silent at `end`, and closed nothing.
-    token: str = ""  # Those with none are all one client to a host, since they share a process.
+    token: str = ""  # What follows `~` in its name. Those with none are one client to a host.
     proxied: bool = False  # Whether the host may get its requests after its end.
-    left: bool = False  # Whether a client with a token tried to close the disk in order.
+    left: bool = False  # Whether the client tried to close the disk in order.
     let_go: bool = False  # Whether its host surely heard that.
+    kind: str = RELAYED  # That its token was printed as.
+    read_only: bool = False
+    second_process: bool = False  # Whether another process had opened this name.
+
+    @property
+    def relayed(self) -> bool:
+        return bool(self.token) and self.kind == RELAYED
+
+    @property
+    def has_id(self) -> bool:
+        return len(self.token) == ID_DIGITS
 
     @property
     def refused(self) -> bool:
@@ -197,6 +212,7 @@ class Shape:
     copies: int
     nodes: int
     epoch: float = 0.0
+    open_by_name: bool = True
 
 
 Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Cached | Sighting | Shape

@@ -62,7 +62,8 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
                    volatile=can_mount() and not plan.full_size)
     pond.release = plan.upgrade_from
     # With the node that is absent.
-    pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
+    pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic(),
+                            open_by_name=False))
     try:
         pond.make(shape.nodes, ["--copies", str(shape.copies), *_options(plan, pond, shape, rng)])
         network = Network(pond) if cuts else None
@@ -115,7 +116,7 @@ def time_only(pond: Pond, seed: int, seconds: float, nodes: int) -> None:
 def _elsewhere(pond: Pond, seed: int, rng: random.Random, seconds: float,
                nodes: int) -> Iterator[Site]:
     copies = tomllib.loads(pond.config.read_text())["cluster"]["copies"]
-    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic()))
+    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic(), open_by_name=False))
     pond.faults_end = time.monotonic() + seconds
     with contextlib.suppress(Stuck), tempfile.TemporaryDirectory() as folder:
         yield Site(pond, draw_edges(rng), f"load{seed}-", Path(folder), pond.faults_end)

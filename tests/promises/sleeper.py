@@ -9,7 +9,9 @@ import threading
 import time
 from pathlib import Path
 
-from .record import DONE, UNANSWERED, Nap
+from .link import Link, knock
+from .pond import Name
+from .record import DONE, RELAYED, UNANSWERED, VM, Nap
 from .site import Site
 
 PROMPT = b"qemu-io> "
@@ -49,7 +51,7 @@ class Qemu:
 
 
 class Sleeper(threading.Thread):
-    """Only its VM opens its disks, each of which serves for one try. It has one or two."""
+    """Each of its disks serves for one try. Its VM has one or two, whose names another tries."""
 
     def __init__(self, site: Site, name: str, seed: float) -> None:
         super().__init__(daemon=True, name=name)
@@ -66,21 +68,37 @@ class Sleeper(threading.Thread):
             if not all(self._create(disk) and self._site.make("snapshot", "create", f"{disk}@s")
                        for disk in disks):
                 continue
-            tokens = [self._pond.attach(disk, host) if self._rng.random() < 0.3 else ""
-                      for disk in disks]
-            vm = Qemu(self._sockets[host],
-                      [disk + f"~{token}" * bool(token) for disk, token in zip(disks, tokens)])
-            try:
-                if vm.listen(OPENING) is not None and vm.writes():
-                    self._site.calm.wait(self._rng.uniform(0, 8))
-                    for disk in disks:
-                        self._disturb(vm, disk, host)
-            finally:
-                vm.kill()
+            kinds = self._rng.choices([VM, RELAYED], [7, 3], k=len(disks))
+            names = {disk: name for disk, kind in zip(disks, kinds)
+                     if (name := self._pond.attach(disk, host, kind))}
+            if names:
+                self._nap(names, host)
             for disk in disks:
                 self._site.insist("snapshot", "rm", f"{disk}@s")
                 self._site.insist("disk", "detach", disk, "--force")
                 self._site.insist("disk", "rm", disk)
+
+    def _nap(self, names: dict[str, Name], host: str) -> None:
+        vm = Qemu(self._sockets[host],
+                  [disk + f"~{name.token}" * bool(name.token) for disk, name in names.items()])
+        try:
+            if vm.listen(OPENING) is None or not vm.writes():
+                return
+            self._site.calm.wait(self._rng.uniform(0, 8))
+            self._borrow(names, host)
+            for disk in names:
+                self._disturb(vm, disk, host)
+        finally:
+            vm.kill()
+        self._borrow(names, host)
+
+    def _borrow(self, names: dict[str, Name], host: str) -> None:
+        """The VM may be connected, disconnected or gone."""
+        for disk, name in names.items():
+            if name.token and name.kind == VM and self._rng.random() < 0.5:
+                if self._rng.random() < 0.5:
+                    self._pond.command("disk", "disconnect", disk)
+                knock(Link(self._pond, disk, host, name, second_process=True), OPENING)
 
     def _create(self, disk: str) -> bool:
         return self._site.make("disk", "create", disk, "--size", "65536")

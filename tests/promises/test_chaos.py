@@ -22,5 +22,6 @@ def test_promises_hold_under_faults(tmp_path: Path) -> None:
     assert findings.faults
     for promise in (Promise.DURABLE, Promise.FRESH, Promise.INTACT, Promise.STATUS,
                     Promise.ONE_WRITER, Promise.SNAPSHOT, Promise.CLONES, Promise.NO_ERRORS,
-                    Promise.COMMANDS, Promise.PRESENCE, Promise.PROGRESS):
+                    Promise.COMMANDS, Promise.PRESENCE, Promise.PROGRESS, Promise.BARRED,
+                    Promise.ADMITTED, Promise.SINGLE):
         assert findings.checked[promise] > 0

@@ -3,8 +3,9 @@
 import math
 
 from .findings import Findings, Promise
-from .history import Life
-from .record import DONE, Connection, Request
+from .history import History, Life
+from .holds import released_at
+from .record import DONE, TOOL, Connection, Request
 
 
 def check_tokens(lives: list[Life], findings: Findings) -> None:
@@ -32,22 +33,54 @@ def check_tokens(lives: list[Life], findings: Findings) -> None:
 
 
 def _replaced_at(token: str, links: dict[int, Connection], written: list[Request]) -> float:
-    """When another client's write first followed one of this one's, which had not let go."""
-    left = max((link.end for link in links.values() if link.token == token and link.left),
-               default=-math.inf)
-    own = next((sent.end for sent in written
-                if links[sent.connection].token == token and sent.start > left), math.inf)
-    return next((sent.end for sent in written
-                 if links[sent.connection].token != token and sent.start > own), math.inf)
+    """When another client's write first followed one of this one's, which could not begin anew.
+
+    A token of 0.6.0 can, once it has let go. So can a tool's, if it is opened before that write.
+    """
+    own = [link for link in links.values() if link.token == token]
+    left = max((link.end for link in own if link.left and not link.has_id), default=-math.inf)
+    last: Request | None = None
+    for sent in written:
+        if links[sent.connection].token == token:
+            begins = not last or _is_reopened(links[last.connection], own, sent.end)
+            if begins and sent.start > left:
+                last = sent
+        elif last and sent.start > last.end:
+            if not _is_reopened(links[last.connection], own, sent.end):
+                return sent.end
+            last = None
+    return math.inf
 
 
-def may_have_had_a_rival(life: Life, link: Connection, by: float) -> bool:
-    """Whether another client had sent a change on that host, and had not let go when this came."""
+def _is_reopened(link: Connection, own: list[Connection], by: float) -> bool:
+    return link.kind == TOOL and any(
+        not later.refused and later.start < by and link.end < (later.opened or later.end)
+        for later in own)
+
+
+def may_have_had_a_rival(history: History, life: Life, link: Connection, by: float) -> bool:
+    """Whether another client was the writer on that host, and had not let go when this came.
+
+    A tool is that once it sends a change, and any other attachment from its opening.
+    A name that only reads came when it was printed.
+    """
     came = min(own.start for own in life.connections if own.token == link.token)
-    last = {other.token: other for other in sorted(life.connections, key=lambda other: other.start)
-            if other.host == link.host and other.token != link.token and other.opened is not None}
-    rivals = {other.id for other in life.connections
-              if other.host == link.host and other.token in last
-              and not (last[other.token].let_go and last[other.token].end < came)}
-    return any(sent.changes and sent.connection in rivals and sent.start < by
-               for sent in life.requests)
+    if link.read_only:
+        came = min((command.start for command in history.runs_of("disk", "attach", life.disk)
+                    if link.token in command.output), default=came)
+    others = sorted((other for other in life.connections
+                     if other.host == link.host and other.token != link.token
+                     and not other.refused and other.start < by), key=lambda other: other.start)
+    last = {other.token: other for other in others if other.opened is not None or other.has_id}
+    rivals = {other.id: other for other in others
+              if other.token in last and came <= _gone_at(last[other.token], history)}
+    return (any(other.has_id and other.kind != TOOL and not other.read_only
+                for other in rivals.values())
+            or any(sent.changes and sent.connection in rivals and sent.start < by
+                   for sent in life.requests))
+
+
+def _gone_at(link: Connection, history: History) -> float:
+    if link.let_go:
+        return link.end
+    return released_at(link, history) if link.has_id else math.inf

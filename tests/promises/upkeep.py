@@ -16,14 +16,14 @@ NOTED_LATE = 1.0  # A fault may have begun so long before it is known to hold.
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
     """Only force, or a fault of its host or of several nodes, takes a VM's disk, and for good."""
     for nap in naps:
-        silenced = _may_lose_disks(nap.host, nap.start - SILENCE_LINGERS,
-                                   nap.end + NOTED_LATE, faults)
+        silenced = may_be_silent(nap.host, nap.start, nap.end, faults)
         findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 
 
-def _may_lose_disks(host: str, start: float, end: float, faults: list[Fault]) -> bool:
+def may_be_silent(host: str, start: float, end: float, faults: list[Fault]) -> bool:
     """Whether the host was out then, or cut from a manager or a node; or several nodes were out."""
+    start, end = start - SILENCE_LINGERS, end + NOTED_LATE
     near = [fault for fault in faults if fault.start < end and start < fault.end]
     out = {name for fault in near if fault.kind in (*ENDING, "freeze", AWAY)
            for name in fault.targets}
@@ -39,7 +39,8 @@ def check_idle_disks(history: History, findings: Findings) -> None:
         causes[link.export].append(
             (link.start, link.opened or (link.end if link.refused else math.inf)))
     for command in history.commands:
-        if command.words[1:2] not in (["info"], ["ls"]):
+        names_snapshot = command.words[1:2] == ["attach"] and "@" in command.words[2]
+        if command.words[1:2] not in (["info"], ["ls"], ["disconnect"]) and not names_snapshot:
             for word in command.words:
                 causes[word.partition("@")[0]].append((command.start, latest_effect(command)))
     owned: dict[str, Command] = {}

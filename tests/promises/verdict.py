@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Iterable
 
 from .answers import check_copies, check_errors, with_idle_zeroings_as_reads
+from .attachments import Attachments, check_admissions
 from .contents import Contents
 from .findings import Findings, Promise
 from .history import History
@@ -38,9 +39,11 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
             ownership = Ownership(history, lives)
             ownership.check(findings)
             check_tokens(lives, findings)
+            Attachments(history, lives).check(findings)
             fences = ownership.fenced_at()
             for life in lives:
                 contents.check(life, fences)
+        check_admissions(history, shape, findings)
         check_errors(history, shape, findings)
         check_cache_files(history, only(Cached, events), findings)
         check_drills(history, findings)
