@@ -1,9 +1,8 @@
-"""VMs under the real libvirt, with the package's hook. Each of two machines is a host and a
-libvirtd that has its own /etc, /run and /var."""
+"""VMs under the real libvirt, with the package's hook and service, on two machines. Their hosts
+open no disk by its name alone."""
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 import uuid
@@ -12,161 +11,67 @@ from typing import Iterator
 
 import pytest
 
-from cluster import MILLPOND, Cluster, run, wait_until
+from cluster import MILLPOND, PATIENCE, Cluster, run, wait_until
+from conftest import SMALL
+from libvirt_machine import SOCKET, Machine, create_guest, device_xml, domain_xml, export_of
+from test_restore import restore as restore_metadata
+from test_upgrade import RELEASE
 
-HERE = Path(__file__).parent
-SOCKET = "/run/millpond/nbd.sock"
+Machines = tuple[Machine, Machine]
 # The end of the guest's loop, and what makes it idle.
 HALT_AND_REPEAT, HALT_FOR_EVER = b"\xf4\xeb", b"\xf4\xeb\xfd"
-QEMU_SETTINGS = """
-user = "root"
-group = "root"
-security_driver = "none"
-remember_owner = 0
-cgroup_controllers = []
-namespaces = []
-stdio_handler = "file"
-"""
-START = """
-set -e
-for folder in etc/libvirt etc/passwd etc/group etc/hosts run var/lib var/log var/cache; do
-  mount --bind "$0/$folder" "/$folder"
-done
-hostname "$(basename "$0")"
-exec libvirtd
-"""
-DOMAIN = """
-<domain type='qemu'>
-  <name>vm</name>
-  <uuid>5bd1e2a0-0000-4000-8000-000000000001</uuid>
-  <memory unit='MiB'>16</memory>
-  <os><type arch='x86_64' machine='pc'>hvm</type></os>
-  <devices>
-    {disks}
-    <serial type='file'><source path='/var/log/serial' append='on'/></serial>
-  </devices>
-</domain>
-"""
+SOURCE = f"<source protocol='nbd' name='{{}}'><host transport='unix' socket='{SOCKET}'/></source>"
 
 
-class Machine:
-    def __init__(self, cluster: Cluster, host: str, root: Path) -> None:
-        self.host, self.root = host, root
-        for folder in ("etc/libvirt/hooks/qemu.d", "run/millpond", "var/lib", "var/log"):
-            (root / folder).mkdir(parents=True)
-        (root / "var/cache").mkdir()
-        (root / SOCKET[1:]).symlink_to(cluster.socket(host))
-        (root / "etc/passwd").write_text("root:x:0:0::/:\nlibvirt-qemu:x:1:1::/:\n")
-        (root / "etc/group").write_text("root:x:0:\nlibvirt-qemu:x:1:\n")
-        (root / "etc/hosts").write_text(f"127.0.0.1 localhost\n127.0.0.1 {root.name}\n")
-        (root / "etc/libvirt/qemu.conf").write_text(QEMU_SETTINGS)
-        (root / "etc/libvirt/libvirtd.conf").write_text(
-            f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\nauth_unix_ro = "none"\n'
-        )
-        hook = HERE.parents[1] / "packaging/libvirt/qemu-hook"
-        shutil.copy(hook, root / "etc/libvirt/hooks/qemu.d/millpond")
-        # libvirt passes its hooks little but $PATH.
-        program = root / "millpond"
-        program.write_text(f'#!/bin/sh\nexec "{MILLPOND}" --config "{cluster.config}" "$@"\n')
-        program.chmod(0o755)
-        self.uri = f"qemu+unix:///system?socket={root}/run/libvirt/libvirt-sock"
-        path = f"{root}:/usr/sbin:/usr/bin"
-        self.env = dict(cluster.env, PATH=path, LIBVIRT_DEFAULT_URI=self.uri)
-
-    @contextlib.contextmanager
-    def running(self) -> Iterator["Machine"]:
-        with contextlib.ExitStack() as stack:
-            stack.callback(self.stop_libvirt)
-            self.start_libvirt()
-            command = ["nsenter", "--mount", f"--target={self.daemon.pid}", "millpond", "libvirt"]
-            log = stack.enter_context((self.root / "resumer.log").open("w"))
-            self.resumer = subprocess.Popen(
-                [*command, "resume"], env=dict(self.env, SPDLOG_LEVEL="debug"), stderr=log
-            )
-            stack.callback(stack.enter_context(self.resumer).terminate)
-            stack.callback(self.virsh, "destroy", "vm", status=None)
-            yield self
-
-    def start_libvirt(self) -> None:
-        command = ["unshare", "--mount", "--uts", "sh", "-c", START, str(self.root)]
-        self.daemon = subprocess.Popen(command, env=self.env)
-        wait_until(
-            lambda: self.daemon.poll() is not None or self.virsh("list", status=None), "libvirtd"
-        )
-
-    def stop_libvirt(self) -> None:
-        self.daemon.terminate()
-        self.daemon.wait()
-
-    def virsh(self, *words: object, status: int | None = 0) -> str:
-        result = run("virsh", *words, env=self.env, status=status)
-        return result.stderr if status else result.stdout.strip()
-
-    def console(self) -> str:
-        serial = self.root / "var/log/serial"
-        said = serial.read_text() if serial.exists() else ""
-        assert set(said) <= {"."}, f"the guest saw an error or a wrong read: {said}"
-        return said
-
-    def resumes(self) -> int:
-        return (self.root / "resumer.log").read_text().count("resumed")
-
-    def wait_for_work(self) -> None:
-        before = len(self.console())
-        wait_until(lambda: len(self.console()) > before + 3, f"the guest working on {self.host}")
-
-    def wait_for_state(self, state: str) -> None:
-        wait_until(lambda: self.virsh("domstate", "--reason", "vm") == state, state)
-
-    def is_resumed_within(self, seconds: float) -> bool:
-        with contextlib.suppress(AssertionError):
-            return bool(wait_until(lambda: self.virsh("domstate", "vm") == "running", "", seconds))
-        return False
-
-    def migrate(self, to: "Machine", address: str = "127.0.0.1", status: int | None = 0) -> str:
-        words = ["migrate", "--live", "vm", to.uri, f"tcp://{address}"]
-        return self.virsh(*words, "--listen-address", "127.0.0.1", status=status)
-
-    def kill_qemu(self) -> None:
-        pid = (self.root / "run/libvirt/qemu/vm.pid").read_text()
-        os.kill(int(pid), signal.SIGKILL)
-        self.wait_for_state("shut off (crashed)")
+@contextlib.contextmanager
+def site(folder: Path, program: str = MILLPOND) -> Iterator[tuple[Cluster, Machines]]:
+    if os.geteuid() != 0:
+        pytest.skip("a libvirt with hooks needs root")
+    cluster = Cluster(folder / "pond", lifetime=10 * PATIENCE)
+    cluster.program = program
+    try:
+        cluster.up(**SMALL, **({"open_by_name": "false"} if program == MILLPOND else {}))
+        a, b = (Machine(cluster, host, folder / host) for host in ("host0", "host1"))
+        with a.running(), b.running():
+            yield cluster, (a, b)
+    finally:
+        cluster.destroy()
 
 
 @pytest.fixture(scope="module")
-def machines(
-    shared_cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
-) -> Iterator[tuple[Machine, Machine]]:
-    if os.geteuid() != 0:
-        pytest.skip("a libvirt with hooks needs root")
-    a, b = (
-        Machine(shared_cluster, host, tmp_path_factory.mktemp(host)) for host in ("host0", "host1")
-    )
-    with a.running(), b.running():
-        yield a, b
+def shared_site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Cluster, Machines]]:
+    with site(tmp_path_factory.mktemp("site")) as made:
+        yield made
 
 
 @pytest.fixture
-def vm(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], tmp_path: Path
-) -> Iterator[str]:
+def shared_cluster(shared_site: tuple[Cluster, Machines]) -> Cluster:
+    return shared_site[0]
+
+
+@pytest.fixture
+def machines(shared_site: tuple[Cluster, Machines]) -> Machines:
+    return shared_site[1]
+
+
+def boot(machines: Machines, xml: str, folder: Path, stamp: bool = True) -> None:
+    """Defines the VM on both machines, in vm.xml, and starts it afresh on the first."""
+    machines[0].virsh("destroy", "vm", status=None)
+    (folder / "vm.xml").write_text(xml)
+    for machine in machines:
+        machine.virsh("define", "--validate", folder / "vm.xml")
+    machines[0].virsh("start", "vm")
+    machines[0].wait_for_work(stamp)
+
+
+@pytest.fixture
+def vm(shared_cluster: Cluster, machines: Machines, tmp_path: Path) -> Iterator[str]:
     """Defined on both machines, and running on the first. Gives the name of its disk."""
     cluster, disk = shared_cluster, f"vm-{uuid.uuid4().hex[:8]}"
-    run("as", "-o", tmp_path / "guest.o", HERE / "counting_guest.s")
-    run("objcopy", "-O", "binary", "-j", ".text", tmp_path / "guest.o", tmp_path / "guest")
-    cluster.create(disk, "4M")
-    cluster.write(disk, 0, (tmp_path / "guest").read_bytes())
+    create_guest(cluster, disk, tmp_path)
     cluster.cli("snapshot", "create", f"{disk}@new")
     cluster.cli("clone", f"{disk}@new", f"{disk}-idle")
-    names = [disk, f"{disk}-idle", f"{disk}@new"]
-    disks = cluster.cli("disk", "attach", *names, "--host", "host0", "--libvirt")
-    assert disks.stderr == ""
-    domain = tmp_path / "vm.xml"
-    domain.write_text(DOMAIN.format(disks=disks.stdout.replace(cluster.socket("host0"), SOCKET)))
-    for machine in machines:
-        machine.virsh("define", "--validate", domain)
-    machines[0].virsh("start", "vm")
-    machines[0].wait_for_work()
+    boot(machines, domain_xml(device_xml(cluster, disk, f"{disk}-idle", f"{disk}@new")), tmp_path)
     yield disk
 
     for machine in machines:
@@ -180,7 +85,7 @@ def vm(
 
 
 def test_a_restart_of_the_host_is_a_pause(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     a = machines[0]
     for number in (signal.SIGTERM, signal.SIGKILL):
@@ -201,18 +106,20 @@ def test_a_restart_of_the_host_is_a_pause(
     strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request"
 )
 def test_an_idle_vm_migrates_after_its_hosts_restart(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     a, b = machines
     a.virsh("destroy", "vm")
     shared_cluster.cli("disk", "detach", vm, f"{vm}-idle", "--force")
-    boot = shared_cluster.read(vm)[:512]
-    assert boot.count(HALT_AND_REPEAT) == 1
-    turn = boot.index(HALT_AND_REPEAT)
-    shared_cluster.write(vm, 0, boot[:turn] + HALT_FOR_EVER + boot[turn + 3 :])
+    code = shared_cluster.read(export_of(shared_cluster, vm))[:512]
+    assert code.count(HALT_AND_REPEAT) == 1
+    turn = code.index(HALT_AND_REPEAT)
+    idle = code[:turn] + HALT_FOR_EVER + code[turn + 3 :]
+    shared_cluster.write(export_of(shared_cluster, vm), 0, idle)
     (a.root / "var/log/serial").unlink()
     a.virsh("start", "vm")
     wait_until(a.console, "the guest's one write")
+    a.wait_for_stamp()
 
     shared_cluster.kill("host0")
     shared_cluster.start("host0")
@@ -224,7 +131,7 @@ def test_an_idle_vm_migrates_after_its_hosts_restart(
 
 
 def test_migration_there_and_back(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     a, b = machines
     for source, destination in ((a, b), (b, a), (a, b)):
@@ -246,11 +153,8 @@ def test_migration_there_and_back(
     shared_cluster.start("host1")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a mirror's writes pass for the guest's"
-)
 def test_a_migration_that_copies_storage_leaves_the_disks_alone(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     a, b = machines
     shared_cluster.cli("snapshot", "create", f"{vm}-idle@start")
@@ -262,18 +166,176 @@ def test_a_migration_that_copies_storage_leaves_the_disks_alone(
         return (tmp_path / name).stat().st_size
 
     unchanged = size_of_changes("early")
-    # A guest that ran could lose writes, and fail the fixture's own check.
+    a.migrate(b, "--copy-storage-all", status=1)
+    a.wait_for_work()
+    assert size_of_changes("later") == unchanged
+    assert shared_cluster.owner(vm) == shared_cluster.owner(f"{vm}-idle") == "host0"
+    a.migrate(b)
+    b.wait_for_work()
+
+
+def test_a_guest_writes_during_post_copy(machines: Machines, vm: str, tmp_path: Path) -> None:
+    a, b = machines
+    slowly = ["--bandwidth", "1", "--postcopy-bandwidth", "1"]
+    # Memory that is no zeros, so that the rest takes a minute to follow.
+    (tmp_path / "filling").write_bytes(os.urandom(64 << 20))
+    loader = f"loader,file={tmp_path}/filling,addr=0x1000000,force-raw=on"
+    extra = "<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>"
+    extra += f"<arg value='-device'/><arg value='{loader}'/></commandline></domain>"
+    xml = (tmp_path / "vm.xml").read_text().replace(">16<", ">96<").replace("</domain>", extra)
+    boot(machines, xml, tmp_path)
+    words = a.migration(b, "--postcopy", "--timeout", "1", "--timeout-postcopy", *slowly)
+    with subprocess.Popen(["virsh", *words], env=a.env) as migration:
+        b.wait_for_work(stamp=False)
+        state = a.virsh("domstate", "--reason", "vm")
+        a.virsh("migrate-setspeed", "vm", "1000", "--postcopy")
+    assert state == "paused (post-copy)"
+    assert migration.returncode == 0
+    b.wait_for_work()
+
+
+def test_a_suspended_vm_takes_its_disks_along(
+    shared_cluster: Cluster, machines: Machines, vm: str
+) -> None:
+    a, b = machines
     a.virsh("suspend", "vm")
-    words = ["migrate", "--live", "--copy-storage-all", "vm", b.uri, "tcp://127.0.0.1"]
-    a.virsh(*words, "--listen-address", "127.0.0.1", status=None)
-    if "former" in shared_cluster.cli("disk", "info", vm).stdout and not b.virsh("list", "--name"):
-        pytest.fail("the VM has lost its disk")
-    if size_of_changes("later") != unchanged:
-        pytest.fail("a disk was copied onto itself")
+    a.migrate(b)
+    b.wait_for_stamp()
+    wait_until(lambda: shared_cluster.owner(vm) == "host1", "the disk's move")
+    b.virsh("resume", "vm")
+    b.wait_for_work()
+
+
+@pytest.mark.parametrize("restarted", [[], ["host1"]])
+def test_a_migration_is_confirmed_through_restarts(
+    shared_cluster: Cluster, machines: Machines, vm: str, restarted: list[str]
+) -> None:
+    a, b = machines
+    with b.frozen_service():
+        a.migrate(b)
+        b.wait_for_state("paused (I/O error)")
+        assert shared_cluster.owner(vm) == "host0"
+        shared_cluster.kill(*restarted)
+    shared_cluster.start(*restarted)
+    b.wait_for_work()
+
+
+def test_no_vm_migrates_to_a_machine_without_the_service(machines: Machines, vm: str) -> None:
+    a, b = machines
+    b.stop_service()
+    try:
+        assert "millpond-libvirt is not running" in a.migrate(b, status=1)
+    finally:
+        b.start_service()
+    a.wait_for_work()
+
+
+def test_a_vm_that_has_lost_a_disk_does_not_get_it_back_by_migrating(
+    shared_cluster: Cluster, machines: Machines, vm: str
+) -> None:
+    a, b = machines
+    shared_cluster.cli("disk", "reset", f"{vm}-idle", "--force")
+    assert f"disk {vm}-idle has been written, reset" in a.migrate(b, status=1)
+    a.wait_for_work()
+
+
+@pytest.mark.parametrize("place", ["firmware", "backing", "header", "read-only"])
+def test_every_kind_of_disk_follows_its_vm(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path, place: str
+) -> None:
+    a, b = machines
+    firmware, disk, overlay = "", "", tmp_path / "overlay"
+    if place == "firmware":
+        shared_cluster.create(f"{vm}-variables", "128K")
+        firmware = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
+        firmware += f"<nvram type='network'>{SOURCE.format(f'{vm}-variables')}</nvram>"
+    elif place == "read-only":
+        disk = f"<disk type='network'>{SOURCE.format(f'{vm}-idle')}<readonly/>"
+    else:
+        base = f"nbd+unix:///{vm}@new?socket={SOCKET}"
+        run("qemu-img", "create", "-f", "qcow2", "-u", "-b", base, "-F", "raw", overlay, "4M")
+        disk = f"<disk type='file'><driver type='qcow2'/><source file='{overlay}'/><readonly/>"
+    if place == "backing":
+        disk += f"<backingStore type='network'><format type='raw'/>{SOURCE.format(f'{vm}-idle')}"
+        disk += "<backingStore/></backingStore>"
+    disk += "<target dev='vdb' bus='virtio'/></disk>" if disk else ""
+    a.virsh("destroy", "vm")
+    boot(machines, domain_xml(device_xml(shared_cluster, vm) + disk, firmware), tmp_path)
+    a.migrate(b)
+    b.wait_for_work()
+    # QEMU writes all the firmware's variables as it resumes, before libvirt ends the migration.
+    assert "Could not update" not in (b.root / "var/log/libvirt/qemu/vm.log").read_text()
+    b.virsh("managedsave", "vm")
+    b.virsh("start", "vm")
+    b.wait_for_work()
+
+
+def test_a_vm_opens_a_disk_only_once_it_is_attached_to_it(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    other, device = f"{vm}-other", tmp_path / "device.xml"
+    shared_cluster.create(other, "4M")
+    shared_cluster.cli("snapshot", "create", f"{other}@s")
+    for name, target in ((other, "vdx"), (f"{other}@s", "vdy")):
+        device.write_text(device_xml(shared_cluster, name).replace("vda", target))
+        assert "Denied by server" in a.virsh("attach-device", "vm", device, status=1)
+        words = ["disk", "attach", name, "--host", "host0", "--libvirt", "--vm"]
+        assert "runs no VM absent" in a.millpond(*words, "absent", status=1)
+        printed = a.millpond(*words, "vm").replace(shared_cluster.socket("host0"), SOCKET)
+        assert printed.replace("vda", target) == device.read_text()
+        stranger = ["qemu-io", "-r", "-f", "raw", "-c", "quit", shared_cluster.uri(name)]
+        assert "has no attachment" in run(*stranger, status=1).stderr
+        a.virsh("attach-device", "vm", device)
+    a.migrate(b)
+    b.wait_for_work()
+    wait_until(lambda: shared_cluster.owner(other) == "host1", "the plugged disk's move")
+
+
+def test_a_vm_cannot_open_its_neighbours_disk(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a = machines[0]
+
+    def write_neighbour(disks: str) -> Path:
+        xml = domain_xml(disks).replace(">vm<", ">neighbour<").replace("0001<", "0002<")
+        (tmp_path / "neighbour.xml").write_text(xml.replace("log/serial", "log/neighbour"))
+        return tmp_path / "neighbour.xml"
+
+    device = f"<disk type='network'>{SOURCE.format(vm)}<target dev='vdx' bus='virtio'/></disk>"
+    assert f"disk {vm} is in use" in a.virsh("create", write_neighbour(device), status=1)
+    a.virsh("create", write_neighbour(""))
+    try:
+        (tmp_path / "device.xml").write_text(device)
+        refusal = a.virsh("attach-device", "neighbour", tmp_path / "device.xml", status=1)
+        assert "Denied by server" in refusal
+        assert "millpond:" not in a.virsh("dumpxml", "neighbour")
+    finally:
+        a.virsh("destroy", "neighbour")
+    a.wait_for_work()
+
+
+def test_any_user_can_read_the_pid_file(machines: Machines, vm: str) -> None:
+    """The package's host is not root."""
+    assert (machines[0].root / "qemu/vm.pid").stat().st_mode & 0o004
+
+
+def test_a_start_waits_for_a_host_that_restarts(
+    shared_cluster: Cluster, machines: Machines, vm: str
+) -> None:
+    a = machines[0]
+    a.virsh("destroy", "vm")
+    shared_cluster.kill("host0")
+    with subprocess.Popen(["virsh", "start", "vm"], env=a.env) as start:
+        hooks = ["pgrep", "--parent", a.daemon.pid, "--full", "libvirt hook start"]
+        wait_until(lambda: run(*hooks, status=None).stdout, "the hook")
+        shared_cluster.start("host0")
+    assert start.returncode == 0
+    a.wait_for_work()
 
 
 def test_a_start_after_a_crash_and_a_second_start(
-    machines: tuple[Machine, Machine], vm: str
+    machines: Machines, vm: str
 ) -> None:
     a, b = machines
     assert "host0" in b.virsh("start", "vm", status=1)
@@ -284,21 +346,59 @@ def test_a_start_after_a_crash_and_a_second_start(
         next_one.wait_for_work()
 
 
+@pytest.mark.parametrize("stamped", [False, True])
 def test_an_offline_migration_lets_no_second_start_in(
-    machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path, stamped: bool
 ) -> None:
     a, b = machines
     a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
-    assert "host0" in b.virsh("start", "vm", status=1)
+    if stamped:
+        (tmp_path / "live.xml").write_text(a.virsh("dumpxml", "vm"))
+        b.virsh("define", tmp_path / "live.xml")
+    assert "in use on host0" in b.virsh("start", "vm", status=1)
     a.wait_for_work()
+    assert shared_cluster.owner(vm) == "host0"
+    a.migrate(b)
+    b.wait_for_work()
+
+
+def test_an_old_stamp_in_the_xml_does_not_hinder_a_boot(
+    machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    boot(machines, a.virsh("dumpxml", "vm"), tmp_path)
+    a.virsh("destroy", "vm")
+    a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+    b.virsh("start", "vm")
+    b.wait_for_work()
+
+
+def test_an_offline_migration_during_a_restore_lets_no_save_in(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    """A later hook plays the migration. The save is of the VM that runs, so its stamp fits."""
+    a, b = machines
+    unsaved = [f"--diskspec=vd{letter},snapshot=no" for letter in "abc"]
+    memory = ["--no-metadata", "--memspec", f"file={tmp_path}/memory"]
+    a.virsh("snapshot-create-as", "vm", *memory, *unsaved)
+    rival = b.hook.with_name("rival")
+    rival.write_text('#!/bin/sh\n[ "$2" != restore ] || millpond libvirt hook migrate\n')
+    rival.chmod(0o755)
+    try:
+        assert "in use on host0" in b.virsh("restore", tmp_path / "memory", status=1)
+    finally:
+        rival.unlink()
+    a.wait_for_work()
+    assert shared_cluster.owner(vm) == "host0"
 
 
 def test_an_offline_migration_lets_no_old_save_in(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     a, b = machines
     a.virsh("save", "vm", tmp_path / "old")
     a.virsh("restore", tmp_path / "old")
+    a.wait_for_work()
     a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
     assert "in use on host0" in b.virsh("restore", tmp_path / "old", status=1)
     a.wait_for_work()
@@ -310,79 +410,158 @@ def test_an_offline_migration_lets_no_old_save_in(
     assert shared_cluster.owner(vm) == "host1"
 
 
-@pytest.mark.parametrize("change", ["rollback", "reset"])
-def test_a_managed_save_is_not_resumed_on_other_contents(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, change: str
+def change_disk(cluster: Cluster, disk: str, change: str) -> None:
+    if change == "write":
+        cluster.write(export_of(cluster, disk), 0, b"x" * 4096)
+    elif change == "rollback":
+        cluster.cli("disk", "rollback", f"{disk}@early")
+    elif change == "reset":
+        cluster.cli("disk", "reset", disk)
+    else:
+        cluster.cli("disk", "rm", disk)
+        cluster.create(disk, "4M")
+
+
+@pytest.mark.parametrize("change", ["write", "rollback", "reset", "replacement"])
+def test_a_managed_save_is_not_resumed_after_any_change(
+    shared_cluster: Cluster, machines: Machines, vm: str, change: str
 ) -> None:
     a = machines[0]
+    if change == "rollback":
+        shared_cluster.cli("snapshot", "create", f"{vm}-idle@early")
     a.virsh("managedsave", "vm")
-    shared_cluster.cli("snapshot", "create", f"{vm}-idle@saved")
     a.virsh("start", "vm")
     a.wait_for_work()
 
-    a.virsh("managedsave", "vm")
-    shared_cluster.cli("disk", change, f"{vm}-idle" + ("@saved" if change == "rollback" else ""))
+    # A save needs no manager.
+    managers = list(shared_cluster.processes("manager"))
+    shared_cluster.freeze(*managers)
+    try:
+        a.virsh("managedsave", "vm")
+    finally:
+        shared_cluster.thaw(*managers)
+    change_disk(shared_cluster, f"{vm}-idle", change)
     for _ in range(2):
-        assert f"disk {vm}-idle was rolled back" in a.virsh("start", "vm", status=1)
-    if change == "rollback":
-        (a.root / "var/lib/libvirt/qemu/save/vm.save.millpond").unlink()
-        a.virsh("start", "vm")
-    else:
-        a.virsh("start", "vm", "--force-boot")
+        refusal = a.virsh("start", "vm", status=1)
+        assert f"disk {vm}-idle has been written, reset" in refusal and "--force-boot" in refusal
+    a.virsh("start", "vm", "--force-boot")
     a.wait_for_work()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the hook is not told which save it is"
-)
+def test_a_managed_save_outlasts_a_start_with_no_host(
+    shared_cluster: Cluster, machines: Machines, vm: str
+) -> None:
+    a = machines[0]
+    a.virsh("managedsave", "vm")
+    shared_cluster.kill("host0")
+    assert "is not available on the host host0" in a.virsh("start", "vm", status=1)
+    shared_cluster.start("host0")
+    a.virsh("start", "vm")
+    assert a.virsh("domstate", "--reason", "vm") == "running (restored)"
+    a.wait_for_work()
+
+
+@pytest.mark.parametrize("change", ["write", "rollback", "reset"])
 def test_a_plain_save_is_not_restored_on_other_contents(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path, change: str
 ) -> None:
     a = machines[0]
+    shared_cluster.cli("snapshot", "create", f"{vm}-idle@early")
     a.virsh("save", "vm", tmp_path / "save")
-    shared_cluster.cli("disk", "reset", f"{vm}-idle")
-    a.virsh("restore", tmp_path / "save", status=None)
-    if a.virsh("domstate", "vm") == "running":
-        pytest.fail("it was restored")
+    change_disk(shared_cluster, f"{vm}-idle", change)
+    for machine in machines:
+        assert f"disk {vm}-idle has been" in machine.virsh("restore", tmp_path / "save", status=1)
 
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the note of the save does not show it"
-)
-@pytest.mark.parametrize("change", ["write", "reset with no note"])
-def test_a_managed_save_is_not_resumed_after_any_change(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, change: str
-) -> None:
-    a = machines[0]
-    if change == "write":
-        a.virsh("managedsave", "vm")
-        shared_cluster.write(f"{vm}-idle", 0, b"x" * 4096)
-    else:
-        managers = list(shared_cluster.processes("manager"))
-        shared_cluster.freeze(*managers)
-        try:
-            a.virsh("managedsave", "vm")
-        finally:
-            shared_cluster.thaw(*managers)
-        shared_cluster.cli("disk", "reset", f"{vm}-idle")
-    a.virsh("start", "vm", status=None)
-    if a.virsh("domstate", "--reason", "vm") == "running (restored)":
-        pytest.fail("it was restored")
-
-
-def test_a_save_is_restored_with_the_snapshot_that_was_taken_of_it(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
-) -> None:
-    a = machines[0]
-    a.virsh("save", "vm", tmp_path / "save")
-    shared_cluster.cli("snapshot", "create", f"{vm}@saved")
-    shared_cluster.cli("disk", "rollback", f"{vm}@saved")
+    # The override is for one restore.
+    a.millpond("libvirt", "allow-resume", "vm")
     a.virsh("restore", tmp_path / "save")
     a.wait_for_work()
+    a.virsh("destroy", "vm")
+    assert "allow-resume vm" in a.virsh("restore", tmp_path / "save", status=1)
+
+
+def test_a_save_is_restored_twice_only_with_the_snapshot_that_was_taken_of_it(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    a.virsh("save", "vm", tmp_path / "save")
+    shared_cluster.cli("snapshot", "create", f"{vm}@saved")
+    a.virsh("restore", tmp_path / "save")
+    a.wait_for_work()
+    a.virsh("destroy", "vm")
+    assert f"disk {vm} has been written" in a.virsh("restore", tmp_path / "save", status=1)
+
+    shared_cluster.cli("disk", "rollback", f"{vm}@saved")
+    (a.root / "var/log/serial").unlink()
+    b.virsh("restore", tmp_path / "save")
+    b.wait_for_work()
+
+
+def test_a_save_with_no_stamp_is_restored_only_if_that_is_allowed(
+    machines: Machines, vm: str
+) -> None:
+    a = machines[0]
+    a.virsh("destroy", "vm")
+    with a.frozen_service():
+        a.virsh("start", "vm")
+        a.virsh("managedsave", "vm")
+    assert "has no stamp" in a.virsh("start", "vm", status=1)
+    a.millpond("libvirt", "allow-resume", "vm")
+    a.virsh("start", "vm")
+    assert a.virsh("domstate", "--reason", "vm") == "running (restored)"
+    a.wait_for_work()
+
+
+def test_a_managed_save_is_not_resumed_after_a_restore_of_the_metadata(tmp_path: Path) -> None:
+    with site(tmp_path) as (cluster, machines):
+        a = machines[0]
+        create_guest(cluster, "vm", tmp_path)
+        boot(machines, domain_xml(device_xml(cluster, "vm")), tmp_path)
+        cluster.cli("metadata", "backup", tmp_path / "backup")
+        a.wait_for_work()
+        a.virsh("managedsave", "vm")
+        restore_metadata(cluster, tmp_path / "backup")
+        for host in ("host0", "host1"):
+            cluster.wait_for_member(host, up=True)
+        assert "disk vm has been written, reset" in a.virsh("start", "vm", status=1)
+
+
+@pytest.mark.parametrize("then", ["save", "migration with no stamp"])
+def test_a_vm_runs_on_through_an_upgrade(tmp_path: Path, then: str) -> None:
+    """The last release's hook did nothing at a start, and its service left no stamp."""
+    if not RELEASE.exists():
+        pytest.skip("run scripts/build-release")
+    with site(tmp_path, str(RELEASE)) as (cluster, (a, b)):
+        create_guest(cluster, "vm", tmp_path)
+        a.stop_service()
+        a.hook.chmod(0o644)
+        boot((a, b), domain_xml(device_xml(cluster, "vm")), tmp_path, stamp=False)
+        a.hook.chmod(0o755)
+        # The package is installed, and the host is still the old one.
+        assert "in use on host0" in b.virsh("start", "vm", status=1)
+        assert "still runs Millpond 0.6.0" in a.migrate(b, status=1)
+
+        cluster.program = MILLPOND
+        for name in cluster.processes():
+            if not name.startswith("etcd"):
+                cluster.kill(name, number=signal.SIGTERM)
+                cluster.start(name)
+                cluster.wait_for_health("ok")
+        a.start_service()
+        a.wait_for_work()
+        assert "in use on host0" in b.virsh("start", "vm", status=1)
+        if then == "save":
+            a.virsh("save", "vm", tmp_path / "save")
+            b.virsh("restore", tmp_path / "save")
+        else:
+            a.stop_service()
+            a.virsh("metadata", "vm", "urn:millpond:stamp", "--live", "--remove")
+            a.migrate(b)
+        b.wait_for_work()
 
 
 def test_a_vm_is_resumed_that_libvirt_wrongly_says_a_user_paused(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     """libvirt says so if a request fails while a migration ends. That is a race, so here the
     reason is changed in the state that libvirt keeps."""
@@ -399,19 +578,14 @@ def test_a_vm_is_resumed_that_libvirt_wrongly_says_a_user_paused(
 
 
 def test_a_vm_is_resumed_that_migrated_while_it_waited_for_its_host(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     a, b = machines
     # An idle disk would not have reconnected, and would fail the migration.
     a.virsh("destroy", "vm")
-    disk = shared_cluster.cli("disk", "attach", vm, "--host", "host0", "--libvirt").stdout
-    domain = tmp_path / "vm.xml"
-    domain.write_text(DOMAIN.format(disks=disk.replace(shared_cluster.socket("host0"), SOCKET)))
-    a.virsh("create", domain)
-    a.wait_for_work()
+    boot(machines, domain_xml(device_xml(shared_cluster, vm)), tmp_path)
 
-    a.resumer.send_signal(signal.SIGSTOP)
-    try:
+    with a.frozen_service():
         shared_cluster.kill("host0")
         a.wait_for_state("paused (I/O error)")
         a.virsh("resume", "vm")  # QEMU begins to reconnect at its second failed request
@@ -419,15 +593,13 @@ def test_a_vm_is_resumed_that_migrated_while_it_waited_for_its_host(
         shared_cluster.start("host0")
         wait_until(lambda: shared_cluster.json("disk", "info", vm)["connected"], "QEMU's return")
         a.migrate(b)
-    finally:
-        a.resumer.send_signal(signal.SIGCONT)
     b.wait_for_work()
 
 
 @pytest.mark.parametrize("iothread", [False, True])
 def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
     shared_cluster: Cluster,
-    machines: tuple[Machine, Machine],
+    machines: Machines,
     vm: str,
     tmp_path: Path,
     iothread: bool,
@@ -435,13 +607,8 @@ def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
     """With an I/O thread libvirt blames the request, and without one the user."""
     a = machines[0]
     if iothread:
-        domain = tmp_path / "vm.xml"
-        text = domain.read_text().replace("<os>", "<iothreads>1</iothreads><os>")
-        domain.write_text(text.replace("<driver ", "<driver iothread='1' "))
-        a.virsh("destroy", "vm")
-        a.virsh("define", domain)
-        a.virsh("start", "vm")
-        a.wait_for_work()
+        xml = (tmp_path / "vm.xml").read_text().replace("<os>", "<iothreads>1</iothreads><os>")
+        boot(machines, xml.replace("<driver ", "<driver iothread='1' "), tmp_path)
     a.virsh("suspend", "vm")  # so that the host freezes between requests
     shared_cluster.freeze("host0")
     a.virsh("resume", "vm")
@@ -466,7 +633,7 @@ def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
     strict=True, raises=pytest.fail.Exception, reason="libvirt ignores a paused VM's suspend"
 )
 def test_a_suspend_during_a_pause_for_the_host_lasts(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     a = machines[0]
     shared_cluster.kill("host0")
@@ -478,17 +645,17 @@ def test_a_suspend_during_a_pause_for_the_host_lasts(
 
 
 def test_a_migration_that_fails_leaves_the_vm_working(
-    machines: tuple[Machine, Machine], vm: str
+    machines: Machines, vm: str
 ) -> None:
     a, b = machines
-    assert "refused" in a.migrate(b, address="127.0.0.2", status=1)
+    assert "refused" in a.virsh(*a.migration(b, address="127.0.0.2"), status=1)
     a.wait_for_work()
     a.migrate(b)
     b.wait_for_work()
 
 
 def test_a_vm_that_was_replaced_while_paused_writes_no_more(
-    shared_cluster: Cluster, machines: tuple[Machine, Machine], vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
     a, b = machines
     shared_cluster.kill("host0")
@@ -502,8 +669,12 @@ def test_a_vm_that_was_replaced_while_paused_writes_no_more(
     assert a.console() == before and shared_cluster.owner(vm) == "host1"
 
 
-def test_the_hook_leaves_other_vms_alone(tmp_path: Path) -> None:
-    disk = "<disk><source protocol='nbd'><host transport='unix' socket='/a'/></source></disk>"
-    words = [MILLPOND, "--config", tmp_path / "missing.toml", "libvirt", "incoming"]
-    assert run(*words, input=DOMAIN.format(disks=disk)).stdout == ""
+@pytest.mark.parametrize("settings", [None, "not TOML"])
+def test_the_hook_leaves_other_vms_alone(tmp_path: Path, settings: str | None) -> None:
+    if settings:
+        (tmp_path / "millpond.toml").write_text(settings)
+    words = [MILLPOND, "--config", tmp_path / "millpond.toml", "libvirt", "hook", "start"]
+    ours = domain_xml(f"<disk>{SOURCE.format('a')}</disk>")
+    assert run(*words, input=ours.replace(SOCKET, "/another")).stdout == ""
+    assert "millpond.toml" in run(*words, input=ours, status=1).stderr
     assert "not libvirt's XML" in run(*words, input="<domain>", status=1).stderr

@@ -159,7 +159,9 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
     attached.set_is_next(own->unconfirmed());
     co_return attached;
   }
-  if (order.migrating() && !hosts_in_the_way(disk, host, true).empty()) {
+  if (const auto sources = hosts_in_the_way(disk, host, true);
+      order.migrating() && !sources.empty()) {
+    attached.set_source(*sources.begin());
     co_await make_next(std::move(disk), order, attachment);
     attached.set_is_next(true);
     co_return attached;
@@ -217,6 +219,9 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
     const pb::Disk disk = co_await read_disk(context_.meta, order.name());
     const pb::Attachment* own = find_in_use(disk, context_.host, order);
     if (own == nullptr) co_return;
+    if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
+      co_return;
+    }
     if (own->unconfirmed()) {
       const auto done = co_await attempt(disks_.take_by_migration(disk.id(), own->migration()));
       if (!done && is_lost_race(done.error())) continue;

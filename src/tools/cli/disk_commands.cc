@@ -5,6 +5,7 @@
 #include "tools/cli/disk_report.h"
 #include "tools/cli/transfer.h"
 #include "tools/cli/vm_arguments.h"
+#include "tools/libvirt/hook.h"
 
 namespace millpond::cli {
 namespace {
@@ -103,6 +104,7 @@ struct AttachArguments {
   pb::AttachRequest request;
   bool qemu = false;
   bool libvirt = false;
+  std::string vm;
 };
 
 // How to reach each disk.
@@ -136,10 +138,16 @@ void attach(Context& context, AttachArguments& arguments) {
       std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
     request.set_host(config.machine);
   }
+  if (!arguments.vm.empty()) libvirt::require_running(arguments.vm);
   if (arguments.qemu || arguments.libvirt) request.set_kind(pb::Attachment::VM);
   request.set_for_libvirt(arguments.libvirt);
   const pb::Outcomes outcomes =
       call_for_each(context, admin::kAttach, request, arguments.names, "Attaching");
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (arguments.vm.empty() || outcome.code() != 0) continue;
+    libvirt::attach_to_running(config, arguments.vm,
+                               {.name = outcome.name(), .socket = outcome.socket()});
+  }
   print_directions(context, outcomes, arguments.qemu, arguments.libvirt);
 }
 
@@ -156,13 +164,18 @@ void add_attach(CLI::App& family, Context& context) {
           "By default the one named as this machine is; else the disk's owner, or the least loaded")
       ->type_name("HOST");
   add_force(command, arguments.request, "Take a disk that is in use, and cut off its client");
-  command.add_flag_callback(
+  CLI::Option* token = command.add_flag_callback(
       "--token", [&arguments] { arguments.request.set_token(true); },
       "For a client that is remote, behind a proxy, or hidden from the host");
   CLI::Option* qemu = command.add_flag("--qemu", arguments.qemu,
                                        "For a VM: print QEMU's arguments, not the NBD URI");
-  command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
-      ->excludes(qemu);
+  CLI::Option* libvirt =
+      command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
+          ->excludes(qemu);
+  command.add_option("--vm", arguments.vm, "The running VM, on this machine, that is to plug them")
+      ->type_name("VM")
+      ->needs(libvirt)
+      ->excludes(token);
   add_json(command, context);
   command.callback([&] { attach(context, arguments); });
 }

@@ -1,11 +1,81 @@
 #include "tools/libvirt/domain.h"
 
-#include <filesystem>
+#include <algorithm>
+#include <array>
+#include <fstream>
 #include <pugixml.hpp>
 
 #include "runtime/base/error.h"
+#include "runtime/os/processes.h"
 
 namespace millpond::libvirt {
+namespace {
+
+void add_sources(pugi::xml_node layer, NbdDisk disk, std::vector<NbdDisk>& disks) {
+  if (layer.empty()) return;
+  const pugi::xml_node source = layer.child("source");
+  const pugi::xml_node host = source.find_child_by_attribute("host", "transport", "unix");
+  if (std::string_view(source.attribute("protocol").value()) == "nbd" && !host.empty()) {
+    disk.name = source.attribute("name").value();
+    disk.socket = host.attribute("socket").value();
+    disks.push_back(disk);
+  }
+  add_sources(source.child("dataStore"), disk, disks);
+  disk.read_only = true;
+  add_sources(layer.child("backingStore"), disk, disks);
+}
+
+std::optional<pb::Process> read_stamp(pugi::xml_node metadata) {
+  for (const pugi::xml_node element : metadata.children()) {
+    const pugi::xml_attribute space = element.find_attribute([](pugi::xml_attribute each) {
+      return std::string_view(each.name()).starts_with("xmlns") &&
+             std::string_view(each.value()) == kStampNamespace;
+    });
+    if (space.empty()) continue;
+    pb::Process process;
+    process.set_boot(element.attribute("boot").value());
+    process.set_pid(element.attribute("pid").as_uint());
+    process.set_started(element.attribute("started").as_ullong());
+    if (process.pid() != 0) return process;
+  }
+  return std::nullopt;
+}
+
+Domain read_domain(pugi::xml_node root) {
+  Domain domain{.name = root.child_value("name"),
+                .uuid = root.child_value("uuid"),
+                .disks = {},
+                .stamp = read_stamp(root.child("metadata"))};
+  for (const pugi::xml_node disk : root.child("devices").children("disk")) {
+    add_sources(disk,
+                {.target = disk.child("target").attribute("dev").value(),
+                 .read_only = !disk.child("readonly").empty()},
+                domain.disks);
+  }
+  add_sources(root.child("os").child("nvram"), {}, domain.disks);
+  return domain;
+}
+
+bool was_started_with_incoming(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
+  for (std::string word; std::getline(file, word, '\0');) {
+    if (word == "-incoming") return true;
+  }
+  return false;
+}
+
+// A migration that is failing may show any job or none, so only the state can tell.
+bool shows_a_run(std::string_view state, std::string_view reason) {
+  constexpr std::array kPauses{"user", "ioerror", "watchdog", "post-copy", "post-copy failed"};
+  return state == "running" || state == "pmsuspended" ||
+         (state == "paused" && std::ranges::count(kPauses, reason) != 0);
+}
+
+std::filesystem::path run_file(const std::string& name, const char* extension) {
+  return std::filesystem::weakly_canonical(kRunDirectory) / (name + extension);
+}
+
+}  // namespace
 
 bool NbdDisk::is_served_at(const std::string& path) const {
   std::error_code unreadable;
@@ -13,23 +83,43 @@ bool NbdDisk::is_served_at(const std::string& path) const {
   return !real.empty() && real == std::filesystem::weakly_canonical(path, unreadable);
 }
 
-std::vector<NbdDisk> nbd_disks(const std::string& domain) {
+Domain parse_domain(const std::string& xml) {
   pugi::xml_document document;
-  if (const auto parsed = document.load_string(domain.c_str()); !parsed) {
-    throw Error(Code::kInvalid, "that is not libvirt's XML for a VM: {}", parsed.description());
+  const pugi::xml_parse_result parsed = document.load_string(xml.c_str());
+  Domain domain = read_domain(document.child("domain"));
+  if (!parsed || domain.name.empty()) {
+    throw Error(Code::kInvalid, "that is not libvirt's XML for a VM: {}",
+                parsed ? "it has no name" : parsed.description());
   }
-  std::vector<NbdDisk> disks;
-  for (const pugi::xml_node disk : document.child("domain").child("devices").children("disk")) {
-    for (auto layer = disk; !layer.empty(); layer = layer.child("backingStore")) {
-      const pugi::xml_node source = layer.find_child_by_attribute("source", "protocol", "nbd");
-      const pugi::xml_node host = source.find_child_by_attribute("host", "transport", "unix");
-      if (host.empty()) continue;
-      disks.push_back({.target = disk.child("target").attribute("dev").value(),
-                       .name = source.attribute("name").value(),
-                       .socket = host.attribute("socket").value()});
-    }
-  }
-  return disks;
+  return domain;
 }
+
+std::string stamp_xml(const pb::Process& process) {
+  return fmt::format("<process boot='{}' pid='{}' started='{}'/>", process.boot(), process.pid(),
+                     process.started());
+}
+
+std::optional<RunningVm> find_running(const std::string& name) {
+  pugi::xml_document document;
+  if (!document.load_file(run_file(name, ".xml").c_str())) return std::nullopt;
+  const pugi::xml_node status = document.child("domstatus");
+  const pid_t pid = status.attribute("pid").as_int();
+  const std::optional<os::ProcessStat> stat = os::stat_of(pid);
+  if (!stat) return std::nullopt;
+  const std::string_view job = status.child("job").attribute("async").value();
+  RunningVm vm{.domain = read_domain(status.child("domain")),
+               .process = {},
+               .has_loaded_memory = was_started_with_incoming(pid),
+               .is_starting = job == "start",
+               .is_migrating_in = job == "migration in",
+               .has_run = shows_a_run(status.attribute("state").value(),
+                                      status.attribute("reason").value())};
+  vm.process.set_boot(os::this_boot());
+  vm.process.set_pid(pid);
+  vm.process.set_started(stat->started);
+  return vm;
+}
+
+std::filesystem::path pid_file_of(const std::string& name) { return run_file(name, ".pid"); }
 
 }  // namespace millpond::libvirt

@@ -1,21 +1,54 @@
-// What libvirt's description of a VM says of its disks.
+// What libvirt's XML says of a VM, and what its files say of one that runs. Nothing here calls
+// libvirt, so a hook may use it.
 #pragma once
 
+#include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "protocol/meta/records.pb.h"
+
 namespace millpond::libvirt {
+
+// Has NAME.pid and NAME.xml for each VM that runs. libvirt replaces the second at each change.
+inline constexpr const char* kRunDirectory = "/run/libvirt/qemu";
+inline constexpr const char* kStampNamespace = "urn:millpond:stamp";
 
 // An export of an NBD server on a unix socket, which need not be a host's.
 struct NbdDisk {
-  std::string target;  // "vda"
+  std::string target;  // "vda"; empty for the firmware's variables
   std::string name;
   std::string socket;
+  bool read_only = false;
 
   bool is_served_at(const std::string& path) const;
 };
 
-// Those that are the backing of another disk too. Throws kInvalid unless `domain` is XML.
-std::vector<NbdDisk> nbd_disks(const std::string& domain);
+struct Domain {
+  std::string name;
+  std::string uuid;
+  std::vector<NbdDisk> disks;  // with those that back another
+  // The process that last ran it. A save and a migration carry this along with the memory.
+  std::optional<pb::Process> stamp;
+};
+
+// Throws kInvalid unless `xml` describes a VM.
+Domain parse_domain(const std::string& xml);
+// The element of kStampNamespace that parse_domain() reads as `process`.
+std::string stamp_xml(const pb::Process& process);
+
+struct RunningVm {
+  Domain domain;
+  pb::Process process;
+  bool has_loaded_memory = false;  // its QEMU was started with -incoming, and did not boot
+  bool is_starting = false;        // by a boot or a restore
+  bool is_migrating_in = false;
+  bool has_run = false;  // its guest runs here, or is paused as only one that has arrived can be
+};
+
+// Nothing unless it has a process.
+std::optional<RunningVm> find_running(const std::string& name);
+std::filesystem::path pid_file_of(const std::string& name);
 
 }  // namespace millpond::libvirt

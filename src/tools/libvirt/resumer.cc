@@ -12,8 +12,8 @@
 
 #include "runtime/base/units.h"
 #include "runtime/os/descriptor.h"
-#include "runtime/process/spawn.h"
 #include "tools/libvirt/domain.h"
+#include "tools/libvirt/virsh.h"
 
 namespace millpond::libvirt {
 namespace {
@@ -23,25 +23,8 @@ using Clock = std::chrono::steady_clock;
 // QEMU fails one request before it reconnects, and others while it waits to try again.
 constexpr Duration kFirstRetry = 100ms;
 constexpr Duration kSlowestRetry = 2s;
-constexpr Duration kEpisode = 10s;   // a pause within this of the last is the same trouble
-constexpr Duration kRecheck = 10s;   // in case an event was missed
-constexpr Duration kPatience = 30s;  // with one command, since libvirt waits for a frozen QEMU
-
-// In English, since what it prints is read.
-process::Command virsh(std::initializer_list<std::string> words) {
-  process::Command command{"env", "LC_ALL=C", "virsh", "--quiet"};
-  command.insert(command.end(), words);
-  return command;
-}
-
-std::string ask(std::initializer_list<std::string> words) {
-  std::string answer;
-  process::run(virsh(words), [&, deadline = Clock::now() + kPatience](std::string_view piece) {
-    answer += piece;
-    if (Clock::now() > deadline) throw Error(Code::kUnavailable, "libvirt does not answer");
-  });
-  return answer;
-}
+constexpr Duration kEpisode = 10s;  // a pause within this of the last is the same trouble
+constexpr Duration kRecheck = 10s;  // in case an event was missed
 
 std::vector<std::string> lines_of(const std::string& text) {
   return absl::StrSplit(text, '\n', absl::SkipWhitespace());
@@ -67,7 +50,7 @@ std::vector<std::string> awaited(const std::string& vm, const std::vector<std::s
   const std::string state = ask({"domstate", "--reason", vm});
   const bool blames_user = state.starts_with("paused (user)");
   if (!blames_user && !state.starts_with("paused (I/O error)")) return {};
-  const std::vector<NbdDisk> disks = nbd_disks(ask({"dumpxml", vm}));
+  const std::vector<NbdDisk> disks = parse_domain(ask({"dumpxml", vm})).disks;
   const std::vector<std::string> errors = lines_of(ask({"domblkerror", vm}));
   std::vector<std::string> found;
   // A migration carries the pause over, but not which disk failed. If the trouble is not ours, the

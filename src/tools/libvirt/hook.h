@@ -1,0 +1,27 @@
+// What libvirt's hook does. It never calls libvirt, which is waiting for it.
+//
+// libvirt does not say at `start` whether a VM boots, is restored or migrates in. So `restore` and
+// `migrate` leave a note. A note may be left over, as by an offline migration, so `started`, which
+// can see the truth, refuses a VM whose disks were attached on a wrong belief. Until then it can
+// write to no disk that is another's, or that does not fit its memory.
+#pragma once
+
+#include <string>
+
+#include "tools/config/config.h"
+#include "tools/libvirt/domain.h"
+
+namespace millpond::libvirt {
+
+// `operation` is libvirt's: migrate, restore, start, started or release. Throws to refuse it.
+void run_hook(const config::Config& config, const std::string& operation, const Domain& domain);
+
+// The next start of `vm` on this machine, within ten minutes, takes its memory to fit its disks.
+void allow_resume(const std::string& vm);
+
+// Throws kNotFound unless `vm` runs on this machine.
+void require_running(const std::string& vm);
+// For a disk or snapshot that is about to be plugged into such a VM.
+void attach_to_running(const config::Config& config, const std::string& vm, const NbdDisk& disk);
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,17 @@
+// Commands for the libvirt that `virsh` reaches by default. Private to src/tools/libvirt.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+
+#include "runtime/process/spawn.h"
+
+namespace millpond::libvirt {
+
+// In English, since what it prints is read.
+process::Command virsh(std::initializer_list<std::string> words);
+
+// What that prints. Throws kIo if it fails, and kUnavailable if it hangs.
+std::string ask(std::initializer_list<std::string> words);
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,132 @@
+#include "tools/libvirt/vm_disks.h"
+
+#include <algorithm>
+
+#include "protocol/control/host_methods.h"
+#include "runtime/io/backoff.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
+
+namespace millpond::libvirt {
+namespace {
+
+constexpr Duration kRestartWait = 10s;
+constexpr Duration kOrderTimeout = 60s;  // it may have to take a disk from a dead host
+constexpr Duration kReleaseTimeout = 2s;
+
+// A file that several machines share may give all their hosts one socket.
+const host::Options* host_of(const config::Config& config, const NbdDisk& disk) {
+  const host::Options* found = nullptr;
+  for (const host::Options& host : config.hosts) {
+    if ((found == nullptr || host.name == config.machine) && disk.is_served_at(host.socket)) {
+      found = &host;
+    }
+  }
+  return found;
+}
+
+// Nothing from a host of 0.6.0, which does not know the order.
+template <class Reply>
+Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Options& host,
+                                          rpc::Method<pb::VmOrder, Reply> method,
+                                          pb::VmOrder order) {
+  Env& env = network.env();
+  const Time deadline = env.now() + kRestartWait;
+  for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(env)) {
+    const Result<Reply> reply =
+        co_await attempt(network.peer(host.address).call(method, order, kOrderTimeout));
+    if (reply) co_return *reply;
+    const Error& error = reply.error();
+    if (std::string_view(error.what()).ends_with("is not served here")) co_return std::nullopt;
+    if (error.code() != Code::kUnavailable) throw Error(error);
+    if (env.now() > deadline) {
+      throw Error(error.code(), "{} is not available on the host {}: {}. See `millpond status`",
+                  order.name(), host.name, error.what());
+    }
+  }
+}
+
+Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
+                  std::optional<std::string>& next) {
+  const auto reply = co_await send_patiently(network, host, control::kAttachVm, order);
+  // Such a host opens a disk to any VM that boots.
+  if (!reply && (order.migrating() || order.has_resumes())) {
+    throw Error(Code::kInvalid, "the host {} still runs Millpond 0.6.0: restart it", host.name);
+  }
+  if (reply && reply->is_next()) {
+    next = fmt::format("disk {} is in use on {}", order.name(), reply->source());
+  }
+}
+
+template <class T>
+Task<> without_reply(Task<T> call) {
+  co_await call;
+}
+
+Task<> with_network(Env& env, const rpc::Handshake& handshake,
+                    const std::function<std::vector<Task<Result<>>>(rpc::Network&)>& make) {
+  rpc::Network network(env, handshake);
+  for (Result<>& result : co_await gather(env, make(network))) unwrap(std::move(result));
+}
+
+}  // namespace
+
+VmDisks::VmDisks(const config::Config& config, const Domain& domain) : config_(config) {
+  for (const NbdDisk& disk : domain.disks) {
+    const host::Options* host = host_of(config, disk);
+    if (host == nullptr || disk.name.contains('~')) continue;
+    const auto same = std::ranges::find_if(disks_, [&](const Disk& each) {
+      return each.host == host && each.order.name() == disk.name;
+    });
+    const bool read_only = disk.read_only || disk.name.contains('@');
+    if (same != disks_.end()) {
+      same->order.set_read_only(same->order.read_only() && read_only);
+      continue;
+    }
+    pb::VmOrder& order = disks_.emplace_back(host).order;
+    order.set_name(disk.name);
+    order.set_pid_file(pid_file_of(domain.name));
+    order.set_read_only(read_only);
+  }
+}
+
+bool VmDisks::has_writable() const {
+  return std::ranges::any_of(disks_, [](const Disk& disk) { return !disk.order.read_only(); });
+}
+
+std::optional<std::string> VmDisks::attach(const Memory& memory) const {
+  std::optional<std::string> next;
+  for_each([&](rpc::Network& network, Disk disk) {
+    disk.order.set_migrating(memory.migrating);
+    if (memory.resumes) *disk.order.mutable_resumes() = *memory.resumes;
+    return attach_one(network, *disk.host, disk.order, next);
+  });
+  return next;
+}
+
+void VmDisks::confirm(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_arrived() = process;
+    return without_reply(send_patiently(network, *disk.host, control::kConfirmVm, disk.order));
+  });
+}
+
+void VmDisks::release() const {
+  for_each([](rpc::Network& network, const Disk& disk) {
+    return without_reply(attempt(
+        network.peer(disk.host->address).call(control::kReleaseVm, disk.order, kReleaseTimeout)));
+  });
+}
+
+void VmDisks::for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const {
+  const tls::Handshake handshake = config::handshake(config_);
+  const std::function make = [&](rpc::Network& network) {
+    std::vector<Task<Result<>>> orders;
+    orders.reserve(disks_.size());
+    for (const Disk& disk : disks_) orders.push_back(attempt(order(network, disk)));
+    return orders;
+  };
+  os::run([&](Env& env) { return with_network(env, handshake, make); });
+}
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,51 @@
+// One VM's Millpond disks, and the orders about them to this machine's host. The calls block.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/control/host.pb.h"
+#include "runtime/rpc/network.h"
+#include "tools/config/config.h"
+#include "tools/libvirt/domain.h"
+
+namespace millpond::libvirt {
+
+// Whose memory a VM starts with.
+struct Memory {
+  bool migrating = false;
+  std::optional<pb::Process> resumes{};  // none if it boots, or is not to be checked
+};
+
+class VmDisks {
+ public:
+  // Those that `domain` opens by their plain names. A printed name has an attachment of its own.
+  VmDisks(const config::Config& config, const Domain& domain);
+
+  bool empty() const { return disks_.empty(); }
+  // Whether any is a disk, and no snapshot, that it may write.
+  bool has_writable() const;
+
+  // These two wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // does. If a disk stays another's until confirm(), it returns "disk a is in use on b".
+  std::optional<std::string> attach(const Memory& memory) const;
+  void confirm(const pb::Process& process) const;
+  // A host that misses this sees the process exit.
+  void release() const;
+
+ private:
+  struct Disk {
+    const host::Options* host;
+    pb::VmOrder order;
+  };
+
+  // For all the disks at once. Each is tried, and then the first failure is thrown.
+  void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
+
+  const config::Config& config_;
+  std::vector<Disk> disks_;
+};
+
+}  // namespace millpond::libvirt
