@@ -215,22 +215,31 @@ class Handshake {
     selection_ = std::move(selection);
   }
 
-  Task<> watch_for_end(bool& has_ended) {
+  Task<> watch_for_end(bool& has_ended, Condition& changed) {
     try {
       while (!stream_.has(1)) co_await stream_.arrival();
     } catch (const Error&) {
       has_ended = true;
+      changed.notify_all();
     }
   }
 
-  // A client that has left by the time of the answer never had the export, and so has no claim on
-  // it.
-  Task<> open(std::string name) {
+  // An opening ends when its client leaves. If it went on, it could yet displace another client.
+  Task<std::unique_ptr<Export>> open_while_wanted(std::string name) {
     bool has_left = false;
-    TaskGroup watcher(scheduler_);
-    watcher.spawn(watch_for_end(has_left));
-    std::unique_ptr<Export> opened = co_await or_reject(exports_.open(name, stream_.peer()));
+    std::optional<Result<std::unique_ptr<Export>>> opened;
+    Condition changed;
+    TaskGroup tasks(scheduler_);
+    tasks.spawn(watch_for_end(has_left, changed));
+    tasks.spawn(deliver(exports_.open(std::move(name), stream_.peer()), opened, changed));
+    while (!has_left && !opened) co_await changed.wait();
     if (has_left) throw Error(Code::kUnavailable, "the client left");
+    if (!*opened) throw rejection_for(opened->error());
+    co_return std::move(**opened);
+  }
+
+  Task<> open(std::string name) {
+    std::unique_ptr<Export> opened = co_await open_while_wanted(name);
     if (selection_.name == name && selection_.bitmap &&
         selection_.bitmap->export_id != opened->info().id) {
       throw Rejection{kRepErrUnknown,

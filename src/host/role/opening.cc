@@ -147,6 +147,13 @@ const pb::Attachment* find_writer(const pb::Disk& disk) {
   return nullptr;
 }
 
+const pb::Attachment* find_active_on(const pb::Disk& disk, const std::string& host) {
+  for (const pb::Attachment& attachment : disk.attachments()) {
+    if (attachment.client().host() == host && meta::is_active(disk, attachment)) return &attachment;
+  }
+  return nullptr;
+}
+
 // The others that are here may have read what the new writer is going to change.
 void displace_others(pb::Disk& disk, const pb::Client& client, Seq last) {
   meta::end_attachments(disk, std::bind_front(ends_at_a_write, std::cref(disk)), last);
@@ -216,9 +223,11 @@ bool takes_one_connection(const pb::Attachment& attachment) {
 }
 
 void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta::LastRecord last) {
-  if (attachment.state() != pb::Attachment::IDLE || attachment.migration() != 0) return;
-  const pb::Attachment* rival = meta::find_next(disk);
+  if (attachment.state() != pb::Attachment::IDLE) return;
   const std::string& host = attachment.client().host();
+  // Only a disk that leaves its host cuts off the clients whom a migration ends.
+  const pb::Attachment* rival =
+      attachment.migration() != 0 ? find_active_on(disk, host) : meta::find_next(disk);
   if ((rival == nullptr || rival->client().host() != host) && opens_as_writer(attachment)) {
     rival = find_firm_writer(disk, last);
   }
@@ -257,8 +266,8 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
   if (!visits) {
     if (is_idle && !last) throw Error(Code::kStale, "the disk's log has not been recovered");
     clear_the_way(disk, caller.host, !is_idle, silent, last);
-    check_room_for(disk, own, last);
   }
+  check_room_for(disk, own, last);
   auto* found = const_cast<pb::Attachment*>(find_named(disk, caller));
   pb::Attachment& attachment = found != nullptr ? (*found = own) : meta::add_attachment(disk, own);
   if (attachment.route().empty()) attachment.set_route(route_of(caller.peer));

@@ -59,11 +59,12 @@ Task<> forget_once(Context& context) {
 
 }  // namespace
 
-Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk, pb::UnusedOrder order,
-                        meta::AttachmentFilter ignored) {
+Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk,
+                        pb::UnusedOrder order, meta::AttachmentFilter ignored) {
   std::set<std::string> hosts;
   for (const pb::Attachment& each : disk.attachments()) {
-    if (meta::is_in_use(disk, each) && !(ignored && ignored(each))) hosts.insert(each.client().host());
+    if (meta::is_in_use(disk, each) && !(ignored && ignored(each)))
+      hosts.insert(each.client().host());
   }
   order.set_disk(disk.id());
   for (const std::string& host : hosts) {
@@ -78,8 +79,13 @@ Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk, p
 
 meta::AttachmentFilter seen_in(const pb::Disk& seen) {
   return [seen](const pb::Attachment& attachment) {
-    const pb::Attachment* then = meta::find_attachment(seen, attachment.client());
-    return then != nullptr && meta::is_live(seen, *then);
+    // One with an id stays the same attachment, whichever process has it by now.
+    const std::string& id = attachment.client().id();
+    return std::ranges::any_of(seen.attachments(), [&](const pb::Attachment& then) {
+      return meta::is_live(seen, then) &&
+             (id.empty() ? meta::is_same(then.client(), attachment.client())
+                         : then.client().id() == id);
+    });
   };
 }
 

@@ -72,16 +72,16 @@ void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const pb
            int64_t now_there) {
   const uint64_t id = request.intent().id();
   const auto is_there = [&](const std::string& name) { return name == host.name(); };
-  const bool is_elsewhere = is_in_use_on(disk, std::not_fn(is_there));
+  meta::cancel_migration(disk);
   if (const auto kind = kind_for(request, disk, host)) {
-    meta::cancel_migration(disk);
     if (is_in_use_on(disk, is_there)) {
       throw Error(Code::kBusy, "disk {} is in use on {} already: name another host", disk.name(),
                   host.name());
     }
     return meta::begin_migration(disk, id, meta::new_attachment(env, host.name(), *kind));
   }
-  if (is_there(disk.owner()) && !is_elsewhere) return meta::cancel_migration(disk);
+  const bool is_elsewhere = is_in_use_on(disk, std::not_fn(is_there));
+  if (is_in_use_on(disk, is_there) || (is_there(disk.owner()) && !is_elsewhere)) return;
   meta::begin_migration_by_name(disk, id, host.name(), now_there);
   disk.mutable_migration()->set_for_attachment(request.incoming_only());
 }
