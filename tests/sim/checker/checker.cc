@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sim/checker/admission.h"
 #include "sim/checker/clients.h"
 #include "sim/checker/contents.h"
 #include "sim/checker/visits.h"
@@ -55,7 +56,7 @@ class Checker {
   std::vector<Violation> run() {
     for (size_t session = 0; session < history_.sessions.size(); ++session) {
       overtaken_.push_back(overtaken_at(session));
-      check_not_barred(session);
+      check_stays_out(session);
       const Session& opened = history_.sessions[session];
       if (clients_.outlived_a_restore(opened)) {
         report(Guarantee::kOneWriter, opened.opened, opened,
@@ -78,6 +79,9 @@ class Checker {
     for (std::string& what : contents_.torn_snapshots()) {
       violations_.push_back({Guarantee::kSnapshots, kForever, std::move(what)});
     }
+    for (const auto rules : {check_openings, check_refusals, check_resumes}) {
+      std::ranges::move(rules(history_), std::back_inserter(violations_));
+    }
     std::ranges::sort(violations_, {}, &Violation::when);
     return violations_;
   }
@@ -87,13 +91,20 @@ class Checker {
     return a.disk == b.disk && !a.snapshot && !b.snapshot;
   }
 
-  // A disk has one host at a time, and there a new connection waits out the writes of a closed one.
+  // A disk has one host at a time, and one VM. There a new connection waits out the writes of a
+  // closed one.
   bool overtakes(size_t later, size_t earlier) const {
     const Session& a = history_.sessions[later];
     const Session& b = history_.sessions[earlier];
     if (!writes_same_disk(a, b)) return false;
-    return a.host == b.host ? a.dialled > b.closed
-                            : visits_.has_had_its_turn(earlier, visits_.claim(later).start);
+    if (a.host == b.host) {
+      if (a.dialled > b.closed) return true;
+      if (!history_.opens_as_writer(a.client) || !history_.opens_as_writer(b.client)) return false;
+      if (history_.attachment_of(a.client) == history_.attachment_of(b.client)) {
+        return a.opened > b.opened;
+      }
+    }
+    return visits_.has_had_its_turn(earlier, visits_.claim(later).start);
   }
 
   // The time after which nothing that the session sent may take effect.
@@ -124,25 +135,22 @@ class Checker {
   }
 
   // A host that still had a client cannot have given its disk up willingly.
-  void check_not_barred(size_t index) {
+  void check_stays_out(size_t index) {
     const Session& zombie = history_.sessions[index];
     for (size_t other = 0; other < history_.sessions.size(); ++other) {
       const Session& taker = history_.sessions[other];
       const Tick taken = visits_.claim(other).end;
-      if (!overtakes(other, index) || taken > zombie.closed) continue;
+      if (taker.host == zombie.host || !overtakes(other, index) || taken > zombie.closed) continue;
       for (const Session& back : history_.sessions) {
-        if (back.host != zombie.host || !writes_same_disk(back, taker) || back.dialled < taken) {
+        if (back.client != zombie.client || back.host != zombie.host ||
+            !writes_same_disk(back, taker) || back.dialled < taken) {
           continue;
         }
-        if (back.client == zombie.client && clients_.is_steady(zombie) &&
-            !visits_.may_be_visitor(index)) {
+        if (clients_.is_steady(zombie) && !visits_.may_be_visitor(index)) {
           return report(Guarantee::kOneWriter, back.opened, back,
                         fmt::format("was opened by the client that host{} took it from at {}",
                                     taker.host, seconds(taken)));
         }
-        // A client bars its own machine, which behind a proxy is not the host's.
-        const bool bars = !clients_.had_exited(zombie, back.opened) && !clients_.is_proxied(zombie);
-        if (back.client != zombie.client && !bars) continue;
         const auto lets_back = [&](const History::Attach& attach) {
           return !attach.refused && attach.disk == back.disk &&
                  attach.host.value_or(back.host) == back.host && attach.time.end > zombie.dialled &&
@@ -155,6 +163,21 @@ class Checker {
         }
       }
     }
+  }
+
+  bool may_be_denied(const Access& access) const {
+    if (visits_.may_have_yielded(access.session, access.time.end)) return true;
+    const Session& session = history_.sessions[access.session];
+    const History::Attachment* own = history_.attachment_of(session.client);
+    const bool may_be_reader = !history_.opens_as_writer(session.client) &&
+                               ((own != nullptr && own->is_reader) ||
+                                clients_.may_have_had_a_rival(session, access.time.end, visits_));
+    // A destination waits for the writer to leave, and not for the readers beside it.
+    if (access.kind == History::Kind::kRead) {
+      return may_be_reader && visits_.has_had_a_visitor(access.session, access.time.end);
+    }
+    return may_be_reader ||
+           (own != nullptr && own->confirmed && access.time.start < own->confirmed->end);
   }
 
   void check_answer(const Access& access) {
@@ -173,9 +196,7 @@ class Checker {
       report(write ? Guarantee::kOverload : Guarantee::kFresh, access,
              access.outcome == Outcome::kFailed ? "failed" : "was refused for want of space");
     }
-    if (access.outcome == Outcome::kDenied &&
-        !visits_.may_have_yielded(access.session, access.time.end) &&
-        !(write && clients_.may_have_had_a_rival(session, access.time.end, visits_))) {
+    if (access.outcome == Outcome::kDenied && !may_be_denied(access)) {
       report(Guarantee::kOneWriter, access, "was denied, with no migration and no other writer");
     }
     if (!write || access.outcome != Outcome::kDone) return;
@@ -183,6 +204,8 @@ class Checker {
       report(Guarantee::kOneWriter, access,
              fmt::format("was acknowledged, though the disk was taken at {}",
                          seconds(overtaken_[access.session])));
+    } else if (access.time.end < history_.may_write_from(session.client)) {
+      report(Guarantee::kOneWriter, access, "was acknowledged before its migration was confirmed");
     } else if (clients_.follows_another_writer(access)) {
       report(Guarantee::kOneWriter, access,
              "was acknowledged, though another client had written since its own last did");
@@ -197,9 +220,12 @@ class Checker {
     if (access.outcome == Outcome::kDenied) return;
     const bool is_whole = access.stamp == kZeros || access.count <= kRefusedWhole;
     if (access.outcome == Outcome::kNoSpace && is_whole) return;
+    const Session& session = history_.sessions[access.session];
+    const Tick earliest = std::max(access.time.start, history_.may_write_from(session.client));
+    if (earliest == kForever) return;
     contents_.add_write(
-        history_.sessions[access.session].disk, access.first, access.count,
-        {.time = {access.time.start, std::min(access.time.end, overtaken)},
+        session.disk, access.first, access.count,
+        {.time = {earliest, std::min(access.time.end, overtaken)},
          .stamp = access.stamp,
          .certain = access.outcome == Outcome::kDone && access.time.start < overtaken});
   }
@@ -245,11 +271,7 @@ class Checker {
   }
 
   void report(Guarantee broken, Tick when, const Session& session, const std::string& what) {
-    const std::string& name = session.snapshot ? history_.snapshots[*session.snapshot].name
-                                               : history_.disks[session.disk].name;
-    violations_.push_back(
-        {broken, when,
-         fmt::format("at {}, {} on host{}: {}", seconds(when), name, session.host, what)});
+    violations_.push_back(violation_on(history_, session, broken, when, what));
   }
 
   const History& history_;
@@ -262,6 +284,14 @@ class Checker {
 };
 
 }  // namespace
+
+Violation violation_on(const History& history, const Session& session, Guarantee broken, Tick when,
+                       std::string_view what) {
+  const std::string& name = session.snapshot ? history.snapshots[*session.snapshot].name
+                                             : history.disks[session.disk].name;
+  return {broken, when,
+          fmt::format("at {}, {} on host{}: {}", seconds(when), name, session.host, what)};
+}
 
 std::vector<Violation> check(const History& history) {
   std::vector<Violation> violations = Checker(history, Pass::kEveryRead).run();

@@ -22,6 +22,9 @@ struct Violation {
   std::string what;
 };
 
+Violation violation_on(const History& history, const History::Session& session, Guarantee broken,
+                       Tick when, std::string_view what);
+
 // In order of time, and at most one for each request.
 std::vector<Violation> check(const History& history);
 

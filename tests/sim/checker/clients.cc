@@ -11,10 +11,6 @@ using Session = History::Session;
 // With no fault, a host has recorded a goodbye by then.
 constexpr Tick kLettingGo = 3'000'000'000;
 
-bool is_acknowledged_write(const History::Access& access) {
-  return access.kind == History::Kind::kWrite && access.outcome == History::Outcome::kDone;
-}
-
 bool may_have_spared_holds(const History& history, const History::Eviction& eviction) {
   return !eviction.forced && std::ranges::any_of(history.faults, [&](const Interval& fault) {
     return fault.start < eviction.time.end && eviction.time.start - kLettingGo < fault.end;
@@ -31,7 +27,7 @@ Clients::Clients(const History& history) : history_(history) {
   std::map<size_t, std::map<size_t, Tick>> first_written;
   for (const History::Access& access : history.accesses) {
     const Session& session = history.sessions[access.session];
-    if (!is_acknowledged_write(access) || !session.client) continue;
+    if (!access.is_acknowledged_write() || !session.client) continue;
     for (const auto& [client, written] : first_written[session.disk]) {
       if (client == *session.client || written > access.time.start) continue;
       Tick& replaced = replaced_.try_emplace(client, kForever).first->second;
@@ -42,10 +38,6 @@ Clients::Clients(const History& history) : history_(history) {
       first_written[session.disk].try_emplace(*session.client, access.time.end);
     }
   }
-}
-
-bool Clients::is_proxied(const Session& session) const {
-  return session.client && history_.clients[*session.client].proxied;
 }
 
 bool Clients::is_steady(const Session& session) const {
@@ -62,12 +54,15 @@ bool Clients::may_hold_unseen(size_t client, Tick at) const {
   const auto evicts = [&](const History::Eviction& eviction) {
     return takes(eviction) && !may_have_spared_holds(history_, eviction);
   };
+  const auto writes = [&](const History::Access& access) {
+    return access.is_acknowledged_write() &&
+           is_since(history_.sessions[access.session].disk, access.time);
+  };
+  // A migration's source writes on, whatever becomes of its destination.
+  const History::Attachment* own = history_.attachment_of(client);
   return std::ranges::none_of(history_.evictions, evicts) &&
          std::ranges::none_of(history_.restores, takes) &&
-         std::ranges::none_of(history_.accesses, [&](const History::Access& access) {
-           return is_acknowledged_write(access) &&
-                  is_since(history_.sessions[access.session].disk, access.time);
-         });
+         ((own != nullptr && own->migration) || std::ranges::none_of(history_.accesses, writes));
 }
 
 std::set<std::string> Clients::disks_held_unseen(Tick at) const {
@@ -105,6 +100,15 @@ bool Clients::may_have_had_a_rival(const Session& session, Tick by, const Visits
   // A migration's destination becomes the writer if its source exits, even before it writes.
   for (size_t other = 0; other < history_.sessions.size(); ++other) {
     if (visits.may_be_visitor(other) && history_.sessions[other].opened < by) writers.insert(other);
+  }
+  // A VM is the writer from its opening, of which it may not have heard yet.
+  for (size_t other = 0; other < history_.clients.size(); ++other) {
+    const History::Client& vm = history_.clients[other];
+    if (history_.opens_as_writer(other) && !vm.stranger && vm.disk == session.disk &&
+        history_.attachment_of(other)->host == session.host && vm.life.start < by &&
+        (born < vm.life.end || may_hold_unseen(other, born))) {
+      return true;
+    }
   }
   return std::ranges::any_of(writers, [&](size_t writer) {
     const Session& other = history_.sessions[writer];

@@ -24,6 +24,9 @@ Visits::Visits(const History& history)
 }
 
 bool Visits::may_visit(const History::Session& session, Tick at) const {
+  if (const History::Attachment* own = history_.attachment_of(session.client)) {
+    return own->migration && !is_over(history_.migrations[*own->migration], at);
+  }
   return !session.snapshot &&
          std::ranges::any_of(history_.migrations, [&](const History::Migration& migration) {
            return migration.disk == session.disk && migration.host == session.host &&
@@ -52,16 +55,32 @@ bool Visits::has_had_its_turn(size_t session, Tick by) const {
   return visitors_[session] && by != kForever && visitor.closed < by && !may_visit(visitor, by);
 }
 
-bool Visits::may_have_yielded(size_t session, Tick by) const {
+bool Visits::has_had_a_visitor(size_t session, Tick by) const {
   const History::Session& source = history_.sessions[session];
   for (size_t i = 0; i < history_.sessions.size(); ++i) {
     const History::Session& other = history_.sessions[i];
     if (visitors_[i] && other.disk == source.disk && other.host != source.host &&
-        first_sent_[i] < by && !source.snapshot) {
+        std::max(other.opened, history_.may_write_from(other.client)) < by) {
       return true;
     }
   }
   return false;
+}
+
+bool Visits::may_have_yielded(size_t session, Tick by) const {
+  const History::Session& source = history_.sessions[session];
+  if (source.snapshot) return false;
+  for (size_t i = 0; i < history_.sessions.size(); ++i) {
+    const History::Session& other = history_.sessions[i];
+    if (visitors_[i] && other.disk == source.disk && other.host != source.host &&
+        std::max(first_sent_[i], history_.may_write_from(other.client)) < by) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(history_.attachments, [&](const History::Attachment& next) {
+    return next.disk == source.disk && next.host != source.host && next.confirmed &&
+           next.confirmed->start < by;
+  });
 }
 
 }  // namespace millpond::sim

@@ -23,6 +23,8 @@ class Visits {
   bool may_be_visitor(size_t session) const { return visitors_[session]; }
   // Whether a visitor on another host may have taken the session's disk by then.
   bool may_have_yielded(size_t session, Tick by) const;
+  // Whether one had opened it by then, which needed no confirmation.
+  bool has_had_a_visitor(size_t session, Tick by) const;
 
  private:
   bool may_visit(const History::Session& session, Tick at) const;

@@ -75,16 +75,20 @@ Task<> read_export(Stage& stage, Target target) {
   }
 }
 
-Task<> require_attached(Operator& people, size_t disk, size_t host) {
-  if (!co_await people.attach(disk, host, true)) {
-    throw Error(Code::kUnavailable, "d{} cannot be attached to host{}", disk, host);
-  }
+Task<> require_attached(Task<std::optional<Target>> attach, Target& target) {
+  const std::optional<Target> given = co_await attach;
+  if (!given)
+    throw Error(Code::kUnavailable, "d{} cannot be attached to host{}", target.disk, target.host);
+  target = *given;
 }
 
-Task<> read_disk(Stage& stage, Operator& people, size_t disk) {
-  const size_t host = stage.random.below(stage.plan.hosts);
-  co_await eventually(stage, [&] { return require_attached(people, disk, host); });
-  co_await read_export(stage, {.disk = disk, .host = host});
+Task<> attach_and_read(Stage& stage, Operator& people, Target target) {
+  co_await eventually(stage, [&] {
+    return require_attached(target.snapshot ? people.attach_snapshot(*target.snapshot, target.host)
+                                            : people.attach(target.disk, target.host, true),
+                            target);
+  });
+  co_await read_export(stage, target);
 }
 
 Task<> require_no_faults(Stage& stage) {
@@ -153,10 +157,13 @@ Task<> await_reaping(Stage& stage, const Transfers& transfers) {
 
 Task<> read_everything(Stage& stage, Operator& people) {
   std::vector<Task<>> readers;
-  for (const size_t disk : people.disks()) readers.push_back(read_disk(stage, people, disk));
+  const auto read = [&](size_t disk, std::optional<size_t> snapshot) {
+    readers.push_back(
+        attach_and_read(stage, people, {disk, snapshot, stage.random.below(stage.plan.hosts)}));
+  };
+  for (const size_t disk : people.disks()) read(disk, std::nullopt);
   for (const size_t snapshot : people.snapshots()) {
-    readers.push_back(read_export(stage, {stage.history.snapshots[snapshot].disk, snapshot,
-                                          stage.random.below(stage.plan.hosts)}));
+    read(stage.history.snapshots[snapshot].disk, snapshot);
   }
   return run_all(stage.env, std::move(readers));
 }

@@ -7,6 +7,7 @@
 #include "host/role/host.h"
 #include "manager/role/manager.h"
 #include "node/role/node.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/value.h"
 #include "runtime/base/probe.h"
@@ -148,8 +149,17 @@ std::vector<std::string> Cluster::manager_addresses() const {
   std::vector<std::string> addresses;
   addresses.reserve(plan_.managers);
   for (int i = 0; i < plan_.managers; ++i)
-    addresses.push_back(member_name(Role::kManager, i) + ":1");
+    addresses.push_back(address_of(member_name(Role::kManager, i)));
   return addresses;
+}
+
+std::optional<pb::Attachment> Cluster::find_attachment(const std::string& name) const {
+  for (const pb::Disk& disk : store_.records(meta::disks())) {
+    for (const pb::Attachment& one : disk.attachments()) {
+      if (meta::is_live(disk, one) && meta::export_name(disk, one) == name) return one;
+    }
+  }
+  return std::nullopt;
 }
 
 Task<> Cluster::supervise(Member& member) {
@@ -165,20 +175,20 @@ Task<> Cluster::supervise(Member& member) {
 
 Task<> Cluster::run_role(Member& member) {
   rpc::Network network(member.process.env(), handshake_);
-  const std::string address = member.name() + ":1";
+  const std::string address = address_of(member.name());
   if (member.role == Role::kNode) {
     co_await run_node(member, network);
   } else if (member.role == Role::kHost) {
     member.stop = {};
-    co_await host::serve(network,
-                         {.name = member.name(),
+    host::Options options{.name = member.name(),
                           .managers = manager_addresses(),
                           .address = address,
                           .socket = socket_of(member.name()),
                           .memory_bytes = plan_.host_bytes,
                           .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
-                          .cache_bytes = plan_.host_cache_bytes},
-                         member.stop);
+                          .cache_bytes = plan_.host_cache_bytes};
+    options.open_by_name = plan_.open_by_name;
+    co_await host::serve(network, std::move(options), member.stop);
   } else {
     RemoteStore store(store_, member.process, store_process());
     co_await manager::serve(network, store,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/role/node.h"
+#include "protocol/meta/records.pb.h"
 #include "runtime/io/sync.h"
 #include "sim/checker/stamp.h"
 #include "sim/cluster/plan.h"
@@ -51,11 +52,14 @@ class Cluster {
   std::vector<Member*> members();
   std::vector<Member*> members(Role role);
   static std::string host_name(size_t index);
+  static std::string address_of(const std::string& member) { return member + ":1"; }
   static std::string socket_of(const std::string& host);
   std::vector<std::string> manager_addresses() const;
   const OpenHandshake& handshake() const { return handshake_; }
 
   MemoryStore& store() { return store_; }
+  // The live one that is opened by this name.
+  std::optional<pb::Attachment> find_attachment(const std::string& name) const;
   // Stands for etcd in cuts.
   Process& store_process() { return world_.process("etcd"); }
   Condition& committed() { return committed_; }

@@ -27,9 +27,16 @@ Task<> create_disks(Stage& stage) {
   }
 }
 
+Task<Target> name_for_guest(Stage& stage, Operator& people, size_t disk, size_t host) {
+  if (stage.plan.open_by_name) co_return Target{.disk = disk, .host = host};
+  const std::optional<Target> target = co_await people.attach(disk, host, false);
+  if (!target) throw Error(Code::kUnavailable, "d{} cannot be attached to host{}", disk, host);
+  co_return *target;
+}
+
 // At about a desktop's rate, which even the smallest log has credit for.
-Task<> keep_busy(Stage& stage, size_t disk) {
-  Guest guest(stage, {.disk = disk, .host = 0});
+Task<> keep_busy(Stage& stage, Target target) {
+  Guest guest(stage, target);
   co_await guest.connected(kNever);
   for (;; co_await stage.idle(20ms)) {
     guest.submit({stage.random.one_of({nbd::kCmdRead, nbd::kCmdWrite}),
@@ -38,6 +45,7 @@ Task<> keep_busy(Stage& stage, size_t disk) {
 }
 
 void disable(Stage& stage, Member& member, bool may_be_slow) {
+  stage.history.faults.push_back({.start = stage.tick()});
   const uint64_t how = stage.random.below(may_be_slow ? 6 : 4);
   spdlog::warn("fault: {} {}", member.name(),
                std::array{"is killed", "loses power", "is paused", "is isolated", "has slow drives",
@@ -82,26 +90,26 @@ std::string owner_of(Stage& stage, const std::string& name) {
 }
 
 // The client follows the disk only once it has moved, so that it does not cause the move.
-Task<> follow(Stage& stage, size_t disk, Time deadline) {
+Task<> follow(Stage& stage, Operator& people, size_t disk, Time deadline) {
   const std::string& name = stage.history.disks[disk].name;
   size_t host = 0;
   while (host == 0 && co_await stage.cluster.committed().wait_until(deadline)) {
     while (owner_of(stage, name) != Cluster::host_name(host)) ++host;
   }
   if (host == 0) throw Error(Code::kUnavailable, "{} has not moved in time", name);
-  Guest guest(stage, {.disk = disk, .host = host});
+  Guest guest(stage, co_await name_for_guest(stage, people, disk, host));
   guest.submit({nbd::kCmdRead, 0, kDiskBlocks * kBlockBytes});
   guest.submit({nbd::kCmdWrite, 0, kBlockBytes});
   if (!co_await guest.settle(0, deadline)) throw Error(Code::kUnavailable, "{}", guest.trouble());
 }
 
-Task<> host_drill(Stage& stage) {
+Task<> host_drill(Stage& stage, Operator& people) {
   disable(stage, *stage.cluster.members(Role::kHost).front(), false);
   if (stage.random.chance(0.5)) disable(stage, any_node(stage), false);
   std::vector<Task<>> clients;
   clients.reserve(kDisks);
   for (size_t disk = 0; disk < kDisks; ++disk) {
-    clients.push_back(follow(stage, disk, stage.env.now() + kLongestFailover));
+    clients.push_back(follow(stage, people, disk, stage.env.now() + kLongestFailover));
   }
   co_await run_all(stage.env, std::move(clients));
   probe("sim.host_drill");
@@ -109,16 +117,18 @@ Task<> host_drill(Stage& stage) {
 
 }  // namespace
 
-Task<> drill(Stage& stage) {
+Task<> drill(Stage& stage, Operator& people) {
   co_await create_disks(stage);
   TaskGroup guests(stage.env);
-  for (size_t disk = 0; disk < kDisks; ++disk) guests.spawn(keep_busy(stage, disk));
+  for (size_t disk = 0; disk < kDisks; ++disk) {
+    guests.spawn(keep_busy(stage, co_await name_for_guest(stage, people, disk, 0)));
+  }
   co_await stage.env.sleep(stage.random.between(3s, 10s));
   co_await stage.writing.wait();
   co_await stage.idle(300us);
   // A known issue: a small log can run short of credit while a slow link holds up destage.
   const bool of_node = stage.plan.log_bytes == kRoomyLog && stage.random.chance(2.0 / 3);
-  co_await (of_node ? node_drill(stage) : host_drill(stage));
+  co_await (of_node ? node_drill(stage) : host_drill(stage, people));
 }
 
 }  // namespace millpond::sim

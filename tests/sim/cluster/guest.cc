@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/meta/catalog.h"
-#include "protocol/meta/holds.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::sim {
@@ -14,25 +12,24 @@ bool changes_data(uint16_t command) {
   return command == nbd::kCmdWrite || command == nbd::kCmdWriteZeroes || command == nbd::kCmdTrim;
 }
 
-// Whether the host has surely heard it.
-Task<bool> close_disk(NbdClient& connection, bool flushes) {
-  if (flushes) connection.send({.command = nbd::kCmdFlush}, {});
-  if (flushes && (co_await connection.receive()).error != 0) co_return false;
-  co_return co_await connection.say_goodbye();
-}
-
-// A goodbye is lost with a host that dies or stops before it has erased the hold.
-Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Member& host, int deaths) {
-  const auto is_held = [token](const pb::Disk& disk) {
-    return std::ranges::any_of(disk.holds(), [&](const pb::Hold& hold) {
-      return hold.client().token() == token && meta::is_live(disk, hold);
+// A goodbye is lost with a host that dies or stops before it has recorded that.
+Task<> follow_goodbye(Stage& stage, size_t client, const Member& host, int deaths) {
+  History::Client& record = stage.history.clients[client];
+  const std::string name = stage.history.attachment_of(client)->name;
+  const auto is_in_use = [&] {
+    const std::optional<pb::Attachment> own = stage.cluster.find_attachment(name);
+    return own && own->state() != pb::Attachment::IDLE;
+  };
+  const auto is_reused = [&] {
+    return std::ranges::any_of(stage.history.clients, [&](const History::Client& other) {
+      return &other != &record && other.attachment == record.attachment && !other.stranger &&
+             other.life.end > record.leaving;
     });
   };
-  History::Client& record = stage.history.clients[client];
   record.let_go = true;
   record.lingered.start = record.lingered.end = stage.tick();
-  while (std::ranges::any_of(stage.cluster.store().records(meta::disks()), is_held)) {
-    if (host.process.deaths() != deaths || host.stop.settled()) {
+  while (is_in_use()) {
+    if (host.process.deaths() != deaths || host.stop.settled() || is_reused()) {
       record.let_go = false;
       co_return;
     }
@@ -44,16 +41,10 @@ Task<> follow_goodbye(Stage& stage, size_t client, uint64_t token, const Member&
 
 }  // namespace
 
-Guest::Guest(Stage& stage, Target target)
-    : stage_(stage),
-      target_(target),
-      name_(target.snapshot ? stage.history.snapshots[*target.snapshot].name
-                            : stage.history.disks[target.disk].name) {
-  if (target_.machine) {
-    stage.history.clients[target_.machine->index()].steady = false;
-  } else {
-    target_.machine = std::make_shared<Machine>(stage, target_.disk, target_.proxied);
-  }
+Guest::Guest(Stage& stage, Target target) : stage_(stage), target_(std::move(target)) {
+  if (!target_.machine) target_.machine = std::make_shared<Machine>(stage, target_);
+  if (++machine().guests > 1) machine().record().steady = false;
+  name_ = fmt::format("{} (pid {})", machine().export_name(), machine().name().pid);
   tasks_.spawn(stay_connected());
 }
 
@@ -63,44 +54,20 @@ Guest::~Guest() {
 }
 
 Task<> Guest::shut_down() {
-  if (!target_.proxied || !client_ || !pending_.empty() || !stage_.random.chance(0.8)) co_return;
+  if (!client_ || !pending_.empty() || !stage_.random.chance(0.8)) co_return;
   tasks_.cancel();
-  const auto is_own_write = [&](const History::Access& access) {
-    return access.session == session_ && access.kind == History::Kind::kWrite &&
-           access.outcome == History::Outcome::kDone;
-  };
-  const bool wrote = std::ranges::any_of(stage_.history.accesses, is_own_write);
   const Member& host = *stage_.cluster.members(Role::kHost)[target_.host];
   const int deaths = host.process.deaths();
-  const Result<bool> heard =
-      co_await attempt(with_timeout(stage_.env, 1s, close_disk(*client_, !wrote)));
-  if (!heard || !*heard) co_return;
-  stage_.process.spawn(follow_goodbye(stage_, target_.machine->index(), token_, host, deaths));
-}
-
-std::string Guest::export_name() {
-  if (target_.proxied && token_ == 0) {
-    for (const pb::Disk& disk : stage_.cluster.store().records(meta::disks())) {
-      if (disk.name() == name_) token_ = meta::make_token(disk, target_.machine->index() + 1);
-    }
-  }
-  return token_ == 0 ? name_ : meta::with_token(name_, token_);
+  machine().record().leaving = std::min(machine().record().leaving, stage_.tick());
+  const Result<bool> heard = co_await attempt(with_timeout(stage_.env, 1s, client_->say_goodbye()));
+  if (!heard || !*heard || !machine().record().proxied) co_return;
+  stage_.process.spawn(follow_goodbye(stage_, machine().index(), host, deaths));
 }
 
 void Guest::abandon_tunnel() {
-  dead_tunnel_ = {std::move(*client_), ++stage_.last_stamp};
-  stage_.history.accesses.push_back({.kind = History::Kind::kWrite,
-                                     .session = session_,
-                                     .count = 1,
-                                     .time = {.start = stage_.tick()},
-                                     .stamp = dead_tunnel_->stamp});
+  dead_tunnel_.emplace(stage_, std::move(*client_), session_);
+  client_.reset();
   throw Error(Code::kUnavailable, "its tunnel has given the connection up");
-}
-
-void Guest::deliver_late() {
-  probe("sim.tunnel_delivered_late");
-  dead_tunnel_->connection.send({.command = nbd::kCmdWrite, .length = kSectorBytes},
-                                stamped_sectors(std::exchange(dead_tunnel_->stamp, kZeros), 0, 1));
 }
 
 Task<std::optional<uint64_t>> Guest::connected(Time deadline) {
@@ -125,38 +92,48 @@ std::string Guest::trouble() const {
 
 Task<> Guest::stay_connected() {
   for (Duration pause = 20ms;; pause = std::min<Duration>(2 * pause, 1s)) {
+    const size_t before = session_;
     refusal_ = (co_await attempt(converse())).error().what();
     spdlog::info("{} on host{}: {}", name_, target_.host, refusal_);
-    if (client_) pause = 20ms;
+    if (client_ || session_ != before) pause = 20ms;
     hang_up();
     while (lazy_ && was_served_ && pending_.empty()) co_await submitted_.wait();
     co_await stage_.idle(pause);
   }
 }
 
-Task<> Guest::converse() {
+Task<> Guest::connect() {
   const Tick dialled = stage_.tick();
-  std::unique_ptr<Stream> stream = co_await stage_.world.wires().connect(
-      stage_.process, Cluster::socket_of(Cluster::host_name(target_.host)),
-      target_.machine->name());
-  client_ = co_await NbdClient::open(std::move(stream), export_name(), stage_.random.chance(0.7));
+  Result<std::pair<NbdClient, size_t>> opened = co_await attempt(machine().open());
+  if (!opened && opened.error().code() != Code::kUnavailable && target_.attachment) {
+    stage_.history.refusals.push_back({.client = machine().index(),
+                                       .time = {dialled, stage_.tick()},
+                                       .may_pass = opened.error().code() != Code::kDenied,
+                                       .reason = opened.error().what()});
+  }
+  std::tie(client_, session_) = unwrap(std::move(opened));
+  if (dead_tunnel_) dead_tunnel_->note_replaced();
+}
+
+Task<> Guest::converse() {
+  co_await connect();
   if (std::exchange(was_served_, true) && lazy_) probe("sim.guest_reconnected_lazily");
-  session_ = stage_.history.sessions.size();
-  stage_.history.sessions.push_back({target_.disk, target_.snapshot, target_.host, dialled,
-                                     stage_.tick(), kForever, target_.machine->index()});
   spdlog::info("{} on host{}: opened, with {} to resend", name_, target_.host, pending_.size());
   if (!pending_.empty()) probe("sim.guest_resent");
   for (auto it = pending_.begin(); it != pending_.end();) {
     it = send(it->first, it->second) ? std::next(it) : pending_.erase(it);
   }
+  // It ends with this connection, after which it would be the VM's rightful one.
+  TaskGroup second(stage_.env);
+  if (stage_.history.has_one_connection(machine().index()) && stage_.random.chance(0.1)) {
+    second.spawn(machine().try_to_open());
+  }
   for (;;) {
     changed_.notify_all();
     const NbdClient::Reply reply = co_await client_->receive();
     record(pending_.extract(reply.cookie).mapped(), reply);
-    if (!target_.proxied || !stage_.random.chance(0.1)) continue;
-    if (dead_tunnel_ && dead_tunnel_->stamp != kZeros) {
-      deliver_late();
-    } else if (pending_.empty()) {
+    if (machine().record().proxied && pending_.empty() && stage_.random.chance(0.05) &&
+        (!dead_tunnel_ || dead_tunnel_->is_over())) {
       changed_.notify_all();
       abandon_tunnel();
     }

@@ -33,7 +33,10 @@ Task<> NbdClient::negotiate(uint32_t option, std::string payload) {
     const auto reply = load<nbd::OptionReply>(co_await stream_->read(sizeof(nbd::OptionReply)));
     CHECK(reply.magic == nbd::kOptionReplyMagic && reply.option == option);
     const Bytes body = co_await stream_->read(reply.length);
-    if ((reply.type & nbd::kRepError) != 0) throw Error(Code::kDenied, "{}", body.text());
+    if ((reply.type & nbd::kRepError) != 0) {
+      throw Error(reply.type == nbd::kRepErrPolicy ? Code::kDenied : Code::kNotFound, "{}",
+                  body.text());
+    }
     if (reply.type == nbd::kRepAck) co_return;
     if (reply.type == nbd::kRepInfo && load<nbd::Big16>(body) == nbd::kInfoExport) {
       size_ = load<nbd::InfoExport>(body).details.size;

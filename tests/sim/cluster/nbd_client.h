@@ -21,7 +21,8 @@ class NbdClient {
     std::vector<nbd::StatusDescriptor> runs;
   };
 
-  // Block status needs structured replies. Throws kDenied if the server refuses the export.
+  // Block status needs structured replies. Throws kDenied if the server refuses the client, and
+  // kNotFound if it cannot give it the export.
   static Task<NbdClient> open(Env& env, std::string socket, std::string name, bool structured);
   static Task<NbdClient> open(std::unique_ptr<Stream> stream, std::string name, bool structured);
 

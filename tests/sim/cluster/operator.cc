@@ -20,14 +20,16 @@ bool is_excused_lack(const Stage& stage, const Error& error, std::string_view re
 
 template <class Request, class Reply>
 Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Request request,
-                                       std::vector<Code> refusals, std::string_view lack) {
+                                       std::vector<Code> refusals, std::string_view lack,
+                                       Reply* reply) {
   const auto text = [&] { return request.GetTypeName() + " " + request.ShortDebugString(); };
   const bool logging = spdlog::should_log(spdlog::level::info);
   if (logging) spdlog::info("command {:#x}: {}", method.id, text());
   stage_.commanding.notify_all();
   try {
-    [[maybe_unused]] const Reply reply = co_await stage_.admin.call(method, request);
-    if constexpr (std::same_as<Reply, pb::Outcomes>) admin::require_success(reply);
+    Reply answer = co_await stage_.admin.call(method, request);
+    if constexpr (std::same_as<Reply, pb::Outcomes>) admin::require_success(answer);
+    if (reply != nullptr) *reply = std::move(answer);
     if (logging) spdlog::info("done: {}", text());
     co_return Fate::kDone;
   } catch (const Error& error) {
@@ -42,6 +44,18 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
     throw Error(error.code(), "{} failed with code {}: {}", text(),
                 std::to_underlying(error.code()), error.what());
   }
+}
+
+template <class Request, class Reply>
+Task<Operator::Fate> Operator::command_on(size_t disk, Interval& time,
+                                          rpc::Method<Request, Reply> method, Request request,
+                                          std::vector<Code> refusals, std::string_view lack,
+                                          Reply* reply) {
+  History::Command& record = stage_.history.commands.emplace_back(History::Command{disk, time});
+  if constexpr (requires { request.force(); }) record.forced = request.force();
+  const Fate fate = co_await command(method, std::move(request), std::move(refusals), lack, reply);
+  if (fate != Fate::kUnknown) record.time.end = time.end = stage_.tick();
+  co_return fate;
 }
 
 Task<> Operator::run() {
@@ -75,6 +89,7 @@ Task<> Operator::run() {
   operators.push_back(restart_stranded());
   co_await run_all(stage_.env, std::move(operators));
   co_await tasks_.join();
+  co_await libvirt_.join();
 }
 
 Task<> Operator::give_commands(std::vector<Command> enabled) {
@@ -95,15 +110,49 @@ Task<> Operator::keep_in_use(size_t disk) {
   size_t host = any_host();
   while (!stage_.calm && disks_.contains(disk)) {
     if (random_.chance(0.4)) host = any_host();
-    if (random_.chance(0.5)) co_await attach(disk, host, random_.chance(0.5));
     co_await stage_.env.sleep_until(tenancy.vacant_until);
-    tenancy.machines->spawn(live(stage_, {.disk = disk, .host = host}));
+    co_await start_client(*tenancy.machines, disk, host, random_.chance(0.25));
     // The machine may be taken for dead, and started again while it still runs.
     const Duration patience = random_.chance(0.5) ? random_.between(100ms, 4s) : 1min;
     (void)co_await attempt(with_timeout(stage_.env, patience, tenancy.machines->join()));
-    if (random_.chance(0.5)) co_await stage_.idle(200ms);
+    if (tenancy.machines->empty() || random_.chance(0.5)) co_await stage_.idle(100ms);
+    if (tenancy.machines->empty() && random_.chance(0.3)) co_await return_to_save(disk);
   }
   co_await tenancy.machines->join();
+}
+
+Task<> Operator::start_client(TaskGroup& group, size_t disk, size_t host, bool force) {
+  const bool by_libvirt = random_.chance(stage_.plan.libvirt_share);
+  const Kind kind =
+      random_.chance(0.2) ? Kind::kRelayed : random_.one_of({Kind::kVm, Kind::kVm, Kind::kTool});
+  const bool needs_name = !by_libvirt && (!stage_.plan.open_by_name || kind == Kind::kRelayed);
+  Target target{.disk = disk, .host = host};
+  if (needs_name || force || random_.chance(0.3)) {
+    const std::optional<Target> given =
+        co_await attach(disk, host, force, by_libvirt ? std::nullopt : std::optional(kind));
+    if (needs_name && !given) co_return;
+    target = given.value_or(target);
+  }
+  if (stage_.calm) co_return;
+  if (!by_libvirt) co_return group.spawn(use_name(stage_, target));
+  const std::vector<size_t>& saves = libvirt_.saves(disk);
+  std::optional<size_t> resumes;
+  if (!saves.empty() && random_.chance(0.6)) {
+    resumes = random_.chance(0.7) ? saves.back() : random_.pick(saves);
+  }
+  group.spawn(stage_.process.watch(libvirt_.run(target, resumes)));
+}
+
+Task<> Operator::return_to_save(size_t disk) {
+  if (libvirt_.saves(disk).empty() || snapshots_.size() > stage_.plan.max_snapshots) co_return;
+  const size_t save = libvirt_.saves(disk).back();
+  const std::optional<size_t> snapshot = co_await take_snapshot(disk);
+  if (!snapshot) co_return;
+  co_await libvirt_.run({.disk = disk, .host = any_host()});
+  co_await stage_.idle(100ms);
+  co_await roll_back_to(*snapshot);
+  probe("sim.returned_to_save");
+  co_await libvirt_.run({.disk = disk, .host = any_host()}, save);
 }
 
 Task<> Operator::maybe_vacate(size_t disk) {
@@ -114,19 +163,58 @@ Task<> Operator::maybe_vacate(size_t disk) {
   co_await stage_.idle(1ms);
 }
 
-Task<bool> Operator::attach(size_t disk, std::optional<size_t> host, bool force) {
+Target Operator::note_name(History::Attachment printed, std::optional<size_t> snapshot) {
+  Target target{printed.disk, snapshot, printed.host};
+  if (!printed.name.contains('~')) return target;
+  auto& known = stage_.history.attachments;
+  const auto same = std::ranges::find(known, printed.name, &History::Attachment::name);
+  target.attachment = same - known.begin();
+  if (printed.kind == Kind::kRelayed && random_.chance(0.3)) target.route = kOverTcp;
+  if (same == known.end()) known.push_back(std::move(printed));
+  return target;
+}
+
+Task<std::optional<Target>> Operator::attach(size_t disk, size_t host, bool force,
+                                             std::optional<Kind> kind) {
   pb::AttachRequest request;
   request.add_names(stage_.history.disks[disk].name);
-  if (host) request.set_host(Cluster::host_name(*host));
+  request.set_host(Cluster::host_name(host));
   request.set_force(force);
+  request.set_for_libvirt(!kind);
+  request.set_token(kind == Kind::kRelayed);
+  if (kind == Kind::kVm) request.set_kind(pb::Attachment::VM);
   History::Attach& record =
       stage_.history.attaches.emplace_back(History::Attach{disk, host, {.start = stage_.tick()}});
-  const Fate fate = co_await command(admin::kAttach, request, {Code::kNotFound, Code::kBusy},
-                                     "its snapshot is still in the log");
-  if (fate != Fate::kUnknown) record.time.end = stage_.tick();
+  pb::Outcomes reply;
+  const Fate fate = co_await command_on(disk, record.time, admin::kAttach, request,
+                                        {Code::kNotFound, Code::kBusy},
+                                        "its snapshot is still in the log", &reply);
   record.refused = fate == Fate::kRefused;
-  if (force && fate == Fate::kDone) stage_.history.evictions.push_back({disk, record.time});
-  co_return fate == Fate::kDone;
+  if (fate != Fate::kDone) co_return std::nullopt;
+  if (force) stage_.history.evictions.push_back({disk, record.time});
+  const pb::Outcome& told = reply.outcomes(0);
+  co_return note_name({.disk = disk,
+                       .host = host,
+                       .kind = kind.value_or(Kind::kVm),
+                       .name = told.export_name(),
+                       .made = record.time,
+                       .is_reader = told.warning().contains("only reads")});
+}
+
+Task<std::optional<Target>> Operator::attach_snapshot(size_t snapshot, size_t host) {
+  const History::Snapshot& wanted = stage_.history.snapshots[snapshot];
+  if (stage_.plan.open_by_name) co_return Target{wanted.disk, snapshot, host};
+  pb::AttachRequest request;
+  request.add_names(wanted.name);
+  request.set_host(Cluster::host_name(host));
+  const Tick start = stage_.tick();
+  pb::Outcomes reply;
+  if (co_await command(admin::kAttach, request, {Code::kNotFound}, "", &reply) != Fate::kDone) {
+    co_return std::nullopt;
+  }
+  co_return note_name(
+      {wanted.disk, host, Kind::kSnapshot, reply.outcomes(0).export_name(), {start, stage_.tick()}},
+      snapshot);
 }
 
 Task<> Operator::create() {
@@ -156,15 +244,18 @@ Task<> Operator::snapshot() {
   if (snapshots_.size() >= stage_.plan.max_snapshots) co_return;
   // Most worth testing is a snapshot in the middle of a burst.
   if (random_.chance(0.6)) co_await stage_.writing.wait_until(stage_.env.now() + 1s);
-  if (disks_.empty()) co_return;
-  const size_t disk = random_.pick(disks_);
+  if (!disks_.empty()) co_await take_snapshot(random_.pick(disks_));
+}
+
+Task<std::optional<size_t>> Operator::take_snapshot(size_t disk) {
   const size_t index = stage_.history.snapshots.size();
   pb::SnapshotRequest request;
   request.set_snapshot(fmt::format("{}@s{}", stage_.history.disks[disk].name, index));
   stage_.history.snapshots.push_back({request.snapshot(), disk, {.start = stage_.tick()}});
   if (co_await command(admin::kCreateSnapshot, request, {Code::kNotFound}) != Fate::kDone)
-    co_return;
+    co_return std::nullopt;
   add_snapshot(index);
+  co_return index;
 }
 
 void Operator::add_snapshot(size_t index) {
@@ -199,20 +290,24 @@ Task<> Operator::snapshot_group() {
 
 void Operator::record_restore(History::Restore restore, Fate fate) {
   if (fate == Fate::kRefused || fate == Fate::kRefusedLate) return;
-  if (fate == Fate::kDone) restore.time.end = stage_.tick();
   stage_.history.restores.push_back(restore);
 }
 
 Task<> Operator::roll_back() {
   if (snapshots_.empty()) co_return;
   const size_t snapshot = random_.pick(snapshots_);
-  const size_t disk = stage_.history.snapshots[snapshot].disk;
-  co_await maybe_vacate(disk);
+  co_await maybe_vacate(stage_.history.snapshots[snapshot].disk);
+  co_await roll_back_to(snapshot);
+}
+
+Task<> Operator::roll_back_to(size_t snapshot) {
   pb::SnapshotRequest request;
   request.set_snapshot(stage_.history.snapshots[snapshot].name);
-  const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
-  record_restore(restore,
-                 co_await command(admin::kRollback, request, {Code::kNotFound, Code::kBusy}));
+  History::Restore restore{
+      stage_.history.snapshots[snapshot].disk, snapshot, {.start = stage_.tick()}};
+  const Fate fate = co_await command_on(restore.disk, restore.time, admin::kRollback, request,
+                                        {Code::kNotFound, Code::kBusy});
+  record_restore(restore, fate);
 }
 
 Task<> Operator::reset() {
@@ -223,11 +318,12 @@ Task<> Operator::reset() {
   request.add_names(stage_.history.disks[disk].name);
   request.set_snapshot(stage_.history.snapshots[snapshot].name);
   request.set_force(random_.chance(0.7));
-  const History::Restore restore{disk, snapshot, {.start = stage_.tick()}};
+  History::Restore restore{disk, snapshot, {.start = stage_.tick()}, true};
   std::vector refusals{Code::kNotFound, Code::kBusy};
   // It may not be a clone, or may be larger than the snapshot.
   if (!request.force()) refusals.push_back(Code::kInvalid);
-  record_restore(restore, co_await command(admin::kReset, request, refusals));
+  const Fate fate = co_await command_on(disk, restore.time, admin::kReset, request, refusals);
+  record_restore(restore, fate);
 }
 
 Task<> Operator::resize() {
@@ -254,11 +350,12 @@ Task<> Operator::detach() {
   pb::DetachRequest request;
   request.add_names(stage_.history.disks[disk].name);
   request.set_force(random_.chance(0.5));
-  const Tick start = stage_.tick();
-  const Fate fate = co_await command(admin::kDetach, request, {Code::kNotFound, Code::kBusy},
-                                     request.force() ? "" : "its log cannot be destaged");
+  Interval time{.start = stage_.tick()};
+  const Fate fate =
+      co_await command_on(disk, time, admin::kDetach, request, {Code::kNotFound, Code::kBusy},
+                          request.force() ? "" : "its log cannot be destaged");
   if (fate != Fate::kDone) co_return;
-  stage_.history.evictions.push_back({disk, {start, stage_.tick()}, request.force()});
+  stage_.history.evictions.push_back({disk, time, request.force()});
 }
 
 Task<> Operator::move() { return move_disk(random_.pick(disks_)); }
@@ -272,42 +369,54 @@ Task<> Operator::restart_stranded() {
   }
 }
 
-Task<> Operator::move_disk(size_t disk) {
-  const size_t host = any_host();
-  if (co_await attach(disk, host, true) && !stage_.calm) {
-    tasks_.spawn(live(stage_, {.disk = disk, .host = host}));
-  }
-}
+Task<> Operator::move_disk(size_t disk) { return start_client(tasks_, disk, any_host(), true); }
 
-Task<bool> Operator::allow_migration(size_t disk, std::optional<size_t> host) {
+Task<std::optional<Target>> Operator::allow_migration(size_t disk, std::optional<size_t> host) {
   pb::MigrateRequest request;
   request.add_names(stage_.history.disks[disk].name);
   if (host) request.set_host(Cluster::host_name(*host));
+  request.set_token(host && random_.chance(0.2));
+  const size_t index = stage_.history.migrations.size();
   History::Migration& record = stage_.history.migrations.emplace_back(
       History::Migration{disk, host, {.start = stage_.tick()}});
-  // It lifts a bar, as an attach does.
+  // It lets a client of that host back in, as an attach does.
   History::Attach* lifted = host ? &stage_.history.attaches.emplace_back(record) : nullptr;
-  const Fate fate = co_await command(admin::kMigrate, request, {Code::kNotFound});
+  Interval time = record.time;
+  pb::Outcomes reply;
+  const Fate fate = co_await command_on(disk, time, admin::kMigrate, request,
+                                        {Code::kNotFound, Code::kBusy}, "", &reply);
   if (lifted != nullptr) lifted->refused = fate == Fate::kRefused;
-  if (fate != Fate::kDone) co_return false;
-  record.time.end = stage_.tick();
-  if (lifted != nullptr) lifted->time = record.time;
-  co_return true;
+  if (fate != Fate::kDone) co_return std::nullopt;
+  record.time = time;
+  if (!host) co_return std::nullopt;
+  lifted->time = time;
+  const std::string& name = reply.outcomes(0).export_name();
+  // A relayed source gets a relayed destination, of which the reply says nothing.
+  const std::optional<pb::Attachment> made = stage_.cluster.find_attachment(name);
+  if (!made && name.contains('~')) co_return std::nullopt;
+  const Kind kind = made && made->kind() == pb::Attachment::RELAYED ? Kind::kRelayed : Kind::kVm;
+  co_return note_name({disk, *host, kind, name, time, index});
 }
 
 Task<> Operator::migrate() {
   const size_t disk = random_.pick(disks_);
-  const size_t host = any_host();
-  if (!co_await allow_migration(disk, host) || stage_.calm) co_return;
-  const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
-  Target target{.disk = disk, .host = host};
-  const uint64_t connections = random_.one_of({1, 1, 1, 2});
-  if (connections > 1 && random_.chance(0.7))
-    target.machine = std::make_shared<Machine>(stage_, disk);
-  for (uint64_t i = 0; i < connections; ++i) {
-    tasks_.spawn(live(stage_, target, stage_.env.now() + copying));
+  if (random_.chance(stage_.plan.libvirt_share)) {
+    co_return tasks_.spawn(
+        stage_.process.watch(libvirt_.migrate({.disk = disk, .host = any_host()})));
   }
-  target.machine.reset();
+  std::optional<Target> target = co_await allow_migration(disk, any_host());
+  if (!target || stage_.calm) co_return;
+  const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
+  // Two clients with one relayed name would pass for each other.
+  const bool is_relayed =
+      target->attachment && stage_.history.attachments[*target->attachment].kind == Kind::kRelayed;
+  const uint64_t connections = is_relayed ? 1 : random_.one_of({1, 1, 1, 2});
+  if (connections > 1 && !target->attachment && random_.chance(0.7))
+    target->machine = std::make_shared<Machine>(stage_, *target);
+  for (uint64_t i = 0; i < connections; ++i) {
+    tasks_.spawn(live(stage_, *target, stage_.env.now() + copying));
+  }
+  target.reset();
   if (random_.chance(0.7)) co_return;
   co_await stage_.idle(copying);
   co_await allow_migration(disk, std::nullopt);
@@ -318,7 +427,9 @@ Task<> Operator::remove_disk() {
   co_await maybe_vacate(disk);
   pb::RemoveRequest request;
   request.add_names(stage_.history.disks[disk].name);
-  const Fate fate = co_await command(admin::kRemoveDisks, request, {Code::kNotFound, Code::kBusy});
+  Interval time{.start = stage_.tick()};
+  const Fate fate =
+      co_await command_on(disk, time, admin::kRemoveDisks, request, {Code::kNotFound, Code::kBusy});
   if (fate == Fate::kDone || fate == Fate::kUnknown) disks_.erase(disk);
 }
 
@@ -337,7 +448,12 @@ Task<> Operator::remove_snapshot() {
 Task<> Operator::read_snapshot() {
   if (snapshots_.empty()) co_return;
   const size_t snapshot = random_.pick(snapshots_);
-  tasks_.spawn(live(stage_, {stage_.history.snapshots[snapshot].disk, snapshot, any_host()}));
+  if (random_.chance(stage_.plan.libvirt_share)) {
+    const Target target{stage_.history.snapshots[snapshot].disk, snapshot, any_host()};
+    tasks_.spawn(stage_.process.watch(libvirt_.read_snapshot(target)));
+  } else if (const std::optional<Target> target = co_await attach_snapshot(snapshot, any_host())) {
+    tasks_.spawn(live(stage_, *target));
+  }
 }
 
 Task<> Operator::check() { co_await command(admin::kCheck, {}, {}); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/cluster/guest.h"
+#include "sim/cluster/libvirt.h"
 
 namespace millpond::sim {
 
@@ -20,11 +21,14 @@ class Operator {
   const std::set<size_t>& disks() const { return disks_; }
   const std::set<size_t>& snapshots() const { return snapshots_; }
 
-  // Whether the command took effect.
-  Task<bool> attach(size_t disk, std::optional<size_t> host, bool force);
+  // What a client is to open, if the command took effect. With no `kind` it is for libvirt.
+  using Kind = History::Attachment::Kind;
+  Task<std::optional<Target>> attach(size_t disk, size_t host, bool force,
+                                     std::optional<Kind> kind = Kind::kVm);
+  Task<std::optional<Target>> attach_snapshot(size_t snapshot, size_t host);
 
  private:
-  // kRefusedLate: after a step that may have had an effect, such as lifting a bar.
+  // kRefusedLate: after a step that may have had an effect.
   enum class Fate : uint8_t { kDone, kRefused, kRefusedLate, kUnknown };
   using Command = Task<> (Operator::*)();
 
@@ -32,15 +36,23 @@ class Operator {
   // leave its fate unknown. Where space may run out, it may also lack that for the reason `lack`.
   template <class Request, class Reply>
   Task<Fate> command(rpc::Method<Request, Reply> method, Request request,
-                     std::vector<Code> refusals, std::string_view lack = "");
+                     std::vector<Code> refusals, std::string_view lack = "",
+                     Reply* reply = nullptr);
+  // For one that may end the disk's attachments. It begins at `time`, which is given its end.
+  template <class Request, class Reply>
+  Task<Fate> command_on(size_t disk, Interval& time, rpc::Method<Request, Reply> method,
+                        Request request, std::vector<Code> refusals, std::string_view lack = "",
+                        Reply* reply = nullptr);
 
   Task<> give_commands(std::vector<Command> enabled);
   Task<> create();
   Task<> clone();
   Task<> snapshot();
+  Task<std::optional<size_t>> take_snapshot(size_t disk);
   Task<> snapshot_group();
   void add_snapshot(size_t index);
   Task<> roll_back();
+  Task<> roll_back_to(size_t snapshot);
   Task<> reset();
   Task<> resize();
   Task<> set_limits();
@@ -49,7 +61,7 @@ class Operator {
   Task<> move_disk(size_t disk);
   // Names a destination and starts a machine there, whether or not the source is going to stop.
   Task<> migrate();
-  Task<bool> allow_migration(size_t disk, std::optional<size_t> host);
+  Task<std::optional<Target>> allow_migration(size_t disk, std::optional<size_t> host);
   // Starts machines again elsewhere when a host seems dead, as a hasty hypervisor would.
   Task<> restart_stranded();
   Task<> remove_disk();
@@ -61,6 +73,12 @@ class Operator {
   void adopt(size_t disk, uint64_t size);
   void record_restore(History::Restore restore, Fate fate);
   Task<> keep_in_use(size_t disk);
+  // Starts a client of any kind in `group`. It may do without an attach, unless that is forced.
+  Task<> start_client(TaskGroup& group, size_t disk, size_t host, bool force);
+  // Keeps a saved machine's disk in a snapshot, lets another run, and goes back to the first.
+  Task<> return_to_save(size_t disk);
+  // Adds the attachment to the history, unless it is there or the name is plain.
+  Target note_name(History::Attachment printed, std::optional<size_t> snapshot = std::nullopt);
   // Has the disk's virtual machine shut down and stay away for a moment, or else does not.
   Task<> maybe_vacate(size_t disk);
   size_t any_host() { return random_.below(stage_.plan.hosts); }
@@ -76,6 +94,7 @@ class Operator {
   std::set<size_t> disks_;
   std::set<size_t> snapshots_;
   std::map<size_t, uint64_t> snapshot_sizes_;
+  Libvirt libvirt_{stage_};
   std::map<size_t, Tenancy> tenancies_;
   TaskGroup tasks_{stage_.env};
 };

@@ -30,6 +30,7 @@ struct Plan {
   uint64_t destage_limit;
   Duration repair_delay;
   bool pool_may_fill;
+  bool open_by_name = true;
 
   bool drill;      // one timed fault, instead of all that follows
   Duration chaos;  // how long faults and clients run
@@ -47,6 +48,8 @@ struct Plan {
   Duration longest_life;  // of a virtual machine
   uint64_t write_budget;  // bytes, after which guests write only small requests
   double large_share;     // of requests
+  double libvirt_share;   // of virtual machines
+  Duration stranger_gap;
 };
 
 }  // namespace millpond::sim

@@ -7,6 +7,7 @@
 #include "sim/cluster/cache_faults.h"
 #include "sim/cluster/drill.h"
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/strangers.h"
 #include "sim/cluster/transfers.h"
 
 namespace millpond::sim {
@@ -28,6 +29,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(nemesis.run());
   actors.push_back(people.run());
   actors.push_back(transfers.run());
+  actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
@@ -39,7 +41,7 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
   co_await await_health(stage);
   if (stage.plan.drill) {
     begin("drill");
-    co_return co_await drill(stage);
+    co_return co_await drill(stage, people);
   }
   begin("chaos");
   Transfers transfers(stage, people);

@@ -18,7 +18,9 @@ struct Stage {
   const Plan& plan;
   Random& random = world.random();
   Cluster cluster{world, plan};
-  History history{.copies = plan.copies, .pool_may_fill = plan.pool_may_fill};
+  History history{.copies = plan.copies,
+                  .pool_may_fill = plan.pool_may_fill,
+                  .open_by_name = plan.open_by_name};
 
   // Every actor runs on this process, which no fault touches.
   Process& process = world.process("users");

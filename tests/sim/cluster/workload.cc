@@ -6,6 +6,7 @@ namespace {
 
 constexpr uint64_t kWindows = 4;
 constexpr uint64_t kFarApart = 256 * kGiB;
+constexpr uint32_t kCachedBytes = 256 * kKiB;  // of each window
 
 uint16_t draw_command(Random& random, double read_share) {
   if (random.chance(read_share)) return random.chance(0.1) ? nbd::kCmdBlockStatus : nbd::kCmdRead;
@@ -27,6 +28,16 @@ Request draw_request(Stage& stage, const Request& window, uint16_t command) {
   if (command == nbd::kCmdWrite) stage.bytes_written += length * unit;
   return {command, window.offset + random.between(0, span - length) * unit,
           static_cast<uint32_t>(length * unit)};
+}
+
+// What a virtual machine has in its memory when it is saved, and looks at when it is resumed.
+Task<bool> read_cached(Stage& stage, Guest& guest, const std::vector<Request>& windows) {
+  if (!co_await guest.settle(0, stage.env.now() + 2s)) co_return false;
+  for (Request window : windows) {
+    window.length = std::min<uint32_t>(window.length, kCachedBytes);
+    guest.submit(window);
+  }
+  co_return co_await guest.settle(0, stage.env.now() + 2s);
 }
 
 }  // namespace
@@ -58,7 +69,6 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
   const size_t depth = random.one_of({1, 4, 16});
   const bool naps = random.chance(0.2);
 
-  target.proxied = !target.snapshot && !target.machine && random.chance(0.15);
   Guest guest(stage, std::move(target));
   std::optional<uint64_t> size;
   while (!size) {
@@ -66,6 +76,7 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
     size = co_await guest.connected(stage.env.now() + 1s);
   }
   const std::vector<Request> windows = windows_of(stage.plan, *size);
+  if (guest.machine().record().resumes) co_await read_cached(stage, guest, windows);
   for (;;) {
     for (uint64_t left = random.between(1, 16); left > 0; --left) {
       // A stalled guest keeps a few requests coming, for a zombie host to answer wrongly.
@@ -81,8 +92,43 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
     co_await stage.hurried.wait_until(stage.env.now() +
                                       random.between(0ns, 2 * stage.plan.burst_gap));
   }
+  if (guest.machine().can_be_saved && random.chance(0.6)) {
+    guest.machine().is_saved = co_await read_cached(stage, guest, windows);
+  }
   co_await guest.settle(0, stage.env.now() + (random.chance(0.3) ? random.between(0ms, 1ms) : 1s));
   co_await guest.shut_down();
+}
+
+Task<> mirror(Stage& stage, Target target, Duration patience) {
+  const Time end = stage.env.now() + patience;
+  Guest guest(stage, std::move(target));
+  const std::optional<uint64_t> size = co_await guest.connected(end);
+  if (!size) co_return;
+  const std::vector<Request> windows = windows_of(stage.plan, *size);
+  for (uint64_t left = stage.random.between(1, 8); left > 0; --left) {
+    guest.submit(draw_request(stage, stage.random.pick(windows), draw_command(stage.random, 0)));
+  }
+  co_await guest.settle(0, end);
+}
+
+Task<> use_name(Stage& stage, Target target, Time writes_from) {
+  Random& random = stage.random;
+  if (!target.attachment) co_return co_await live(stage, target, writes_from);
+  const auto kind = stage.history.attachments[*target.attachment].kind;
+  const bool is_tool = kind == History::Attachment::kTool;
+  const bool is_reusable = is_tool || kind == History::Attachment::kRelayed;
+  do {
+    TaskGroup guests(stage.env);
+    target.machine = std::make_shared<Machine>(stage, target);
+    guests.spawn(live(stage, target, writes_from));
+    if (is_tool && random.chance(0.4)) {
+      guests.spawn(live(stage, target, writes_from));
+    }
+    target.machine.reset();
+    // The next process may not wait for this one.
+    if (is_tool && random.chance(0.2)) guests.spawn(live(stage, target, writes_from));
+    co_await guests.join();
+  } while (is_reusable && !stage.calm && random.chance(0.4));
 }
 
 }  // namespace millpond::sim

@@ -91,6 +91,10 @@ class Story {
     return sequel.verdict();
   }
 
+  // After a pause in which a client would notice a close.
+  Tick tick() { return now_ += 10'000'000; }
+  Interval moment() { return {tick(), tick()}; }
+
   History history;
 
  private:
@@ -161,27 +165,11 @@ TEST_F(ClientsTest, NoneComesBackAfterARollback) {
   EXPECT_EQ(verdict(), kOneWriter);
 }
 
-TEST_F(ClientsTest, AHostIsBarredUntilItsOldClientHasExited) {
-  const size_t taker = open_as(start_client(), 1);
-  close(vm);
-  close(taker);
-  Story early = *this;
-  early.open_as(early.start_client(), 0);
-  EXPECT_EQ(early.verdict(), kOneWriter);
-  end_client(client);
-  open_as(start_client(), 0);
-  EXPECT_EQ(verdict(), kAllowed);
-}
-
-TEST_F(ClientsTest, AHostIsBarredToANewcomerBehindAProxyToo) {
+TEST_F(ClientsTest, OneThatLostItsDiskKeepsNoOtherAway) {
   close(open_as(start_client(), 1));
   close(vm);
-  Story invited = *this;
-  invited.attach(0);
-  invited.open_as(invited.start_client(true), 0);
-  EXPECT_EQ(invited.verdict(), kAllowed);
-  open_as(start_client(true), 0);
-  EXPECT_EQ(verdict(), kOneWriter);
+  open_as(start_client(), 0);
+  EXPECT_EQ(verdict(), kAllowed);
 }
 
 TEST_F(ClientsTest, NoAttachLetsTheOldClientBack) {
@@ -192,6 +180,226 @@ TEST_F(ClientsTest, NoAttachLetsTheOldClientBack) {
   EXPECT_EQ(verdict(), kAllowed);
   open_as(client, 0);
   EXPECT_EQ(verdict(), kOneWriter);
+}
+
+// The hosts open no disk by its plain name.
+class AttachmentsTest : public testing::Test, public Story {
+ protected:
+  using Kind = History::Attachment::Kind;
+
+  AttachmentsTest() { history.open_by_name = false; }
+
+  size_t give(Kind kind, size_t host = 0) {
+    history.attachments.push_back({0, host, kind, "d0~id", moment()});
+    history.commands.push_back({0, history.attachments.back().made});
+    return history.attachments.size() - 1;
+  }
+  size_t give_next(size_t host) {
+    const size_t next = give(Kind::kVm, host);
+    history.attachments[next].migration = history.migrations.size();
+    history.attachments[next].confirmed = Interval{.start = kForever};
+    migrate(host);
+    return next;
+  }
+  size_t start(size_t attachment) {
+    const size_t client = start_client(history.attachments[attachment].kind == Kind::kRelayed);
+    history.clients[client].attachment = attachment;
+    return client;
+  }
+  size_t connect(size_t client) { return open_as(client, history.attachment_of(client)->host); }
+  void stop(size_t session) {
+    close(session);
+    end_client(*history.sessions[session].client);
+  }
+  size_t save(size_t session) {
+    stop(session);
+    history.clients[*history.sessions[session].client].saved = tick();
+    return *history.sessions[session].client;
+  }
+
+  // The verdict if the story went on so.
+  Verdict after(const std::function<void()>& sequel) {
+    const Story before = *this;
+    sequel();
+    const Verdict found = verdict();
+    static_cast<Story&>(*this) = before;
+    return found;
+  }
+  Verdict opening(size_t client) {
+    return after([&] { connect(client); });
+  }
+  Verdict refusing(size_t client) {
+    return after([&] { history.refusals.push_back({client, moment()}); });
+  }
+  Verdict refusing_to_resume(size_t saved) {
+    return after([&] {
+      history.refusals.push_back({start_client(), moment()});
+      history.clients.back().resumes = saved;
+    });
+  }
+  Verdict resuming(size_t saved, Stamp found) {
+    return after([&] {
+      read(connect(start(give(Kind::kVm))), found);
+      history.clients.back().resumes = saved;
+    });
+  }
+};
+
+TEST_F(AttachmentsTest, NobodyOpensWithoutOne) {
+  const size_t client = start(give(Kind::kVm));
+  EXPECT_EQ(opening(client), kAllowed);
+  EXPECT_EQ(after([&] { open_as(client, 1); }), kOneWriter);
+  EXPECT_EQ(after([&] { open_as(start_client(), 0); }), kOneWriter);
+  EXPECT_EQ(after([&] { open(0, 0, snapshot()); }), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, ForceOrARollbackEndsOneForGood) {
+  const size_t client = start(give(Kind::kTool));
+  const size_t taken = snapshot();
+  EXPECT_EQ(after([&] { roll_back(taken), connect(client); }), kOneWriter);
+  evict();
+  EXPECT_EQ(opening(client), kOneWriter);
+  EXPECT_EQ(opening(start(give(Kind::kTool))), kAllowed);
+  history.evictions.back().forced = false;
+  EXPECT_EQ(opening(client), kAllowed);
+}
+
+TEST_F(AttachmentsTest, SoDoesALaterWriter) {
+  const size_t client = start(give(Kind::kVm));
+  const size_t tool = connect(start(give(Kind::kTool)));
+  EXPECT_EQ(opening(client), kAllowed);
+  write(tool, 1);
+  stop(tool);
+  EXPECT_EQ(opening(client), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, OnlyAToolsNameHasTwoConnections) {
+  for (const Kind kind : {Kind::kTool, Kind::kVm, Kind::kRelayed}) {
+    const size_t client = start(give(kind));
+    const size_t first = connect(client);
+    EXPECT_EQ(opening(client), kind == Kind::kTool ? kAllowed : kOneWriter);
+    close(first);
+    EXPECT_EQ(opening(client), kAllowed);
+    end_client(client);
+  }
+}
+
+TEST_F(AttachmentsTest, AVmsNameIsForOneProcess) {
+  const size_t name = give(Kind::kVm);
+  stop(connect(start(name)));
+  EXPECT_EQ(opening(start(name)), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, AToolsNameIsForOneProcessAtATimeAndOneUser) {
+  const size_t name = give(Kind::kTool);
+  const size_t first = start(name);
+  close(connect(first));
+  const size_t second = start(name);
+  EXPECT_EQ(opening(second), kOneWriter);
+  end_client(first);
+  EXPECT_EQ(opening(second), kAllowed);
+  history.clients[second].route = 1;
+  EXPECT_EQ(opening(second), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, ATunnelsLateWriteDoesNotOvertakeTheNextConnection) {
+  const size_t client = start(give(Kind::kRelayed));
+  const size_t old = connect(client);
+  send(old, 1);
+  const size_t again = connect(client);
+  history.sessions[old].closed = history.sessions[again].opened;
+  EXPECT_EQ(reading(again, {1}), kAllowed);
+  EXPECT_EQ(reading(again, {kZeros, 1}), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, ADisconnectClosesEveryConnectionOfAHostThatAnswers) {
+  const size_t vm = connect(start(give(Kind::kRelayed)));
+  history.disconnects.push_back({0, moment()});
+  EXPECT_EQ(verdict(), kOneWriter);
+  EXPECT_EQ(after([&] { history.faults = {history.disconnects.back().time}; }), kAllowed);
+  history.sessions[vm].closed = history.disconnects.back().time.end;
+  EXPECT_EQ(verdict(), kAllowed);
+}
+
+TEST_F(AttachmentsTest, AVmIsTheWriterFromItsOpening) {
+  const size_t vm = connect(start(give(Kind::kVm)));
+  const size_t tool = connect(start(give(Kind::kTool)));
+  answer(send(tool, 1), Outcome::kDenied);
+  EXPECT_EQ(verdict(), kAllowed);
+  EXPECT_EQ(after([&] { answer(send(vm, 2), Outcome::kDenied); }), kOneWriter);
+  connect(start(give(Kind::kVm)));
+  write(vm, 3);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, AnUnconfirmedDestinationsWriteNeverLands) {
+  const size_t source = connect(start(give(Kind::kVm)));
+  const size_t next = give_next(1);
+  const size_t destination = connect(start(next));
+  answer(send(destination, 1), Outcome::kDenied);
+  send(destination, 2);
+  EXPECT_EQ(reading(source, {kZeros}), kAllowed);
+  EXPECT_EQ(reading(source, {2}), kOneWriter);
+  EXPECT_EQ(after([&] { write(destination, 3); }), kOneWriter);
+  EXPECT_EQ(after([&] { answer(send(source, 3), Outcome::kDenied); }), kOneWriter);
+  history.attachments[next].confirmed = moment();
+  answer(send(source, 3), Outcome::kDenied);
+  EXPECT_EQ(reading(destination, {2}), kAllowed);
+  write(destination, 4);
+  EXPECT_EQ(verdict(), kAllowed);
+  answer(send(destination, 5), Outcome::kDenied);
+  EXPECT_EQ(verdict(), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, AClientIsRefusedOnlyWithCause) {
+  const size_t client = start(give(Kind::kVm));
+  EXPECT_EQ(refusing(client), kOneWriter);
+  history.clients[start_client()].stranger = true;
+  EXPECT_EQ(refusing(client), kOneWriter);
+  start(give(Kind::kVm));
+  EXPECT_EQ(refusing(client), kAllowed);
+}
+
+TEST_F(AttachmentsTest, OnlyForceAMigrationOrAFaultTakesARunningVmsDisk) {
+  const size_t client = start(give(Kind::kVm));
+  close(connect(client));
+  start(give(Kind::kVm, 1));
+  const size_t next = give_next(1);
+  start(next);
+  EXPECT_EQ(refusing(client), kOneWriter);
+  const auto refusing_after = [&](const std::function<void()>& cause) {
+    return after([&] { cause(), history.refusals.push_back({client, moment()}); });
+  };
+  EXPECT_EQ(refusing_after([&] { history.commands.push_back({0, moment(), true}); }), kAllowed);
+  EXPECT_EQ(refusing_after([&] { history.attachments[next].confirmed = moment(); }), kAllowed);
+  EXPECT_EQ(refusing_after([&] { history.faults.push_back(moment()); }), kAllowed);
+}
+
+TEST_F(AttachmentsTest, ASaveIsResumedOnlyOnItsOwnContents) {
+  const size_t vm = connect(start(give(Kind::kVm)));
+  write(vm, 1);
+  read(vm, 1);
+  const size_t saved = save(vm);
+  EXPECT_EQ(resuming(saved, 1), kAllowed);
+  const size_t other = connect(start(give(Kind::kVm)));
+  write(other, 2);
+  stop(other);
+  EXPECT_EQ(resuming(saved, 2), kOneWriter);
+}
+
+TEST_F(AttachmentsTest, ASaveThatFitsIsNotRefused) {
+  const size_t saved = save(connect(start(give(Kind::kVm))));
+  const size_t taken = snapshot();
+  EXPECT_EQ(refusing_to_resume(saved), kOneWriter);
+  const size_t other = connect(start(give(Kind::kVm)));
+  write(other, 1);
+  stop(other);
+  EXPECT_EQ(refusing_to_resume(saved), kAllowed);
+  roll_back(taken);
+  history.commands.push_back({0, history.restores.back().time});
+  EXPECT_EQ(refusing_to_resume(saved), kOneWriter);
+  history.restores.back().is_reset = true;
+  EXPECT_EQ(refusing_to_resume(saved), kAllowed);
 }
 
 // A client behind a proxy has written, and has been killed.
@@ -215,7 +423,7 @@ class TunnelTest : public testing::Test, public Story {
   size_t vm = open_as(client, 0);
 };
 
-TEST_F(TunnelTest, AGoodbyeEndsItsHold) {
+TEST_F(TunnelTest, AGoodbyeEndsItsUse) {
   EXPECT_TRUE(is_held(*this));
   history.clients[client].let_go = true;
   EXPECT_FALSE(is_held(*this));
@@ -268,7 +476,7 @@ TEST_F(TunnelTest, SoDoesAnotherClientsWrite) {
   EXPECT_FALSE(is_held(*this));
 }
 
-TEST_F(TunnelTest, OnlyFaultsExcuseAHoldThatOutlastsAGoodbye) {
+TEST_F(TunnelTest, OnlyFaultsExcuseAUseThatOutlastsAGoodbye) {
   constexpr Tick kSecond = 1'000'000'000;
   history.clients[client].lingered = {10 * kSecond, 12 * kSecond};
   EXPECT_EQ(verdict(), kAllowed);
