@@ -186,6 +186,8 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
 // The commit decides between this and a cancellation. It ends the source's attachment, so that the
 // source cannot reconnect and take the disk back before the destination has claimed it.
 Task<> OwnedDisks::give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order) {
+  // The destination's host commits its opening without a word to the owner.
+  co_await owned->disk->refresh();
   co_await owned->disk->amend([&](pb::Disk& record) {
     meta::check_not_withdrawn(record, withdrawals_of(order));
     meta::finish_migration(record, order.migration(), owned->disk->numbered());
