@@ -131,12 +131,18 @@ Clients::Outcome Clients::outcome_of(DiskId disk, const pb::Attachment& attachme
   return presence->outcome;
 }
 
-void Clients::tidy_connected(pb::Disk& disk) const {
+void Clients::tidy_connected(pb::Disk& disk, meta::LastRecord last) const {
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
     const std::shared_ptr<Presence> presence = find(disk.id(), attachment.client());
     if (!presence || presence->uses.empty() || !meta::is_in_use(disk, attachment)) continue;
-    if (presence->wrote && attachment.role() == pb::Attachment::WRITER) {
+    if (attachment.role() == pb::Attachment::WRITER && presence->wrote) {
       attachment.clear_unwritten_at();
+    } else if (attachment.role() == pb::Attachment::WRITER && last &&
+               has_exited(presence->client)) {
+      // Its connection may only seem open, or may have been handed on.
+      meta::make_idle(disk, attachment, last);
+      attachment.set_state(pb::Attachment::ACTIVE);
+      attachment.set_unwritten_at(*last);
     }
     auto& sockets = *attachment.mutable_sockets();
     const auto is_closed = [&](uint64_t socket) { return !context_.env.is_open(socket); };
@@ -146,7 +152,7 @@ void Clients::tidy_connected(pb::Disk& disk) const {
 
 void Clients::tidy(pb::Disk& disk) const {
   const meta::LastRecord last = disks_.last_record(disk);
-  tidy_connected(disk);
+  tidy_connected(disk, last);
   meta::Processes unpinned;
   std::vector<pb::Client> gone;
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {

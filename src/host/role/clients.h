@@ -101,7 +101,7 @@ class Clients {
   bool may_have_old_peers() const;
   bool has_exited(const pb::Client& client) const;
   Outcome outcome_of(DiskId disk, const pb::Attachment& attachment) const;
-  void tidy_connected(pb::Disk& disk) const;
+  void tidy_connected(pb::Disk& disk, meta::LastRecord last) const;
   void forget(DiskId disk, const std::shared_ptr<Presence>& presence);
   Task<> commit_parting(DiskId disk, std::shared_ptr<Presence> presence);
   Task<> commit_refusal(DiskId disk, pb::Client client);

@@ -233,7 +233,7 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
   }
   if (rival == nullptr || rival->client().host() != host) return;
   probe("host.second_vm_refused");
-  throw in_use(disk, host, rival, /*connected=*/true);
+  throw in_use(disk, host, rival, /*connected=*/rival->client().has_process());
 }
 
 std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const std::string& host, bool active) {
@@ -337,10 +337,8 @@ Error in_use(const pb::Disk& disk, const std::string& host, const pb::Attachment
   }
   const std::string by = attachment == nullptr ? "" : " by " + meta::client_text(*attachment);
   if (connected) {
-    return {Code::kBusy,
-            "disk {0} is in use on {1}{2}. Stop its client there first, or cut it off with "
-            "`millpond disk detach {0} --force`",
-            disk.name(), host, by};
+    return {Code::kBusy, "disk {} is in use on {}{}. Stop its client there first", disk.name(),
+            host, by};
   }
   return {Code::kBusy,
           "disk {0} is in use on {1}{2}, which may reconnect at any time. Stop that client first, "

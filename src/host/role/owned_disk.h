@@ -47,9 +47,9 @@ class OwnedDisk {
   Promise<> opened;
   bool awaits_image = false;  // why `opened` failed: it is to be tried again
   int connections = 0;
-  Seq orphaned_through = 0;  // the records of connections that have closed end here
+  Seq orphaned_through = 0;   // the records of connections that have closed end here
   Semaphore choosing_writer;  // held through each commit that may change who writes
-  Condition changed;         // the state, or `connections`
+  Condition changed;          // the state, or `connections`
   // The last revision of its record from which a rename may take each of these names.
   std::map<std::string, Revision> doubtful_names;
 

@@ -74,9 +74,7 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order) {
   order.for_good() ? meta::end_attachments(disk) : meta::cut_off(disk);
 }
 
-Task<> catch_up(std::shared_ptr<OwnedDisk> owned) {
-  co_await attempt(owned->disk->refresh());
-}
+Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
 
 // What keeps a disk from opening while its image is in a log that lacks room, or records.
 bool is_stuck(Code why) { return why == Code::kNoSpace || why == Code::kDamaged; }
@@ -274,7 +272,7 @@ Task<> OwnedDisks::follow_abandoned(pb::Disk before) {
 
 // Leaves the disk leaving, with no connection.
 Task<> OwnedDisks::close_connections(std::shared_ptr<OwnedDisk> owned,
-                                      const pb::DetachOrder& order) {
+                                     const pb::DetachOrder& order) {
   disk::Disk& disk = *owned->disk;
   const auto refused = [&] { return owned->connections > 0 && !order.force(); };
   const Time deadline = context_.env.now() + kClientGrace;
@@ -461,7 +459,7 @@ Task<disk::Claim> OwnedDisks::acquire(pb::AttachOrder order, Wish wish) {
 
 // Gives nothing if the disk's record must be read again.
 Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrder& order,
-                                                             Asking& asking, const Edit& edit) {
+                                                            Asking& asking, const Edit& edit) {
   co_await context_.links.wait_for_log_set();
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto seen = co_await reader.get(meta::disks() / order.disk());
@@ -487,8 +485,8 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
   }
   const LayerId top = disk.layer();
   const Edit joined = unless_it_throws(edit);
-  Result<std::optional<disk::Claim>> claim = co_await attempt(disk::claim(
-      context_, reader, std::move(*seen), meta::era_of(order), joined));
+  Result<std::optional<disk::Claim>> claim = co_await attempt(
+      disk::claim(context_, reader, std::move(*seen), meta::era_of(order), joined));
   if (!claim && claim.error().code() == Code::kBusy) {
     co_await disk::require_no_lasting_obstacle(context_.meta, top);
     held_.at(order.disk())->awaits_image = true;

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "host/role/owned_disk.h"
 #include "host/role/handover.h"
+#include "host/role/owned_disk.h"
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
 
@@ -60,8 +60,9 @@ class OwnedDisks {
   // them sent may be applied at any later time.
   Task<> keep_reclaiming();
 
-  // Commits a change to any disk's attachments or migration, and gives the record if there is one. If
-  // there is nothing to change, only `surely` makes sure that no earlier commit is still to come.
+  // Commits a change to any disk's attachments or migration, and gives the record if there is one.
+  // If there is nothing to change, only `surely` makes sure that no earlier commit is still to
+  // come.
   Task<std::optional<pb::Disk>> edit(DiskId disk, Edit change, bool surely = false);
 
   // Runs a call on a disk to its end, even if the caller is cancelled.

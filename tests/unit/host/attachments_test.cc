@@ -42,8 +42,9 @@ TEST_P(Attachments, ANameIsForOneHost) {
 }
 
 TEST_P(Attachments, AMistypedNameIsCalledSo) {
-  for (const std::string& wrong : {vms_name + "0", vms_name.substr(0, 20), "d~" + std::string(32, 'x'),
-                                   std::string("d~"), "d@s" + vms_name.substr(1)}) {
+  for (const std::string& wrong :
+       {vms_name + "0", vms_name.substr(0, 20), "d~" + std::string(32, 'x'), std::string("d~"),
+        "d@s" + vms_name.substr(1)}) {
     EXPECT_FALSE(try_open(0, wrong, vm->name()));
     EXPECT_THAT(refusal, HasSubstr("not a valid token")) << wrong;
   }

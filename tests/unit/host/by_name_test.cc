@@ -125,7 +125,8 @@ TEST_P(ByName, NorDoesItAfterARestartOfTheHost) {
   EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
 }
 
-// The host dies as it commits the attachment: with the disk here, detached, and still to be recovered.
+// The host dies as it commits the attachment: with the disk here, detached, and still to be
+// recovered.
 TEST_P(ByName, NorDoesAnOpeningThatWasNeverAnswered) {
   const std::array<std::function<void()>, 3> preparations{[] {}, [&] { detach(/*force=*/true); },
                                                           [&] {

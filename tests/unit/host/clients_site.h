@@ -131,7 +131,8 @@ class ClientsSite : public Site {
       EXPECT_FALSE(try_open(other, "d", newcomer()));
       EXPECT_THAT(refusal, plan.open_by_name ? in_use : HasSubstr("no attachment"));
     }
-    const auto twin = open(0, plan.open_by_name ? "d" : name_for(pb::Attachment::TOOL, 0), newcomer());
+    const auto twin =
+        open(0, plan.open_by_name ? "d" : name_for(pb::Attachment::TOOL, 0), newcomer());
     EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
     ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
     EXPECT_THAT(run(admin::kRemoveDisks), in_use);

@@ -200,11 +200,13 @@ TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
   expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
-TEST_P(MigratingBesideAReader, ASecondStartIsRefusedAfterALateCancelToo) {
+TEST_P(MigratingBesideAReader, AfterALateCancelOnlyASecondStartWrites) {
   begin();
   finish();
   ASSERT_EQ(run(admin::kMigrate, {}), "");
-  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  open(0, "d", newcomer(qemu()))->write(0, 3);
+  EXPECT_FALSE(moved->succeeds(moved->send_write(0, 9)));
+  EXPECT_FALSE(moved->is_open());
 }
 
 TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {

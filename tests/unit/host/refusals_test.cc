@@ -108,6 +108,7 @@ TEST_P(Refusals, OfAnAttachThatWasOvertakenAreLeftOpen) {
   ASSERT_TRUE(eventually([&] { return record().owner() == host(1).name(); }));
   for (const sim::Member* node : nodes()) wires.cut(host(1), node->process);
   attach(2, /*force=*/true);
+  client = open(2);
   wires.heal_all();
   EXPECT_THAT(refusal_of(attached), is_open_refusal("changed hands"));
 }

@@ -207,6 +207,7 @@ TEST_P(VmOrders, AWriteBetweenTheCheckAndTheStartKeepsASaveOut) {
 }
 
 TEST_P(VmOrders, NoSaveFitsADiskWhoseLossWasAccepted) {
+  detach();
   delay_destage(1h);
   Vm running = boot(0);
   running.disk->write(0, 3);
