@@ -87,8 +87,11 @@ TEST_P(FullPool, ALargeZeroingIsDoneWholeOrChangesNothing) {
   ASSERT_TRUE(full->succeeds(full->send_write(300, 2, 2)));
   fill_up();
   uint64_t block = 1024;
-  while (block < 4096 && full->succeeds(full->send_trim(block * kBlockBytes + 512, 512))) ++block;
-  ASSERT_LT(block, 4096) << "the reserve is used up";
+  const auto use_up_reserve = [&] {
+    while (block < 4096 && full->succeeds(full->send_trim(block * kBlockBytes + 512, 512))) ++block;
+    return block < 4096;
+  };
+  ASSERT_TRUE(use_up_reserve());
 
   for (const uint32_t length : {kMiB / 2, kMiB + kBlockBytes}) {
     EXPECT_FALSE(full->succeeds(full->send_trim(512, length)));
@@ -98,6 +101,9 @@ TEST_P(FullPool, ALargeZeroingIsDoneWholeOrChangesNothing) {
   EXPECT_TRUE(full->succeeds(full->send_trim(280 * kBlockBytes + 512, kMiB)));
   EXPECT_TRUE(is_trimmed(*full, 280));
   EXPECT_EQ(full->read(300), 0);
+  // Once they are destaged those ends are its own too, and could pay in their turn.
+  ASSERT_TRUE(full->succeeds(full->send_trim(280 * kBlockBytes, kMiB + kBlockBytes)));
+  ASSERT_TRUE(use_up_reserve());
   EXPECT_FALSE(full->succeeds(full->send_trim(270 * kBlockBytes + 512, 2 * kMiB)));
   EXPECT_EQ(full->read(271), 1);
   full.reset();
