@@ -1,0 +1,64 @@
+# Halving the time of CI
+
+## The problem
+
+`.ci/run` took 30 minutes on 32 cores. No test, seed or limit might be weakened, and no test made flaky.
+
+A model measured each step on a machine that others kept at a load of 25 to 110, so CPU seconds are the figures to trust.
+**The whole of the new `.ci/run` has not been timed**, nor was the old one timed step by step.
+
+| Step | CPU seconds | Wall time under that load |
+|---|---|---|
+| Plain build | 3,000 | |
+| Linters | 3,980 | 602 s with 8 jobs |
+| Sanitized build | 3,530 | 346 s with 12 jobs |
+| Unit tests, simulator and drills | About 900 | The longest is a share of `etcd_test`: 92 s |
+| Cluster tests and fixtures, less 12 upgrades | 2,340, half of it in the kernel | 256 s with 16 workers |
+| Promises | 280 | 94 s |
+| Sanitized tests | Not known | Stopped after 420 s on 14 shared cores, with 22 of 47 ended and none failed |
+
+The first five come to 13,750 s, or 7.2 minutes of 32 cores. With the old release's build, the promises and a guess of
+3 or 4 minutes for the sanitized tests, the estimate is 13 to 15 minutes.
+
+## What each change gained
+
+**Cluster tests one by one, not file by file.** The tests add up to 4,500 s and use half a core each. Eight workers
+therefore need at least 560 s. Sixteen took 256 s in a lighter load. One test takes 180 to 256 s, so more workers would gain nothing, and it
+must start first. Groups are derived from fixtures' scope. Only the order is a list, which may be stale.
+
+**Lint and the sanitized build beside the tests.** They are 7,500 CPU seconds, or 3.9 minutes of the whole machine,
+and the cluster tests leave 23 cores idle. Reserved cores were considered and not built: they would stand unused
+during the first build, and do not divide on two cores. Idle priority has neither fault. The sanitized *tests* stay
+out of it, since those of etcd run by the clock and would starve.
+
+**Precompiled headers.** CPU seconds for one file:
+
+| File | Without | With |
+|---|---|---|
+| `host/role/pins.cc` | 4.2 | 1.8 |
+| `host/role/holds.cc` | 11.6 | 9.8 |
+| `node/log/writer.cc` | 10.9 | 8.5 |
+| `unit/host/holds_test.cc` | 19.6 | 14.9 |
+
+The whole build took 3,000 CPU seconds, where an earlier log shows 4,240 job seconds. That is about 40 s of 32 cores: the
+guess that builds were the main cost was wrong. Of the program's 19,933 functions, 19,931 keep their size to the byte, and about
+100 are added; its speed was not measured. A unity build of the shipped program was not tried, since it changes inlining
+and no build would then compile a file alone. The price is that a forgotten `#include <vector>` shows only in the sanitized build, if there.
+
+**Sanitized units of eight files.** The host's 51 test files were one unit, and take 534 s one by one. The longest unit
+now takes 85 s. The old unit's own time, and the CPU that smaller units add, were not measured.
+
+**More shares of long unit programs.** Under the sanitizers a sixteenth of `host_test` took 227 to 325 s, `cleaner_test`
+231 s and `admission_test` 174 s. They are now split finer, with `manager_test`. That gain was not measured.
+
+## What two runs under load found
+
+- **A paused QEMU's test froze its host "briefly".** After about 1.25 s the other host took the disk over, rightly, and
+  QEMU got an error. Sixty plain runs passed. With a pause added, all 11 runs of 1.25 s or more failed. The test now has one
+  host, and passes with pauses of up to 7.5 s.
+- **Ports.** A test probed a random run of 24 ports among 4,000, and used it seconds later. With a file's tests side by
+  side, each pair would collide once in 85. No collision was seen. Each worker now has ports of its own.
+- **The test of Ctrl-C hung** in a suite started with `&`, which ignores SIGINT. It now restores the default.
+- **A stopped import lost its temporary disk.** That looked like a fault of the reaper. In fact the shell that had started the
+  suite in the background ended just then, and the stopped commands were interrupted. Ending the shell at that moment
+  failed 2 runs of 2, and 12 of 12 passed otherwise. So `.ci/run` keeps every test in the foreground.
