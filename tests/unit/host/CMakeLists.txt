@@ -1,2 +1,2 @@
 millpond_test(host sim_cluster)
-millpond_split_test(host 16)
+millpond_split_test(host 32)
