@@ -30,9 +30,7 @@ Task<> Attendance::Attendee::ask_for_links() {
   links.clear();
   if (!up) co_return;
   const std::string url = fmt::format("https://{}/metrics", address);
-  Http::Response response = co_await http.get(url, 1s);
-  // The connection may be from before the member restarted.
-  if (response.status != 200) response = co_await http.get(url, 1s);
+  const Http::Response response = co_await http.get(url, 1s);
   if (response.status != 200) co_return;
   for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
     leads |= line == "etcd_server_is_leader 1";

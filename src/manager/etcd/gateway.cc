@@ -89,14 +89,14 @@ std::string Gateway::url_of(size_t member, const std::string& path) const {
 }
 
 Task<Http::Response> Gateway::post(size_t member, std::string url, std::string request,
-                                   Duration timeout) {
+                                   Duration timeout, Sending sending) {
   if (dialect_ != Dialect::kGrpc || endpoints_.size() == 1) {
-    co_return co_await http_.post(url, request, timeout);
+    co_return co_await http_.post(url, request, timeout, sending);
   }
   const uint64_t desertions = desertions_[member];
   std::optional<Result<Http::Response>> response;
-  TaskGroup sending(env_);
-  sending.spawn(deliver(http_.post(url, request, timeout), response, news_));
+  TaskGroup sender(env_);
+  sender.spawn(deliver(http_.post(url, request, timeout, sending), response, news_));
   for (Time slow_at = env_.now() + kSlowCall; !response;) {
     if (desertions_[member] != desertions) {
       throw silence(endpoints_[member], "it has fallen silent");
@@ -115,7 +115,7 @@ Task<Http::Response> Gateway::post(size_t member, std::string url, std::string r
 Task<Http::Response> Gateway::ping(size_t member) {
   const std::string url = url_of(member, "Maintenance/Ping");
   const std::string request = frame_for(0);
-  co_return co_await http_.post(url, request, kPingTimeout);
+  co_return co_await http_.post(url, request, kPingTimeout, Sending::kRepeatable);
 }
 
 Task<> Gateway::leave_if_silent(size_t member) {
@@ -136,7 +136,7 @@ Task<> Gateway::leave_if_silent(size_t member) {
 }
 
 Task<std::string> Gateway::call(std::string path, std::string request, Duration timeout,
-                                size_t* answerer) {
+                                Sending sending, size_t* answerer) {
   const bool grpc = dialect_ == Dialect::kGrpc;
   if (grpc) request.insert(0, frame_for(request.size()));
   const Time deadline = env_.now() + timeout;
@@ -144,7 +144,7 @@ Task<std::string> Gateway::call(std::string path, std::string request, Duration 
     const size_t tried = current_;
     if (answerer != nullptr) *answerer = tried;
     const std::string& endpoint = endpoints_[tried];
-    Http::Response response = co_await post(tried, url_of(tried, path), request, timeout);
+    Http::Response response = co_await post(tried, url_of(tried, path), request, timeout, sending);
     Result<std::string> reply = grpc ? message_in(response, endpoint) : json_in(response, endpoint);
     if (reply || reply.error().code() != Code::kUnavailable) co_return unwrap(std::move(reply));
 

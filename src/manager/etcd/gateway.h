@@ -16,12 +16,13 @@ class Gateway {
           Dialect dialect = Dialect::kJson);
 
   // Sends JSON to a path such as "kv/range", or a protobuf message to a method such as "KV/Txn",
-  // and returns the reply. It moves on to the next member after a failure, but sends the request at
-  // most once. Throws kStale for a revision that etcd does not have, kInvalid for a request that it
-  // refuses, and otherwise kUnavailable. With gRPC it does not wait out `timeout` for a member that
-  // has fallen silent while the next one answers. Sets `answerer` to the place of the one that did.
+  // and returns the reply. It moves on to the next member after a failure, but sends the request to
+  // one at most. Throws kStale for a revision that etcd does not have, kInvalid for a request that
+  // it refuses, and otherwise kUnavailable. With gRPC it does not wait out `timeout` for a member
+  // that has fallen silent while the next one answers. Sets `answerer` to the place of the one that
+  // did.
   Task<std::string> call(std::string path, std::string request, Duration timeout,
-                         size_t* answerer = nullptr);
+                         Sending sending = Sending::kOnce, size_t* answerer = nullptr);
 
   // The place among the endpoints of the member that gets the next call.
   size_t current() const { return current_; }
@@ -29,7 +30,8 @@ class Gateway {
 
  private:
   std::string url_of(size_t member, const std::string& path) const;
-  Task<Http::Response> post(size_t member, std::string url, std::string request, Duration timeout);
+  Task<Http::Response> post(size_t member, std::string url, std::string request, Duration timeout,
+                            Sending sending);
   Task<Http::Response> ping(size_t member);
   Task<> leave_if_silent(size_t member);
 

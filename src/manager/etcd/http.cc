@@ -127,8 +127,18 @@ void Http::set_up(Transfer& transfer, Response& response) const {
   transfer.set(CURLOPT_CONNECTTIMEOUT_MS, long{kConnectTimeout / 1ms});
 }
 
+// Each failure closes one of the connections that were kept.
 Task<Http::Response> Http::request(const std::string& url, const std::string* body,
-                                   Duration timeout) {
+                                   Duration timeout, Sending sending) {
+  for (const Time deadline = env_.now() + timeout;; timeout = deadline - env_.now()) {
+    Response response = co_await send(url, body, timeout);
+    if (sending == Sending::kOnce || !response.old_connection_broke || env_.now() >= deadline) {
+      co_return response;
+    }
+  }
+}
+
+Task<Http::Response> Http::send(const std::string& url, const std::string* body, Duration timeout) {
   const Time deadline = env_.now() + timeout;
   Response response;
   const Result<std::string> place = co_await attempt(
@@ -157,7 +167,11 @@ Task<Http::Response> Http::request(const std::string& url, const std::string* bo
     curl_easy_getinfo(transfer.easy, CURLINFO_RESPONSE_CODE, &response.status);
   } else if (transfer.result == CURLE_ABORTED_BY_CALLBACK) {
     response.body = "the connection broke";
+    response.old_connection_broke = true;
   } else {
+    long connections_made = 0;
+    curl_easy_getinfo(transfer.easy, CURLINFO_NUM_CONNECTS, &connections_made);
+    response.old_connection_broke = response.was_sent && connections_made == 0;
     response.body =
         transfer.error[0] != 0 ? transfer.error.data() : curl_easy_strerror(*transfer.result);
   }

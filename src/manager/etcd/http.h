@@ -14,6 +14,9 @@
 
 namespace millpond::etcd {
 
+// A request that changes nothing is sent again if a connection that was kept turns out to be dead.
+enum class Sending : uint8_t { kOnce, kRepeatable };
+
 class Http {
  public:
   struct Response {
@@ -22,6 +25,7 @@ class Http {
     std::string body;        // or why there was no answer
     std::string unfinished;  // what had come of the body when the time ran out
     std::map<std::string, std::string> fields;  // its headers and trailers
+    bool old_connection_broke = false;  // so the server may only have restarted since its last use
   };
   enum class Version : uint8_t { k1, k2 };
 
@@ -33,12 +37,12 @@ class Http {
   // No request may be in flight.
   ~Http();
 
-  // Sends the request at most once.
-  Task<Response> post(const std::string& url, const std::string& body, Duration timeout) {
-    return request(url, &body, timeout);
+  Task<Response> post(const std::string& url, const std::string& body, Duration timeout,
+                      Sending sending = Sending::kOnce) {
+    return request(url, &body, timeout, sending);
   }
   Task<Response> get(const std::string& url, Duration timeout) {
-    return request(url, nullptr, timeout);
+    return request(url, nullptr, timeout, Sending::kRepeatable);
   }
 
  private:
@@ -51,7 +55,9 @@ class Http {
 
   static int on_socket(CURL* easy, int fd, int what, void* self, void* unused);
   static int on_timer(CURLM* multi, long milliseconds, void* self);
-  Task<Response> request(const std::string& url, const std::string* body, Duration timeout);
+  Task<Response> request(const std::string& url, const std::string* body, Duration timeout,
+                         Sending sending);
+  Task<Response> send(const std::string& url, const std::string* body, Duration timeout);
   void set_up(Transfer& transfer, Response& response) const;
   Task<> wait_for(int fd, int events);
   Task<> pump();

@@ -16,8 +16,9 @@ constexpr const char* kUnusedKey = R"({"key":"AA=="})";
 
 Task<Membership::List> Membership::list() {
   // etcd lists from its local state. A linearizable read of any key first brings that up to date.
-  co_await gateway_.call("kv/range", kUnusedKey, kCallTimeout);
-  const std::string text = co_await gateway_.call("cluster/member/list", "{}", kCallTimeout);
+  co_await gateway_.call("kv/range", kUnusedKey, kCallTimeout, Sending::kRepeatable);
+  const std::string text =
+      co_await gateway_.call("cluster/member/list", "{}", kCallTimeout, Sending::kRepeatable);
   List list;
   try {
     const json whole = json::parse(text);

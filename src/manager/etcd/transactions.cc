@@ -199,6 +199,17 @@ ReadBatch CommitBatch::effects() const {
   return reads;
 }
 
+ReadBatch CommitBatch::compared(size_t commit, Revision revision) const {
+  pb::ReadRequest read;
+  read.set_revision(revision);
+  for (const pb::Compare& compare : requests_[commit].compares()) {
+    read.add_ranges()->set_begin(compare.key());
+  }
+  ReadBatch reads;
+  reads.try_add(read);
+  return reads;
+}
+
 std::string CommitBatch::encode(const std::string& prefix) const {
   wire::Transaction transaction;
   for (const Request& request : requests_) {
@@ -228,7 +239,7 @@ Task<Answer<typename Batch::Reply>> send(Env& env, Gateway& gateway, std::string
   std::string text =
       co_await work_on(env, batch->bytes(), [batch, prefix] { return batch->encode(prefix); });
   size_t place = 0;
-  text = co_await gateway.call("KV/Txn", std::move(text), timeout, &place);
+  text = co_await gateway.call("KV/Txn", std::move(text), timeout, Batch::kSending, &place);
   const size_t size = text.size();
   Answer<typename Batch::Reply> answer = co_await work_on(
       env, size, [batch, prefix, text = std::move(text)] { return batch->decode(prefix, text); });
@@ -244,7 +255,8 @@ Task<Answer<pb::CommitReply>> send_nothing(Gateway& gateway, Duration timeout) {
   CommitBatch batch;
   pb::CommitRequest nothing;
   batch.try_add(nothing);
-  co_return batch.decode({}, co_await gateway.call("KV/Txn", batch.encode({}), timeout));
+  co_return batch.decode(
+      {}, co_await gateway.call("KV/Txn", batch.encode({}), timeout, Sending::kRepeatable));
 }
 
 Task<Revision> commit_nothing(Gateway& gateway, Duration timeout) {

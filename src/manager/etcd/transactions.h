@@ -29,6 +29,7 @@ class ReadBatch {
  public:
   using Request = pb::ReadRequest;
   using Reply = pb::ReadReply;
+  static constexpr Sending kSending = Sending::kRepeatable;
 
   // Throws kInvalid.
   static void check(const Request& request);
@@ -61,15 +62,19 @@ class CommitBatch {
  public:
   using Request = pb::CommitRequest;
   using Reply = pb::CommitReply;
+  static constexpr Sending kSending = Sending::kOnce;
 
   static void check(const Request& request);
 
   bool try_add(Request& request);
   std::vector<Request>& requests() { return requests_; }
+  const std::vector<Request>& requests() const { return requests_; }
   size_t bytes() const { return bytes_; }
 
   // For each commit, a read of a key that differs between members if only one applied it.
   ReadBatch effects() const;
+  // A read of the keys that one of the commits compares, in their order.
+  ReadBatch compared(size_t commit, Revision revision) const;
 
   std::string encode(const std::string& prefix) const;
   Answer<Reply> decode(const std::string& prefix, const std::string& bytes) const;
