@@ -122,7 +122,7 @@ Task<bool> Failover::evacuate(std::string host) {
   for (const auto& entry : owned) {
     recall_hold(entry);
     const pb::DiskRef& ref = entry.record;
-    if (peers_.is_mine(ref.disk()) || (standing_in && !peers_.hold_back(ref.disk()))) {
+    if (peers_.is_mine(ref.disk()) || (standing_in && !is_held_elsewhere(ref))) {
       keys.push_back(meta::disks() / ref.disk());
     }
   }
@@ -156,6 +156,15 @@ Task<bool> Failover::evacuate(std::string host) {
   }
   co_await run_all(meta_.env, std::move(notes));
   co_return false;
+}
+
+// The manager that counts a disk's strikes must be the first to move it again, or else it would
+// miss one. It may take until its next look to see that the hold has ended.
+bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
+  if (peers_.hold_back(ref.disk())) return true;
+  const auto found = moves_.find(ref.disk());
+  return ref.strikes() != 0 && found != moves_.end() &&
+         meta_.env.now() < found->second.not_before + kRecheckInterval + kStandInDelay;
 }
 
 // Clocks that disagree change only the length of the hold, and within its usual bound.

@@ -45,6 +45,7 @@ class Failover {
   void review_hosts();
   Task<> look_at(std::string host);
   Task<bool> evacuate(std::string host);
+  bool is_held_elsewhere(const pb::DiskRef& ref) const;
   void recall_hold(const meta::Versioned<pb::DiskRef>& owned);
   Task<> note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
   bool admit(DiskId disk, SessionId owner);
