@@ -6,8 +6,11 @@
 
 **Fix.** Two members are `degraded`: the stop of either stops etcd. `init` never makes two, but `dev up --etcd 2` and an etcd of the operator's can.
 
-**Still open.** One member is `ok`, as the page on health says, against the sentence in the guarantees. The same line was tried for it, and taken out. It gave the verdict, but `dev up` and `init` make one member by default,
+**One member** stayed `ok` at first. The same line was tried for it, and taken out. It gave the verdict, but `dev up` and `init` make one member by default,
 and such a cluster was never `ok` again: `test_logs_that_were_replaced_since_the_backup_vouch_for_nothing`, which replaces one log at a time as the manual says, gave up waiting.
 That is the word on which operators and scripts wait before they stop the next node, so they would lose it for their data.
 
-**Test.** `test_health_is_not_ok_with_too_few_members_to_spare_one`. Its case of one member is expected to fail.
+The line is now drawn by machines, counted by the hosts in the addresses of the member, the nodes and the hosts. With three, there is somewhere to put two more members, so health is `degraded` and says how.
+`dev up` has one. The manual had no way to add members. An empty member already joins a running cluster as a learner. Following the new steps showed the one thing missing: `invite` issued no first certificate.
+
+**Tests.** `test_health_is_not_ok_with_two_members`, and `test_three_machines_with_one_member_are_not_ok_until_two_are_added`, which follows the manual's steps, and fails on 0.6.0.

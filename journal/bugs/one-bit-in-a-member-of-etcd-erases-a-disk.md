@@ -41,8 +41,44 @@ metadata from every member, resting three quarters of the time in a manager; a m
 With two of three members taking 750 ms to sync, no command failed in three runs of a minute, but 15 to 27 finished, the slowest in 27 to 35 s. With 0.5.0, in one run, 30 finished, the slowest in 19 s.
 With one member down and a follower taking 200 to 800 ms to sync, an independent test saw `disk create` take 1.3 to 2 times as long as with 0.5.0, and a failover up to 1.6 s longer. Nothing failed.
 
-**Still so.** Damage is served if most members share it: in a cluster of one, or if the leader sends its database to a running member that has fallen 5,000 entries behind before any comparison, or to
-one that an earlier release starts. Managers of earlier releases check nothing. Damage to a record's revision under a running member can make it misreport one commit before the next comparison.
-
 **Test.** `tests/cluster/test_damaged_metadata.py`, and `Copies.*` in `tests/unit/etcd/comparison_test.cc`, of which one looks for false alarms under pauses and compactions.
-`test_damage_that_most_members_share_is_not_served` is expected to fail.
+
+## Damage that most members share
+
+That left a cluster of one, and a leader that sends its database to a member before any comparison. A model flipped one bit of a layer's *key* in a lone member, and the pool fell from 8 MiB to nothing within 50 s, with health `ok`.
+
+**Fix.** Three parts, since a damaged key is not read as damaged: it is not read at all.
+
+- Each value has a CRC-32C of its key, header and message. Managers add it and take it off (`checksums.cc`), so hosts and nodes of 0.6.0 never meet it.
+- The comparison of whole copies now checks those, and runs for a lone member too. That finds a record under a key that nobody asks for. It also looks at 100 keys on each side of `millpond/`, since
+  about a third of a key is that prefix. A key changes its meaning only when etcd starts and rebuilds its index, so a lone member's answers in a new term wait for the check.
+  A finding stops every read and commit, as a dispute between members does.
+- The cleaner does nothing while a record names a missing layer. That needs no checksum, and covers a record that has gone altogether.
+
+| Option, on paper | Verdict |
+|---|---|
+| A checksum in a field of the message, which 0.6.0 ignores | 0.6.0 keeps unknown fields when it rewrites a record, so it would make sound ones look damaged. Binding the field to the commit's id mends that, but then damage to either id turns the check off |
+| A new version, written by every role | Every writer must know the cluster's level, and a host that goes back to 0.6.0 reads nothing |
+| A new version, known only to managers | Built. It is on while the cluster's own record has it, so a manager that has just started needs no level |
+| Failing only the reads of the damaged record | A damaged key uncovers that record's previous value, with a sound checksum, if etcd has not compacted it. And a snapshot that vanishes is named by nothing |
+
+Old records are rewritten once the level is 3, 60 to a commit. The first plan rewrote them all. Reading who depends on revisions showed that an owner keeps its layer's, and never reads it again, and
+that the lineage's is the time of the last start. So those wait for their next change.
+
+**Cost.** Four bytes a record. Each manager that leads the sweeps reads all records once more after its start. One flipped bit in any record of a lone member stops all commands until a restore.
+
+**Still so.** With several members the check runs beside the requests, so shared damage to a key is served until it ends. A record that has no checksum yet is not protected. Nothing covers a revision,
+or the mark of an erased key, in a lone member.
+
+**Tests.** `test_damage_that_most_members_share_is_not_served`, whose four cases fail on 0.6.0, and `DamagedMetadata.*`.
+
+## A damaged revision
+
+A bit that flips in a record's revision under a running member makes it fail a comparison that holds for the others. They applied the commit, and its sender was told that they had not.
+
+**Fix.** For each commit that is said to have failed, the manager reads the keys that it compares from two members, at the revision before the batch, and sees for itself that one differs.
+Otherwise the commit counts as unanswered, and its sender looks for it in the history. Only commits that fail pay for this: one read.
+
+The reverse needs the flip to give exactly the old revision that a losing commit expects. It is not checked, since that would add a read to every commit.
+
+**Test.** `Copies.ADamagedRevisionDoesNotDenyACommit`.

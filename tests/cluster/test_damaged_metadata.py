@@ -6,13 +6,14 @@ import json
 import os
 import shutil
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
 import pytest
 
-from cluster import MIB, Cluster, assert_same, wait_until
+from cluster import MIB, MILLPOND, Cluster, assert_same, wait_until
 
 MEMBERS = ("etcd0", "etcd1", "etcd2")
 DATA = os.urandom(MIB)
@@ -224,20 +225,36 @@ def test_two_members_start_though_etcd_crashes_on_the_database_of_the_first(
     check_whole(cluster)
 
 
-class Served(Exception):
-    """The one failure that the test of an open bug may have."""
-
-
-@pytest.mark.xfail(strict=True, raises=Served, reason="records have no checksum of their own")
-@pytest.mark.parametrize("members", [1, 3])
+@pytest.mark.parametrize("members, old, new", [
+    pytest.param(1, b"\x08keptdisk", b"\x08keptdisj", id="a name"),
+    pytest.param(3, b"\x08keptdisk", b"\x08keptdisj", id="a name in three members"),
+    pytest.param(1, b"millpond/layer/", b"millpond/laxer/", id="a layer's key"),
+    pytest.param(1, b"millpond/disk/", b"milmpond/disk/", id="a key's prefix"),
+])
 def test_damage_that_most_members_share_is_not_served(
-    make_cluster: Callable[..., Cluster], members: int
+    make_cluster: Callable[..., Cluster], members: int, old: bytes, new: bytes
 ) -> None:
     cluster = make_with_a_disk(make_cluster, members)
+    cluster.cli("metadata", "backup", cluster.dir / "sound")
     stop_everything(cluster)
     # As when the leader has sent its database to the others before any manager has seen the damage.
     for path in cluster.dir.glob("etcd*/member/snap/db"):
-        path.write_bytes(path.read_bytes().replace(b"\x08keptdisk", b"\x08keptdisj"))
-    cluster.cli("dev", "up", cluster.dir, status=None)
-    if "keptdisj" in cluster.cli("disk", "ls", status=None).stdout:
-        raise Served
+        path.write_bytes(path.read_bytes().replace(old, new))
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(cluster.start, cluster.processes("etcd")))
+    with subprocess.Popen([MILLPOND, "manager", "--name", "manager0"], env=cluster.env) as manager:
+        try:
+            def is_named() -> bool:
+                return "is damaged in etcd" in str(cluster.status()["problems"])
+
+            wait_until(is_named, "status naming the damage", timeout=30)
+            assert "is damaged" in cluster.refused("disk", "ls")
+        finally:
+            manager.kill()
+    assert "is damaged" in cluster.refused("metadata", "backup", cluster.dir / "damaged")
+
+    cluster.kill_all()
+    for member in cluster.processes("etcd"):
+        cluster.cli("metadata", "restore", cluster.dir / "sound", "--name", member)
+    cluster.up()
+    assert_same(cluster.read("keptdisk", 0, MIB), DATA)

@@ -6,12 +6,15 @@
 #include <algorithm>
 #include <functional>
 
+#include "protocol/meta/value.h"
+
 namespace millpond::etcd {
 namespace {
 
 constexpr Duration kRollCallTimeout = 5s;
 constexpr Duration kPageTimeout = 20s;
 constexpr int kComparedAtOnce = 4000;
+constexpr int kMostForeignKeys = 100;
 
 // Each joins the first side with whose first member it agrees.
 std::vector<Comparison::Members> sides_of(const Comparison::Members& members,
@@ -33,6 +36,10 @@ std::vector<Comparison::Members> sides_of(const Comparison::Members& members,
 
 bool is_same_entry(const pb::Entry& a, const pb::Entry& b) {
   return a.key() == b.key() && a.revision() == b.revision() && a.value() == b.value();
+}
+
+std::string record_named(const std::string& key) {
+  return fmt::format("the record {:.120}", absl::CHexEscape(key));
 }
 
 }  // namespace
@@ -61,6 +68,12 @@ Comparison::Comparison(Env& env, Options options, int rest)
     gateways_.emplace_back(env, std::vector{endpoint}, options_.credentials,
                            Gateway::Dialect::kGrpc);
   }
+}
+
+std::string Comparison::Finding::impasse() const {
+  return fmt::format(
+      "{}. {} a backup of the metadata", dispute,
+      is_shared ? "Restore" : "Start every member, so that most can tell which, or else restore");
 }
 
 bool Comparison::Finding::all_answer_commits() const {
@@ -124,14 +137,36 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_revision(Members mem
   co_return found;
 }
 
-Task<pb::ReadReply> Comparison::read(Member member, pb::ReadRequest request) {
+Task<pb::ReadReply> Comparison::read(Member member, pb::ReadRequest request, std::string prefix) {
   const auto batch = std::make_shared<ReadBatch>();
   batch->try_add(request);
-  Result<Answer<pb::ReadReply>> answer = co_await attempt(
-      send<ReadBatch>(env_, gateways_[member.place], options_.prefix, batch, kPageTimeout));
+  Result<Answer<pb::ReadReply>> answer =
+      co_await attempt(send<ReadBatch>(env_, gateways_[member.place], prefix, batch, kPageTimeout));
   if (answer && answer->member == member.id) co_return std::move(answer->replies.front());
   throw Error(Code::kUnavailable, "the copy at {} could not be compared: {}",
               options_.endpoints[member.place], answer ? "it has rejoined" : answer.error().what());
+}
+
+// A record whose key is damaged in its prefix.
+Task<std::optional<std::string>> Comparison::find_outside_prefix(Member member) {
+  const std::string& prefix = options_.prefix;
+  pb::ReadRequest request;
+  const std::string lowest(1, '\0');  // as an end, it is past all keys
+  for (const auto& [begin, end] : {std::pair(lowest, prefix), std::pair(prefix + '\xff', lowest)}) {
+    pb::KeyRange& range = *request.add_ranges();
+    range.set_begin(begin);
+    range.set_end(end);
+    range.set_limit(kMostForeignKeys);
+  }
+  const pb::ReadReply reply = co_await read(member, request, "");
+  for (const pb::RangeResult& result : reply.results()) {
+    for (const pb::Entry& entry : result.entries()) {
+      if (entry.key().size() <= prefix.size() || !meta::has_checksum(entry)) continue;
+      const std::string key = entry.key().substr(prefix.size());
+      if (!meta::fails_checksum(key, entry.value())) co_return key;
+    }
+  }
+  co_return std::nullopt;
 }
 
 // Each page has a revision of its own, so that no compaction outruns a long comparison.
@@ -144,7 +179,7 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
     range.set_end("\xff");
     range.set_limit(kComparedAtOnce);
     std::vector<pb::ReadReply> pages;
-    pages.push_back(co_await read(members.front(), request));
+    pages.push_back(co_await read(members.front(), request, options_.prefix));
     pb::RangeResult& first = *pages.front().mutable_results(0);
     const bool more = first.more() && !first.entries().empty();
     if (more) {
@@ -155,21 +190,33 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
       first.set_count(first.entries_size());
     }
     request.set_revision(pages.front().revision());
-    for (size_t i = 1; i < members.size(); ++i) pages.push_back(co_await read(members[i], request));
+    for (size_t i = 1; i < members.size(); ++i) {
+      pages.push_back(co_await read(members[i], request, options_.prefix));
+    }
 
     Split found;
     found.sides = sides_of(members, [&](size_t a, size_t b) {
       const std::optional<std::string> key = first_difference(request, pages[a], pages[b]);
-      if (key) found.subject = fmt::format("the record {:.120}", absl::CHexEscape(*key));
+      if (key) found.subject = record_named(*key);
       return !key;
     });
     if (found.sides.size() > 1) co_return found;
-    if (!more) co_return std::nullopt;
+    for (const pb::Entry& entry : pages.front().results(0).entries()) {
+      if (meta::fails_checksum(entry.key(), entry.value())) {
+        co_return Split{{members}, record_named(entry.key())};
+      }
+    }
+    if (!more) break;
     co_await env_.sleep(rest_ * (env_.now() - began));
   }
+  // An etcd that an operator runs may refuse this.
+  const auto key = (co_await attempt(find_outside_prefix(members.front()))).value_or(std::nullopt);
+  if (key) co_return Split{{members}, record_named(*key)};
+  co_return std::nullopt;
 }
 
 Task<std::optional<Comparison::Split>> Comparison::split(Members members) {
+  if (members.size() == 1 && gateways_.size() == 1) co_return co_await split_by_contents(members);
   if (members.size() < 2) co_return std::nullopt;
   if (std::optional<Split> found = co_await split_by_revision(members)) co_return found;
   co_return co_await split_by_contents(members);
@@ -185,13 +232,22 @@ Task<Comparison::Finding> Comparison::judge(Members members) {
   Finding finding{.compared = members};
   const std::optional<Split> found = co_await split(members);
   if (!found) co_return finding;
+  const auto shared = [&](const Split& damage) {
+    finding.dispute = fmt::format("{} is damaged in etcd at {}", damage.subject,
+                                  addresses_of(damage.sides.front()));
+    finding.is_shared = true;
+    return finding;
+  };
+  if (found->sides.size() == 1) co_return shared(*found);
   const auto describe = [&](std::string* to, const Members& side) { *to += addresses_of(side); };
   finding.dispute =
       fmt::format("etcd at {} in {}, so one copy is damaged",
                   absl::StrJoin(found->sides, " differs from etcd at ", describe), found->subject);
   const Members& most = *std::ranges::max_element(found->sides, {}, &Members::size);
   if (2 * most.size() <= gateways_.size()) co_return finding;
-  if (co_await split(most)) co_return finding;
+  if (const std::optional<Split> within = co_await split(most)) {
+    co_return within->sides.size() == 1 ? shared(*within) : finding;
+  }
   finding.majority = most;
   for (const Members& side : found->sides) {
     if (&side != &most) finding.outvoted.insert(finding.outvoted.end(), side.begin(), side.end());

@@ -2,6 +2,7 @@
 //
 // etcd checks its log, but not its database, and copies that from member to member as it is. Sound
 // members give the same answer at the same revision, so a difference means that one is damaged.
+// What they agree on, or a lone member has, is held against the records' own checksums.
 #pragma once
 
 #include <deque>
@@ -27,11 +28,14 @@ class Comparison {
 
   struct Finding {
     bool all_answer_commits() const;
+    // A dispute with no majority, and what to do about it.
+    std::string impasse() const;
 
-    Members compared;     // those that answered
-    std::string dispute;  // who differs from whom, and in what; empty if none does
-    Members majority;     // in a dispute, those that agree throughout, if they are most of all
-    Members outvoted;     // the rest, if there is a majority
+    Members compared;        // those that answered
+    std::string dispute;     // who differs from whom, and in what; empty if none does
+    Members majority;        // in a dispute, those that agree throughout, if they are most of all
+    Members outvoted;        // the rest, if there is a majority
+    bool is_shared = false;  // no vote can settle it: a record fails its checksum in most copies
   };
 
   // After each page it rests for `rest` times as long as that took.
@@ -42,7 +46,7 @@ class Comparison {
 
  private:
   struct Split {
-    std::vector<Members> sides;
+    std::vector<Members> sides;  // only one, if they agree on a record that is damaged
     std::string subject;
   };
 
@@ -57,7 +61,8 @@ class Comparison {
   Task<Members> find_members();
   Task<std::vector<Sign>> ask_all(const Members& members);
   Task<std::optional<Split>> split_by_revision(Members members);
-  Task<pb::ReadReply> read(Member member, pb::ReadRequest request);
+  Task<pb::ReadReply> read(Member member, pb::ReadRequest request, std::string prefix);
+  Task<std::optional<std::string>> find_outside_prefix(Member member);
   Task<std::optional<Split>> split_by_contents(Members members);
   Task<std::optional<Split>> split(Members members);
   Task<Finding> judge(Members members);

@@ -15,6 +15,7 @@ constexpr Duration kComparisonInterval = 10min;
 constexpr Duration kComparisonPause = 1s;
 constexpr Duration kLongestComparisonPause = 1min;
 constexpr int kRestPerPage = 3;
+constexpr size_t kChecksAtOnce = 4;
 
 }  // namespace
 
@@ -23,14 +24,14 @@ CrossCheck::CrossCheck(Env& env, Options options, Gateway& gateway)
       options_(std::move(options)),
       gateway_(gateway),
       compared_in_(options_.endpoints.size()),
-      comparison_(env, options_, kRestPerPage),
+      comparison_(env, options_, options_.endpoints.size() == 1 ? 0 : kRestPerPage),
       comparer_(env) {
+  comparer_.spawn(keep_comparing());
   if (options_.endpoints.size() == 1) return;
   for (const std::string& endpoint : options_.endpoints) {
     members_.emplace_back(env, std::vector{endpoint}, options_.credentials,
                           Gateway::Dialect::kGrpc);
   }
-  comparer_.spawn(keep_comparing());
 }
 
 void CrossCheck::require_agreement() const {
@@ -87,9 +88,24 @@ Task<> CrossCheck::try_to_confirm(Hearing& hearing, size_t place) {
   hearing.news.notify_all();
 }
 
+// A record whose key is damaged vanishes, or goes back to an earlier value, when etcd starts. So no
+// answer of a new term counts before the whole copy has been checked.
+Task<CrossCheck::Read> CrossCheck::ask_lone_member(Hearing& hearing) {
+  Read read = co_await ask(hearing, gateway_);
+  const std::pair term(read.cluster, read.term);
+  const Semaphore::Permit turn = co_await checking_.acquire();
+  if (checked_in_ != term) {
+    co_await compare();
+    checked_in_ = term;
+    if (!dispute_.empty()) suspect();
+  }
+  require_agreement();
+  co_return read;
+}
+
 Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, Duration timeout) {
   Hearing hearing{std::move(batch), timeout};
-  if (members_.empty()) co_return co_await ask(hearing, gateway_);
+  if (members_.empty()) co_return co_await ask_lone_member(hearing);
   // The gateway's own comes last, in case the gateway has to leave it.
   std::vector<size_t> order(members_.size());
   for (size_t i = 0; i < order.size(); ++i) order[i] = (second_ + i) % order.size();
@@ -120,11 +136,42 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
   co_return std::move(*hearing.confirmed);
 }
 
+Task<> CrossCheck::confirm_failure(const CommitBatch& batch, size_t commit, Revision before,
+                                   Duration timeout) {
+  const Result<Read> seen =
+      co_await attempt(read(std::make_shared<ReadBatch>(batch.compared(commit, before)), timeout));
+  const auto holds = [](const pb::Compare& compare, const pb::RangeResult& found) {
+    return compare.revision() == (found.entries().empty() ? 0 : found.entries(0).revision());
+  };
+  if (seen && !std::ranges::equal(batch.requests()[commit].compares(),
+                                  seen->replies.front().results(), holds)) {
+    co_return;
+  }
+  if (seen) suspect();
+  probe("etcd.failure_unconfirmed");
+  throw Error(Code::kUnavailable, "no second member of etcd confirms that a commit failed{}{}",
+              seen ? "" : ": ", seen ? "" : seen.error().what());
+}
+
+// A member with a damaged revision fails a comparison that holds for the others.
+Task<> CrossCheck::confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
+                                    Duration timeout) {
+  const bool made_revision = std::ranges::any_of(answer.replies, &pb::CommitReply::makers);
+  const Revision before = answer.revision - (made_revision ? 1 : 0);
+  std::vector<Task<>> checks;
+  for (size_t i = 0; i < answer.replies.size(); ++i) {
+    if (!answer.replies[i].applied()) checks.push_back(confirm_failure(batch, i, before, timeout));
+  }
+  if (!checks.empty()) co_await run_all(env_, std::move(checks), kChecksAtOnce);
+}
+
 Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
                                   Answer<pb::CommitReply> answer, Revision floor,
                                   Duration timeout) {
+  if (members_.empty()) co_return;
+  co_await confirm_failures(*batch, answer, timeout);
   const bool fell = answer.revision < floor;
-  if (members_.empty() || (!fell && answer.term <= compared_in_[answer.place])) co_return;
+  if (!fell && answer.term <= compared_in_[answer.place]) co_return;
   if (fell) suspect();
   const Result<Read> seen =
       co_await attempt(read(std::make_shared<ReadBatch>(batch->effects()), timeout));
@@ -141,20 +188,19 @@ void CrossCheck::suspect() {
 Task<> CrossCheck::compare() {
   const uint64_t term = term_;
   const Comparison::Finding finding = co_await comparison_.run();
-  if (finding.compared.size() < 2) throw Error(Code::kUnavailable, "too few members answer");
+  if (finding.compared.size() < (members_.empty() ? 1 : 2)) {
+    throw Error(Code::kUnavailable, "too few members of etcd answer");
+  }
   if (finding.dispute.empty()) {
     probe("etcd.copies_agree");
     for (const Comparison::Member& member : finding.compared) compared_in_[member.place] = term;
     dispute_.clear();
-    if (finding.all_answer_commits()) co_return;
+    if (members_.empty() || finding.all_answer_commits()) co_return;
     throw Error(Code::kUnavailable, "a member answers no commit, so it is compared again");
   }
   const std::string dispute =
       finding.outvoted.empty()
-          ? fmt::format(
-                "{}. Start every member, so that most can tell which, or else restore a "
-                "backup of the metadata",
-                finding.dispute)
+          ? finding.impasse()
           : fmt::format(
                 "{}. The member at {} is being removed: start it again, and it takes a "
                 "sound copy",

@@ -3,7 +3,7 @@
 // A read counts only if two members give it. Whole copies are compared as well: at the start, after
 // each election, after a read that differed, and now and then. A member that most contradict is
 // removed, and rejoins empty at its next start. While two differ and no majority has settled it,
-// nothing is read or committed.
+// nothing is read or committed. Nor is it while a record fails its checksum in most copies.
 #pragma once
 
 #include "manager/etcd/comparison.h"
@@ -14,15 +14,16 @@ class CrossCheck {
  public:
   using Read = Answer<pb::ReadReply>;
 
-  // `gateway` speaks gRPC, to the endpoints of `options`. With only one, nothing can be checked.
+  // `gateway` speaks gRPC, to the endpoints of `options`.
   CrossCheck(Env& env, Options options, Gateway& gateway);
 
   // Throws kUnavailable while the members' copies are known to differ.
   void require_agreement() const;
   // Throws as Gateway::call does, and kUnavailable if no second member confirms the answer.
   Task<Read> read(std::shared_ptr<const ReadBatch> batch, Duration timeout);
-  // One member says whether a commit was applied. If its copy has not been compared since the last
-  // election, or its revision is below `floor`, this throws kUnavailable unless a second agrees.
+  // One member says whether a commit was applied. This throws kUnavailable unless a second agrees,
+  // if it says no, its copy has not been compared since the last election, or its revision is below
+  // `floor`.
   Task<> confirm_commit(std::shared_ptr<const CommitBatch> batch, Answer<pb::CommitReply> answer,
                         Revision floor, Duration timeout);
 
@@ -41,6 +42,11 @@ class CrossCheck {
   Task<Read> ask(Hearing& hearing, Gateway& gateway, Revision revision = 0);
   Task<Read> confirm(Hearing& hearing, size_t place);
   Task<> try_to_confirm(Hearing& hearing, size_t place);
+  Task<Read> ask_lone_member(Hearing& hearing);
+  Task<> confirm_failure(const CommitBatch& batch, size_t commit, Revision before,
+                         Duration timeout);
+  Task<> confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
+                          Duration timeout);
   void suspect();
   Task<> keep_comparing();
   Task<> compare();
@@ -52,6 +58,8 @@ class CrossCheck {
   size_t second_ = 0;  // the member that confirmed a read last
   uint64_t term_ = 0;
   std::vector<uint64_t> compared_in_;  // the term in which each member last agreed with the others
+  std::pair<uint64_t, uint64_t> checked_in_;  // a lone member's cluster and term, likewise
+  Semaphore checking_{1};
   Comparison comparison_;
   std::string dispute_;
   bool is_suspect_ = false;

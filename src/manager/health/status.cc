@@ -13,6 +13,7 @@
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/pool/protocol.h"
+#include "runtime/base/address.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/room.h"
@@ -207,6 +208,26 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
   }
 }
 
+// A cluster with fewer machines has nowhere to put two more.
+void judge_lone_member(pb::ClusterStatus& status, const Roster::Records& records) {
+  if (status.etcd_members_size() != 1) return;
+  std::set<std::string> machines{std::string(host_of(status.etcd_members(0).address()))};
+  for (const pb::Node& node : records.nodes) machines.emplace(host_of(node.log_address()));
+  for (const auto& [name, host] : records.hosts) machines.emplace(host_of(host.address()));
+  if (machines.size() < 3) return;
+  add(status, Problem::DEGRADED, "no member of etcd may stop",
+      "it has only one, and with that one's drive every disk would be lost",
+      "add two members on other machines: give each an [etcd.NAME] table in every machine's "
+      "configuration, `millpond invite` it and start `millpond etcd` there. docs/etcd.md has the "
+      "steps");
+}
+
+void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
+  if (link.empty()) return;
+  add(status, Problem::DEGRADED, "the metadata is damaged, so nothing is being deleted", link,
+      "restore a backup of the metadata");
+}
+
 void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   status.set_lost_disks(count.lost.disks);
   status.set_exposed_disks(count.exposed.disks);
@@ -302,6 +323,8 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   add_hosts(status);
   add_managers(status);
   judge_etcd_room(status, peers_);
+  judge_lone_member(status, context_.roster.records());
+  judge_broken_link(status, context_.cleaner.broken_link());
   if (view.copies() != 0) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());

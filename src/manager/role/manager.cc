@@ -12,6 +12,7 @@
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/membership/checksums.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
 #include "manager/membership/strays.h"
@@ -112,6 +113,7 @@ class Manager {
   Task<> watch_etcd_room(std::function<std::vector<std::string>()> full_members);
 
   Env& env_;
+  ChecksummedStore checksummed_;
   WatchedStore store_;
   meta::Client meta_;
   Liveness liveness_;
@@ -139,7 +141,8 @@ class Manager {
 
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
-      store_(env_, store, options.copies),
+      checksummed_(store),
+      store_(env_, checksummed_, options.copies),
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
@@ -180,6 +183,11 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
+  tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {
+    return leads(kSweepWork) &&
+           overview_.directory().view().level() >= cluster::kAttachmentsLevel &&
+           !store_.went_back_unasked();
+  }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(

@@ -1,26 +1,45 @@
 #include "protocol/meta/value.h"
 
+#include <absl/strings/escaping.h>
+
 #include "runtime/base/bytes.h"
+#include "runtime/base/checksum.h"
 
 namespace millpond::meta {
 namespace {
 
-struct [[gnu::packed]] ValueHeader {
-  static constexpr uint8_t kVersion = 1;
+// They differ in two bits, so that no flip of one turns the check off.
+constexpr char kPlain = 1;
+constexpr char kChecksummed = 2;
 
-  uint8_t version = kVersion;
+struct [[gnu::packed]] ValueHeader {
+  uint8_t version = kPlain;
   uint64_t commit = 0;
 };
 static_assert(sizeof(ValueHeader) == 9);
+constexpr size_t kChecksumBytes = sizeof(uint32_t);
 
 std::string header_for(uint64_t commit) {
   const ValueHeader header{.commit = commit};
   return {reinterpret_cast<const char*>(&header), sizeof header};
 }
 
+std::string checksum_for(std::string_view key, std::string_view header, std::string_view body) {
+  const uint32_t sum =
+      checksum(bytes_in(body), checksum(bytes_in(header), checksum(bytes_in(key))));
+  return {reinterpret_cast<const char*>(&sum), sizeof sum};
+}
+
+void require_intact(const pb::Entry& entry) {
+  if (!fails_checksum(entry.key(), entry.value())) return;
+  throw Error(Code::kDamaged, "the record {:.120} is damaged in etcd",
+              absl::CHexEscape(entry.key()));
+}
+
 ValueHeader header_of(const pb::Entry& entry) {
+  require_intact(entry);
   const auto header = load<ValueHeader>(bytes_in(entry.value()));
-  if (header.version != ValueHeader::kVersion) {
+  if (header.version != kPlain && header.version != kChecksummed) {
     throw Error(Code::kDamaged, "the record {} has format {}, which this version cannot read",
                 entry.key(), int{header.version});
   }
@@ -28,8 +47,8 @@ ValueHeader header_of(const pb::Entry& entry) {
 }
 
 std::string_view body_of(const pb::Entry& entry) {
-  header_of(entry);
-  return std::string_view(entry.value()).substr(sizeof(ValueHeader));
+  const size_t sum = header_of(entry).version == kChecksummed ? kChecksumBytes : 0;
+  return std::string_view(entry.value()).substr(sizeof(ValueHeader) + sum);
 }
 
 }  // namespace
@@ -51,6 +70,31 @@ uint64_t commit_of(const pb::Entry& entry) { return header_of(entry).commit; }
 
 std::string restamped(const pb::Entry& entry, uint64_t commit) {
   return header_for(commit).append(body_of(entry));
+}
+
+void add_checksum(pb::Entry& entry) {
+  std::string& value = *entry.mutable_value();
+  if (value.size() < sizeof(ValueHeader) || value.front() != kPlain) return;
+  value.front() = kChecksummed;
+  const std::string_view whole = value;
+  value.insert(sizeof(ValueHeader), checksum_for(entry.key(), whole.substr(0, sizeof(ValueHeader)),
+                                                 whole.substr(sizeof(ValueHeader))));
+}
+
+bool has_checksum(const pb::Entry& entry) { return entry.value().starts_with(kChecksummed); }
+
+bool fails_checksum(std::string_view key, std::string_view value) {
+  constexpr size_t kBodyAt = sizeof(ValueHeader) + kChecksumBytes;
+  if (!value.starts_with(kChecksummed)) return false;
+  return value.size() < kBodyAt ||
+         value.substr(sizeof(ValueHeader), kChecksumBytes) !=
+             checksum_for(key, value.substr(0, sizeof(ValueHeader)), value.substr(kBodyAt));
+}
+
+void remove_checksum(pb::Entry& entry) {
+  if (!has_checksum(entry)) return;
+  require_intact(entry);
+  entry.mutable_value()->erase(sizeof(ValueHeader), kChecksumBytes).front() = kPlain;
 }
 
 }  // namespace millpond::meta

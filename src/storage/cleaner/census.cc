@@ -50,9 +50,30 @@ Task<bool> CensusTaker::update() {
   taken_at_ = {};
   co_await (changes ? apply(std::move(*changes)) : read_all(reader));
   census_.revision = now.revision;
-  census_.deletion_stopped = now.history == 0;
-  taken_at_ = now;
+  census_.broken_link = std::exchange(has_missed_, false) ? find_broken_link() : "";
+  census_.deletion_stopped = now.history == 0 || !census_.broken_link.empty();
+  // If the layer comes back, its readers must be counted afresh.
+  if (census_.broken_link.empty()) taken_at_ = now;
   co_return !changes;
+}
+
+// Only damage to the store does that. The layer's segments, and the layers below it, would pass for
+// garbage.
+std::string CensusTaker::find_broken_link() const {
+  std::set<std::pair<std::string, LayerId>> links;
+  const auto follow = [&](const std::string& key, LayerId id) {
+    if (id != 0 && census_.find(id) == nullptr) links.emplace(key, id);
+  };
+  for (const auto& [key, user] : users_) {
+    for (const LayerId id : user.reads) follow(key, id);
+  }
+  for (const auto& [id, layer] : census_.layers) {
+    if (layer.in_use) follow((meta::layers() / id).text, layer.record.parent());
+  }
+  if (links.empty()) return "";
+  probe("cleaner.broken_link");
+  return fmt::format("the record {} names {}, which is missing from etcd", links.begin()->first,
+                     (meta::layers() / links.begin()->second).text);
 }
 
 Task<std::optional<CensusTaker::Changes>> CensusTaker::read_changes(meta::Reader& reader) {
@@ -106,6 +127,7 @@ Task<> CensusTaker::apply(Changes changes) {
 
 Census::Layer* CensusTaker::touch(LayerId id) {
   const auto found = census_.layers.find(id);
+  has_missed_ |= id != 0 && found == census_.layers.end();
   if (found == census_.layers.end()) return nullptr;
   touched_.insert(id);
   return &found->second;
@@ -125,6 +147,7 @@ void CensusTaker::put_layer(const pb::Entry& entry) {
 void CensusTaker::erase_layer(LayerId id) {
   Census::Layer* layer = touch(id);
   if (layer == nullptr) return;
+  has_missed_ |= layer->in_use;
   forget_absorbed(layer->record);
   layer->readers = 0;
   layer->children.clear();

@@ -42,7 +42,8 @@ struct Census {
   }
 
   Revision revision = 0;
-  bool deletion_stopped = false;
+  bool deletion_stopped = false;  // the cluster's flag is set, or `broken_link` is
+  std::string broken_link;        // a record that names a layer which has none, if there is one
   std::map<LayerId, Layer> layers;
   absl::flat_hash_map<LayerId, LayerId> absorbers;
 };
@@ -88,12 +89,14 @@ class CensusTaker {
   void mark_top(const User& disk, bool is_top);
   void relink(LayerId id);
   Census::Layer* touch(LayerId id);
+  std::string find_broken_link() const;
 
   meta::Client meta_;
   meta::Bookmark taken_at_;
   Census census_;
   LayerSet touched_;
-  absl::flat_hash_map<std::string, User> users_;             // by key
+  bool has_missed_ = false;                       // a layer that was looked for, in this update
+  absl::flat_hash_map<std::string, User> users_;  // by key
   absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
 };
 

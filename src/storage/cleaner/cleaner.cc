@@ -73,6 +73,7 @@ struct Cleaner::State {
     touched.merge(stock.take_touched());
     collector.note(touched);
     revision = census.revision;
+    broken_link = census.broken_link;
     if (census.deletion_stopped) co_return false;
     co_await executor.herald().begin_round(census, is_mine);
 
@@ -108,6 +109,7 @@ struct Cleaner::State {
   Collector collector;
 
   Revision revision = 0;
+  std::string broken_link;
   Time last_change{};
   Time last_round{};
   Duration survey{};
@@ -130,6 +132,8 @@ Task<> Cleaner::run() {
 void Cleaner::set_surplus(Surplus surplus) { state_->collector.set_surplus(std::move(surplus)); }
 
 uint64_t Cleaner::cleaned_bytes() const { return state_->executor.cleaned_bytes(); }
+
+const std::string& Cleaner::broken_link() const { return state_->broken_link; }
 
 Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
   std::vector<uint64_t> bytes;

@@ -66,6 +66,9 @@ class Cleaner {
   // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
   uint64_t cleaned_bytes() const;
 
+  // As in the last Census. Nothing is cleaned unless it is empty.
+  const std::string& broken_link() const;
+
   // For each of `layers`, the layer of one disk or snapshot: the bytes, of one copy, that it reads
   // and nothing else does. Removing it alone frees them.
   Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);

@@ -44,14 +44,13 @@ void create_root_secrets(const Config& config) {
 void issue_missing_certificates(const Config& config) {
   issue(config.etcd.credentials, {});
   for (const etcd::MemberOptions& member : config.etcd_members) {
-    issue(member.credentials, hosts_of(member));
     renew_certificate(member);
   }
 }
 
 bool renew_certificate(const etcd::MemberOptions& member) {
-  if (!unlisted_host(member)) return false;
   const etcd::Credentials& files = member.credentials;
+  if (fs::exists(files.certificate) && !unlisted_host(member)) return false;
   if (!fs::exists(fs::path(files.authority).replace_extension(".key"))) require_usable(member);
   fs::remove(files.certificate);
   fs::remove(files.key);

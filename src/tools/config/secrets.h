@@ -11,7 +11,7 @@ void create_root_secrets(const Config& config);
 // Has the authority sign the managers' certificate and each etcd member's, unless they exist.
 void issue_missing_certificates(const Config& config);
 
-// Issues the member's certificate again if it is not for the member's addresses, and says whether.
+// Issues the member's certificate if it has none for its addresses, and says whether.
 bool renew_certificate(const etcd::MemberOptions& member);
 
 // Throws if the member's key is open to other users, or its certificate is not for its addresses.

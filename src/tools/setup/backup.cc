@@ -93,10 +93,7 @@ Task<> keep_sound_members(Env& env, etcd::Options& etcd) {
   etcd::Comparison comparison(env, etcd);
   const Result<etcd::Comparison::Finding> finding = co_await attempt(comparison.run());
   if (!finding || finding->dispute.empty()) co_return;
-  if (finding->majority.empty()) {
-    throw Error(Code::kDamaged, "{}. Start every member, so that most can tell which",
-                finding->dispute);
-  }
+  if (finding->majority.empty()) throw Error(Code::kDamaged, "{}", finding->impasse());
   spdlog::warn("{}", finding->dispute);
   std::vector<std::string> sound;
   for (const auto& member : finding->majority) sound.push_back(etcd.endpoints[member.place]);
@@ -182,7 +179,7 @@ void back_up(etcd::Options etcd, const fs::path& file) {
   require_new(file);
   if (fs::exists(etcd.credentials.key)) {
     os::read_private_file(etcd.credentials.key);
-    if (etcd.endpoints.size() > 1) os::run([&](Env& env) { return keep_sound_members(env, etcd); });
+    os::run([&](Env& env) { return keep_sound_members(env, etcd); });
   }
   // A member gives its status and a backup from its own state, however far behind that is. Its
   // health is a linearizable read.

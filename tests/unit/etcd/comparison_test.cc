@@ -56,8 +56,8 @@ Task<> rot_under_a_running_member(Env& env) {
 }
 TEST(Copies, DamageInOneIsNeverReadAndHasItRemoved) { os::run(rot_under_a_running_member); }
 
-// The others apply the commit, and member 0, which has lost the key, does not.
-Task<> commit_through_a_damaged_member(Env& env) {
+// Member 0 has lost the key, so it comes to the other outcome.
+Task<> commit_through_a_damaged_member(Env& env, bool is_applied) {
   TestCluster cluster(env, 3);
   co_await cluster.start_all();
   const auto store = open_first_member(env, cluster);
@@ -72,10 +72,51 @@ Task<> commit_through_a_damaged_member(Env& env) {
   co_await cluster.await(0);
 
   const auto late = open_store(env, cluster.options());
-  const auto reply = co_await attempt(late->commit(change("sound key", made, "new")));
-  EXPECT_TRUE(reply ? reply->applied() : reply.error().code() == Code::kUnavailable);
+  const auto reply =
+      co_await attempt(late->commit(change("sound key", is_applied ? made : 0, "new")));
+  EXPECT_TRUE(reply ? reply->applied() == is_applied : reply.error().code() == Code::kUnavailable);
 }
-TEST(Copies, ADamagedOneDoesNotDenyACommit) { os::run(commit_through_a_damaged_member); }
+TEST(Copies, ADamagedOneDoesNotDenyACommit) {
+  os::run([](Env& env) { return commit_through_a_damaged_member(env, true); });
+}
+TEST(Copies, ADamagedOneDoesNotGrantACommit) {
+  os::run([](Env& env) { return commit_through_a_damaged_member(env, false); });
+}
+
+// Lowers the revision that is stored with a key of one version, while revisions fit in a byte.
+void rot_revision(const MemberOptions& member, const std::string& key, Revision revision) {
+  const auto byte = static_cast<char>(revision);
+  const std::string sound = key + std::string{'\x10', byte, '\x18', byte};
+  const std::string image = image_of(member);
+  std::fstream file(database_of(member), std::ios::in | std::ios::out | std::ios::binary);
+  for (size_t at = image.find(sound); at != std::string::npos; at = image.find(sound, at + 1)) {
+    file.seekp(static_cast<std::streamoff>(at + sound.size() - 1)).put('\x01');
+  }
+}
+
+// The others apply the commit. The copies have been compared in this term, before the damage.
+Task<> commit_on_a_damaged_revision(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto unchecked = open_first_member(env, cluster);
+  const Revision made = (co_await unchecked->commit(change("key", 0, "old"))).revision();
+  co_await read_patiently(env, *unchecked, "key");
+  const auto agreed = probe_counts()["etcd.copies_agree"];
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "key");
+  while (probe_counts()["etcd.copies_agree"] == agreed) co_await env.sleep(20ms);
+  while ((co_await read_patiently(env, *unchecked, "key")).results(0).entries(0).revision() ==
+         made) {
+    rot_revision(cluster.member(0), "key", made);
+    co_await unchecked->commit(change(std::to_string(env.random()), 0, ""));
+    co_await env.sleep(50ms);
+  }
+
+  const auto reply = co_await attempt(store->commit(change("key", made, "new")));
+  EXPECT_TRUE(reply ? reply->applied() : reply.error().code() == Code::kUnavailable);
+  EXPECT_EQ(value_in(co_await read_patiently(env, *store, "key")), "new");
+}
+TEST(Copies, ADamagedRevisionDoesNotDenyACommit) { os::run(commit_on_a_damaged_revision); }
 
 Task<> churn(Env& env, Options options) {
   const auto store = open_store(env, options);

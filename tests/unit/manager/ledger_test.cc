@@ -102,7 +102,9 @@ TEST_F(Bulletins, TellWhatTheStoreHeldWhenTheyWereAsked) {
     listing.set_revision(catalogue.revision());
     pb::RangeResult kept;
     *kept.mutable_entries() = catalogue.entries();
-    ASSERT_EQ(kept.DebugString(), store.read_now(listing).results(0).DebugString()) << step;
+    pb::RangeResult stored = store.read_now(listing).results(0);
+    std::ranges::for_each(*stored.mutable_entries(), meta::remove_checksum);
+    ASSERT_EQ(kept.DebugString(), stored.DebugString()) << step;
     // The manager erases these images, which have no layer, and may do so while its answer travels.
     ASSERT_GE(catalogue.revision(), asked_at);
   }
