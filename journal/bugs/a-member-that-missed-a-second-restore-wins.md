@@ -21,6 +21,23 @@ goes into the id as well, unless `--attempt` is given.
 
 **Cost.** A break: a second restore of one file on one day needs the option. So does a restore on members of which no majority agrees on the date. They wait, and their logs say so.
 
-**What is left.** A second restore on the same day, onto members that have all lost their folders since the first. It is an expected failure of the test.
+That left a second restore on the same day, onto members that had all lost their folders since the first.
 
-**Test.** `test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger`, in tests/cluster/test_etcd.py. The first finder's script now stops at the refusal. The second's runs within one day, and still shows.
+## A random id
+
+Every flaw came from having members derive one id without talking. They do talk, in the roll call. So a restore now draws its id, and keeps the backup beside its data until that has had a leader.
+Members that hear of it fetch the file, and restore it under the same id. From there all is as if each had been restored by hand. `--attempt`, the date and the search of old folders are gone.
+
+| Option, on paper | Verdict |
+|---|---|
+| Restore as a cluster of one, and have the others join as learners | The first plan. A cluster of one has a quorum by itself, so it needs a mark that tells it from the folder of a smaller cluster, and that mark must go in the same step as the first promotion, which another machine makes |
+| Start the others empty, with the same token | Their first entries have the index and term of the restored snapshot, so the leader would send them nothing |
+| A restore on one member outranks any data | A member that was restored, and then stayed off while the cluster went on, would undo everything at the next power cut |
+| The others fetch the backup, unless most members are of one cluster | Built |
+
+So one member is enough when most are lost, which is the manual's reason to restore. To give up a cluster that is whole, most members must be restored, as before. Restoring all of them still works: the first by name counts.
+
+**Still so.** A restore that was never started wins later if the cluster that went on without it loses its majority's data. The nodes report that as a restore, and the displaced data is kept.
+
+**Tests.** In tests/cluster/test_etcd.py: `test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger`, whose case of wiped members had been expected to fail,
+`test_a_restore_on_one_member_displaces_no_majority` and `test_members_with_different_backups_wait_and_one_may_stay_away`.

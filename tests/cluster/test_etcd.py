@@ -1,5 +1,6 @@
 """etcd's releases, and its leader. Put another etcd first in $PATH to run any test with that."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -7,16 +8,14 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from signal import SIGTERM
 from typing import Callable
 
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, run, wait_until
 from test_health import volume  # noqa: F401
-
-
-class Outranked(AssertionError):
-    """The history that was given up is the cluster's again."""
+from test_setup import Site
 
 
 def pose_as(version: str, folder: Path, cluster: Cluster) -> dict[str, str]:
@@ -43,12 +42,26 @@ def test_a_release_is_checked_and_restores_with_its_own_tool(
     cluster.kill_all()
 
     env = pose_as("3.5.9", tmp_path / "bin", cluster)
-    assert "3.5.9 can forget" in run(MILLPOND, "etcd", status=1, env=env).stderr
+    assert "3.5.9 is too old" in run(MILLPOND, "etcd", status=1, env=env).stderr
     env = pose_as("3.6.4", tmp_path / "bin", cluster)
     run(MILLPOND, "metadata", "restore", tmp_path / "backup", env=env)
     cluster.up()
     assert "back in time" in str(cluster.status()["problems"])
     assert cluster.read("a", 0, MIB) == b"a" * MIB
+
+
+def test_debian_13s_release_is_accepted_but_no_step_from_it_to_3_6(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    def start(version: str, status: int) -> str:
+        env = pose_as(version, tmp_path / "bin", cluster)
+        return run(MILLPOND, "etcd", status=status, env=env).stderr
+
+    cluster.kill_all()
+    start("3.5.16", 0)
+    assert "first run 3.5.26" in start("3.6.4", 1)
+    start("3.5.26", 0)
+    start("3.6.4", 0)
 
 
 def test_a_member_with_a_disk_from_before_a_restore_rejoins(
@@ -67,47 +80,84 @@ def test_a_member_with_a_disk_from_before_a_restore_rejoins(
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 
-@pytest.mark.parametrize("wiped, day", [
-    pytest.param(False, 1, id="the same day"),
-    pytest.param(True, 2, id="on new drives"),
-    pytest.param(True, 1, id="both", marks=pytest.mark.xfail(
-        strict=True, raises=Outranked, reason="nothing tells it from the first restore"
-    )),
-])
+@pytest.mark.parametrize("wiped", [False, True], ids=["on two members", "on one of two new drives"])
 def test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger(
-    make_cluster: Callable[..., Cluster], tmp_path: Path, wiped: bool, day: int
+    make_cluster: Callable[..., Cluster], tmp_path: Path, wiped: bool
 ) -> None:
-    def restore(name: str, day: int, *more: object, status: int = 0) -> str:
-        words = ("metadata", "restore", tmp_path / "backup", "--name", name, *more)
-        now = ("faketime", "--exclude-monotonic", f"2040-01-0{day} 12:00")
-        return run(*now, MILLPOND, *words, env=cluster.env, status=status).stderr
+    def restore(*names: str) -> None:
+        for name in names:
+            cluster.cli("metadata", "restore", tmp_path / "backup", "--name", name)
 
     def cluster_id() -> int:
         return int(json.loads(cluster.etcdctl("get", "any", "-wjson"))["header"]["cluster_id"])
 
     cluster = make_cluster(etcd=3)
-    members = list(cluster.processes("etcd"))
     cluster.create("kept")
     cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.kill_all()
-    for name in [*members, members[0]]:  # Until it has run, a member may be restored again.
-        restore(name, 1)
+    restore("etcd0", "etcd1", "etcd2", "etcd0")
     cluster.up()
     cluster.create("given-up")
     first = cluster_id()
     cluster.kill_all()
-    for name in members[:2]:
-        if wiped:
-            cluster.wipe(name)
-            restore(name, day)
-        else:
-            assert "--attempt 2" in restore(name, day, status=1)
-            restore(name, day, "--attempt", 2)
-            assert "--attempt 2" in restore(name, day, status=1)
+    if wiped:
+        cluster.wipe("etcd0")
+        cluster.wipe("etcd1")
+        restore("etcd1")
+    else:
+        restore("etcd0", "etcd1")
     cluster.up()
-    if cluster_id() == first:
-        raise Outranked
+    assert cluster_id() != first
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+    wait_until(lambda: not list(cluster.dir.glob("etcd*/member/restored")), "the backups going")
+
+
+def test_a_restore_on_one_member_displaces_no_majority(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.create("later")
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", tmp_path / "backup", "--name", "etcd0")
+    cluster.up()
+    cluster.wait_for_health("ok")
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["later"]
+
+
+def test_members_with_different_backups_wait_and_one_may_stay_away(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.cli("metadata", "backup", tmp_path / "wrong")
+    cluster.create("kept")
+    cluster.cli("metadata", "backup", tmp_path / "right")
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", tmp_path / "wrong", "--name", "etcd0")
+    cluster.cli("metadata", "restore", tmp_path / "right", "--name", "etcd1")
+    cluster.start("etcd0", "etcd1")
+    cluster.cli("metadata", "start-without", "etcd2")
+    wait_until(lambda: "different backups" in cluster.log("etcd1"), "the refusal")
+
+    cluster.kill("etcd0")
+    cluster.wipe("etcd0")
+    cluster.start("etcd0")
+    cluster.cli("metadata", "start-without", "etcd2")
+    cluster.start("manager0")
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
+
+
+def test_a_member_that_has_restarted_is_not_called_down(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(etcd=3, managers=1)
+    for name in cluster.processes("etcd"):
+        cluster.wait_for_health("ok")
+        cluster.kill(name, number=SIGTERM)
+        cluster.start(name)
+        assert "is down" not in str(cluster.status()["problems"])
 
 
 def test_a_learner_that_is_told_its_former_id_starts_again(
@@ -195,17 +245,50 @@ def test_health_is_not_ok_while_a_members_file_system_is_full(
     cluster.wait_for_health("ok")
 
 
-@pytest.mark.parametrize("members", [2, pytest.param(1, marks=pytest.mark.xfail(
-    strict=True, raises=CalledOk, reason="a cluster with one member could then never be ok"))])
-def test_health_is_not_ok_with_too_few_members_to_spare_one(
-    make_cluster: Callable[..., Cluster], members: int
-) -> None:
-    cluster = make_cluster(etcd=members, hosts=1)
+def needs_every_member(cluster: Cluster) -> bool:
+    status = cluster.status()
+    is_said = any("no member of etcd may stop" in each["what"] for each in status["problems"])
+    assert not is_said or status["health"] != "ok"
+    return is_said
 
-    def is_decided() -> bool:
-        status = cluster.status()
-        if status["health"] == "ok":
-            raise CalledOk
-        return any("no member of etcd may stop" in each["what"] for each in status["problems"])
 
-    wait_until(is_decided, "a verdict on etcd")
+def test_health_is_not_ok_with_two_members(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(etcd=2, hosts=1)
+    wait_until(lambda: needs_every_member(cluster), "a verdict on etcd")
+
+
+def test_three_machines_with_one_member_are_not_ok_until_two_are_added(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    for number, name in enumerate("abc", 2):
+        site.addresses[name] = site.addresses[name].replace("127.0.0.1", f"127.0.0.{number}")
+    a = site.machines["a"]
+    a.cli("init", f"a={site.addresses['a']}", *site.options("a"))
+    for name in "bc":
+        site.join(name, "--address", site.addresses[name])
+    with contextlib.ExitStack() as processes:
+        processes.enter_context(site.running("a", "etcd"))
+        with site.running("a", "manager"):
+            for role, name in itertools.product(("node", "host"), "abc"):
+                processes.enter_context(site.running(name, role))
+            wait_until(lambda: needs_every_member(a), "a verdict on etcd", timeout=30)
+            a.create("kept", "1M")
+
+            # The steps of docs/etcd.md.
+            for name in "bc":
+                host, port = site.addresses[name].split(":")
+                with a.config.open("a") as file:
+                    file.write(f"""
+[etcd.{name}]
+address = "{host}:{int(port) + 4}"
+peer_address = "{host}:{int(port) + 5}"
+dir = "{site.machines[name].dir}/data/etcd"
+""")
+            for name in "bc":
+                config = site.machines[name].config
+                config.rename(config.with_suffix(".old"))
+                site.join(name, "--address", site.addresses[name])
+                processes.enter_context(site.running(name, "etcd"))
+        processes.enter_context(site.running("a", "manager"))
+        a.wait_for_health("ok")
+        assert a.status()["problems"] == []
+        assert [disk["name"] for disk in a.json("disk", "ls")] == ["kept"]

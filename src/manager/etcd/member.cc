@@ -207,10 +207,11 @@ class Starter {
     }
     const std::optional<View> view = co_await ask_others();
     if (!view) {
-      const RollCall::Turn turn = co_await roll_call(network).require_turn();
+      auto turn = co_await roll_call(network).require_turn();
+      if (auto* backup = std::get_if<FetchedBackup>(&turn)) co_return Start{.backup = *backup};
       shelf_.count_start();
       co_return Start{.arguments = from_disk.arguments,
-                      .must_follow = turn == RollCall::Turn::kMustFollow};
+                      .must_follow = std::get<RollCall::Turn>(turn) == RollCall::Turn::kMustFollow};
     }
     roll_call_.reset();
     co_await claim_learners_place(*view);

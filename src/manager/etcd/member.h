@@ -8,6 +8,8 @@
 // A member gives up its own copy only for one that two others have: see comparison.h.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +40,14 @@ struct MemberOptions {
   // quorum to join only if the same is true of all: otherwise it could help to elect a member that
   // lacks committed entries.
   bool founding = true;
+  std::set<std::string> excused = {};  // those that the operator has said to start without
+};
+
+// A copy of the backup that another member was restored from.
+struct FetchedBackup {
+  std::string file;
+  std::string restore;            // that restore's id
+  std::set<std::string> excused;  // so far
 };
 
 struct Start {
@@ -49,6 +59,8 @@ struct Start {
   // The others' copies differ, so it starts from its own disk, to show which is sound. First run it
   // with kFollowingFlags and kTrialFlag until its log grows, and then ask Shelf::end_trial.
   bool on_trial = false;
+  // If so, there is nothing to run yet. Restore this, and prepare the member again.
+  std::optional<FetchedBackup> backup = std::nullopt;
 };
 
 inline const std::vector<std::string> kFollowingFlags{"--election-timeout=50000",

@@ -9,15 +9,18 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "manager/etcd/candidacy.h"
 #include "manager/etcd/shelf.h"
+#include "runtime/os/files.h"
 
 namespace millpond::etcd {
 namespace {
 
 constexpr Duration kRollTimeout = 1s;
+constexpr Duration kBackupPartTimeout = 30s;
 // By when a leader that has lost its quorum has stepped down, and so forgotten how far this
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
@@ -76,12 +79,15 @@ RollCall::RollCall(rpc::Network& network, const MemberOptions& options, std::opt
       options_(options),
       log_(log),
       vain_starts_(Shelf(options.directory).vain_starts()),
+      restore_(log ? Shelf(options.directory).restored().id() : ""),
       began_(network.env().now()),
+      excused_(options.excused),
       http_(network.env(), options.credentials, {}),
       quiet_(network.handshake()),
       answering_(network.env(), quiet_),
       server_(answering_, network.env().listen(options.self().peer), router_) {
   router_.on(kRoll, std::bind_front(&RollCall::answer, this));
+  router_.on(kBackupPart, std::bind_front(&RollCall::give_backup, this));
 }
 
 Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
@@ -92,12 +98,22 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   answer.set_name(options_.name);
   answer.set_founding(is_founding());
   answer.set_vain_starts(vain_starts_);
+  answer.set_restore(restore_);
   if (log_) {
     answer.set_cluster(log_->cluster);
     answer.mutable_position()->set_term(log_->last.term);
     answer.mutable_position()->set_index(log_->last.index);
   }
   co_return answer;
+}
+
+Task<pb::BackupPart> RollCall::give_backup(pb::BackupQuery query) {
+  if (restore_.empty() || query.restore() != restore_) {
+    throw Error(Code::kUnavailable, "{} no longer has that backup", options_.name);
+  }
+  pb::BackupPart part;
+  part.set_data(Shelf(options_.directory).restored().read(query.offset()));
+  co_return part;
 }
 
 bool RollCall::yields_tie_to(const pb::RollAnswer& other) const {
@@ -117,8 +133,11 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
     const bool ahead =
         answer->has_position() &&
         (!log_ || (position == log_->last ? yields_tie_to(*answer) : position > log_->last));
-    co_return Other{name, ahead ? Standing::kAhead : Standing::kBehind, answer->cluster(),
-                    answer->founding()};
+    co_return Other{.name = name,
+                    .standing = ahead ? Standing::kAhead : Standing::kBehind,
+                    .cluster = answer->cluster(),
+                    .founding = answer->founding(),
+                    .restore = answer->restore()};
   }
   // Its client address answers nothing until it has been part of a quorum.
   const std::string url = "https://" + member.peer + "/members";
@@ -160,6 +179,57 @@ Task<bool> RollCall::may_found() {
   co_return std::ranges::all_of(co_await ask_all(), &Other::founding);
 }
 
+std::map<uint64_t, size_t> RollCall::count_clusters(const std::vector<Other>& others) const {
+  std::map<uint64_t, size_t> counts;
+  if (log_ && !is_founding()) ++counts[log_->cluster];
+  for (const Other& other : others) {
+    if (other.cluster != 0 && !other.founding) ++counts[other.cluster];
+  }
+  return counts;
+}
+
+// A restore that was given up long ago must not displace a cluster that can have a quorum.
+const RollCall::Other* RollCall::find_restore_to_follow(const std::vector<Other>& others) const {
+  const auto is_most = [&](const auto& each) { return each.second > options_.members.size() / 2; };
+  if (std::ranges::count(others, Standing::kUnheard, &Other::standing) != 0 ||
+      std::ranges::any_of(count_clusters(others), is_most)) {
+    return nullptr;
+  }
+  const Other self{.name = options_.name, .cluster = log_ ? log_->cluster : 0, .restore = restore_};
+  const Other* first = restore_.empty() ? nullptr : &self;
+  for (const Other& other : others) {
+    if (other.restore.empty()) continue;
+    if (first != nullptr && !are_of_one_backup(first->restore, other.restore)) {
+      throw Error(Code::kUnavailable,
+                  "{} and {} were restored from different backups. Stop the one that has the wrong "
+                  "backup, and restore the right one there",
+                  first->name, other.name);
+    }
+    if (first == nullptr || other.name < first->name) first = &other;
+  }
+  return first == nullptr || first->cluster == self.cluster ? nullptr : first;
+}
+
+Task<FetchedBackup> RollCall::fetch_backup(Other source) {
+  spdlog::warn("{} takes the backup that was restored on {}", options_.name, source.name);
+  const std::string& peer =
+      std::ranges::find(options_.members, source.name, &MemberAddress::name)->peer;
+  const std::string path = options_.directory + "/fetched-backup";
+  os::create_private_directories(options_.directory);
+  std::ofstream file(path, std::ios::binary);
+  pb::BackupQuery query;
+  query.set_restore(source.restore);
+  while (file) {
+    const pb::BackupPart part =
+        co_await network_.peer(peer).call(kBackupPart, query, kBackupPartTimeout);
+    if (part.data().empty()) break;
+    file << part.data();
+    query.set_offset(query.offset() + part.data().size());
+  }
+  if (!file.flush()) throw Error(Code::kIo, "cannot write {}", path);
+  co_return FetchedBackup{path, source.restore, excused_};
+}
+
 void RollCall::require_kin(const std::vector<Other>& others) const {
   size_t kin = 1;
   std::vector<std::string> strangers;
@@ -171,12 +241,16 @@ void RollCall::require_kin(const std::vector<Other>& others) const {
       strangers.push_back(other.name);
     }
   }
-  if (strangers.size() < kin) return;
-  throw Error(Code::kUnavailable,
-              "its data belongs to another cluster of etcd than that of {}, and it joins theirs "
-              "once they have a quorum. If a backup is being restored, restore the same file on "
-              "every member, on one day by their clocks or with one `--attempt`",
-              absl::StrJoin(strangers, " and "));
+  if (strangers.size() >= kin) {
+    throw Error(Code::kUnavailable,
+                "its data belongs to another cluster of etcd than that of {}. If most members are "
+                "of one, it joins that once it has a quorum. Otherwise they all take the backup "
+                "that is restored on any of them",
+                absl::StrJoin(strangers, " and "));
+  }
+  if (!restore_.empty() && kin <= options_.members.size() / 2) {
+    throw Error(Code::kUnavailable, "too few other members have taken its backup yet");
+  }
 }
 
 // Every commit is on one of the others, even if this disk is old, and so in the best of their logs.
@@ -199,13 +273,19 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
   co_return Turn::kMustFollow;
 }
 
-Task<RollCall::Turn> RollCall::require_turn() {
+Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
+  std::vector<Other> others = co_await ask_all();
+  if (const Other* source = find_restore_to_follow(others))
+    co_return co_await fetch_backup(*source);
+  co_return co_await find_turn(std::move(others));
+}
+
+Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
   if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable,
                 "it has no data, and the other members have no quorum. If most have no data, see "
                 "`millpond metadata backup --from-stopped`");
   }
-  const std::vector<Other> others = co_await ask_all();
   std::vector<std::string> missing;
   std::vector<std::string> running;
   size_t ahead = 0;

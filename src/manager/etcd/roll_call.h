@@ -15,12 +15,17 @@
 // If all the others run and cannot elect, as when only this member reaches them all, one of them
 // has the best log. This member then starts if it can make no other log win.
 //
+// A restore makes a cluster with a random id, on one member. Unless most members are of one
+// cluster, the others fetch its backup and restore it under that id, and it waits until most have.
+// If several were restored, the first by name counts.
+//
 // A member that waits answers at its peer address, which etcd is not using yet.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
+#include <variant>
 
 #include "manager/etcd/http.h"
 #include "manager/etcd/member.h"
@@ -30,6 +35,7 @@
 namespace millpond::etcd {
 
 inline constexpr rpc::Method<pb::RollQuery, pb::RollAnswer> kRoll{0x0801};
+inline constexpr rpc::Method<pb::BackupQuery, pb::BackupPart> kBackupPart{0x0802};
 
 class RollCall {
  public:
@@ -39,8 +45,9 @@ class RollCall {
   // Whether this member may help to found a new cluster now.
   Task<bool> may_found();
   enum class Turn : uint8_t { kMayLead, kMustFollow };
-  // Throws kUnavailable, with the reason, unless this member may start from its disk now.
-  Task<Turn> require_turn();
+  // Throws kUnavailable, with the reason, unless this member may start from its disk now, or has
+  // a backup to restore first.
+  Task<std::variant<Turn, FetchedBackup>> require_turn();
 
  private:
   enum class Standing : uint8_t { kUnheard, kRunning, kAhead, kBehind };
@@ -51,6 +58,7 @@ class RollCall {
     bool founding = false;
     std::string peer = {};  // these two only if it runs
     uint64_t id = 0;
+    std::string restore = {};  // as in its RollAnswer
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.
@@ -65,18 +73,25 @@ class RollCall {
   };
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
+  Task<pb::BackupPart> give_backup(pb::BackupQuery query);
   bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
   bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.
   Task<std::vector<Other>> ask_all();
   Task<std::optional<Turn>> find_turn_among_candidates(std::vector<Other> others);
+  // How many of the members, with this one, have data of each cluster.
+  std::map<uint64_t, size_t> count_clusters(const std::vector<Other>& others) const;
+  const Other* find_restore_to_follow(const std::vector<Other>& others) const;
+  Task<FetchedBackup> fetch_backup(Other source);
+  Task<Turn> find_turn(std::vector<Other> others);
   void require_kin(const std::vector<Other>& others) const;
 
   rpc::Network& network_;
   const MemberOptions& options_;
   const std::optional<Log> log_;
   const uint64_t vain_starts_;
+  const std::string restore_;
   const Time began_;
   std::set<std::string> excused_;
   std::set<std::string> seen_waiting_;

@@ -81,6 +81,7 @@ void Shelf::set_aside() const {
 void Shelf::clear() const {
   std::error_code ignored;
   fs::remove(data_ / kStartsTally, ignored);
+  restored().forget();
   if (!fs::exists(former_)) return;
   const Log present = log_in(data_);
   const Log former = log_in(former_);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "manager/etcd/restored.h"
 #include "manager/etcd/wal.h"
 
 namespace millpond::etcd {
@@ -23,6 +24,7 @@ class Shelf {
   std::optional<Log> log() const;
   // That the member was last in. Zero if nothing that can be read says so.
   uint64_t cluster() const;
+  Restored restored() const { return Restored(data_); }
   // Starts from this data since the last clear(). Only a hint, so it is not synced.
   uint64_t vain_starts() const;
   void count_start() const;

@@ -18,6 +18,9 @@ struct Version {
 // that release is supported.
 Version supported_version(const std::string& output);
 
+// Throws kInvalid, with what to do, unless a member that ran `from` may run `to` next.
+void require_safe_step(Version from, Version to);
+
 // Whether Millpond's tests run on that series of releases.
 inline bool is_tested(Version version) { return version < Version{3, 5, 0}; }
 

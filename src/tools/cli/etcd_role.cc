@@ -131,24 +131,36 @@ bool get_first_log(const etcd::Start& start, const etcd::MemberOptions& member) 
   return fs::exists(log) && etcd::read_log(log).member == start.learner;
 }
 
+void follow_restore(const etcd::FetchedBackup& backup, etcd::MemberOptions& member) {
+  const fs::path former = setup::restore(member, backup.file, backup.restore);
+  fs::remove(backup.file);
+  if (!former.empty()) spdlog::warn("its former data is kept in {}", former.native());
+  member.excused = backup.excused;
+}
+
 }  // namespace
 
 void run_etcd(Context& context, const std::string& name) {
   etcd::MemberOptions member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
   config::require_usable(member);
-  setup::check_etcd();
+  setup::check_etcd(member);
   member.founding = !fs::exists(founded_mark(member));
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);
   etcd::Start start;
-  for (;; std::this_thread::sleep_for(2s)) {
+  for (;;) {
     context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });
+    if (start.backup) {
+      follow_restore(*start.backup, member);
+      continue;
+    }
     if (get_first_log(start, member) && catch_up_as_follower(start, member) &&
         pass_trial(start, member))
       break;
     spdlog::warn("{} could not join etcd, and tries again", member.name);
+    std::this_thread::sleep_for(2s);
   }
   // By default the Go runtime spends much of a storm collecting a small heap, on every core.
   setenv("GOGC", "400", 0);

@@ -244,22 +244,20 @@ void add_backups(CLI::App& app, Context& context) {
   CLI::App& restore =
       add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
                   {"metadata restore /var/backups/millpond.db"});
-  add_operand(restore, "FILE", file, "The backup; give every member the same one");
+  add_operand(restore, "FILE", file, "The backup");
   restore
       .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
       ->type_name("NAME");
-  auto& attempt = context.make<uint32_t>();
-  restore
-      .add_option(
-          "--attempt", attempt,
-          "To go back to one backup again on one day, give every member the same new number")
-      ->check(CLI::Range(1, 1'000'000));
   restore.callback([&] {
     const config::Config& config = context.config();
     const std::string former =
-        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file, attempt);
+        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
-    fmt::print(stderr, "Once every member has been restored from this file, start the cluster.\n");
+    fmt::print(stderr, "Start the cluster.{}\n",
+               config.etcd_members.size() == 1
+                   ? ""
+                   : " The other members take the backup from this one, unless most members "
+                     "still have their data: then first restore it on those too.");
   });
   add_start_without(family, context);
 }

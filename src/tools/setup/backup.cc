@@ -85,9 +85,6 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
   return {};
 }
 
-// The members of one restore agree on it without talking, and those of a later one do not.
-std::string today() { return absl::FormatTime("%Y-%m-%d", absl::Now(), absl::UTCTimeZone()); }
-
 // Leaves out a member that most others contradict.
 Task<> keep_sound_members(Env& env, etcd::Options& etcd) {
   etcd::Comparison comparison(env, etcd);
@@ -98,19 +95,6 @@ Task<> keep_sound_members(Env& env, etcd::Options& etcd) {
   std::vector<std::string> sound;
   for (const auto& member : finding->majority) sound.push_back(etcd.endpoints[member.place]);
   etcd.endpoints = std::move(sound);
-}
-
-// Two histories of one cluster cannot be told apart, and the one that was given up may outrank the
-// other. A restored log is in the first term until it has had a leader.
-bool has_run_in(const fs::path& directory, const etcd::Log& restored) {
-  return std::ranges::any_of(fs::directory_iterator(directory), [&](const fs::path& data) {
-    try {
-      const etcd::Log log = etcd::read_log(data / "wal");
-      return log.cluster == restored.cluster && log.last.term > restored.last.term;
-    } catch (const std::exception&) {
-      return false;
-    }
-  });
 }
 
 void require_new(const fs::path& file) {
@@ -155,14 +139,32 @@ void save_alone(const fs::path& folder, const fs::path& file) {
   throw Error(Code::kIo, "etcd stopped before it gave a backup");
 }
 
+// The note lies with the member's certificate, since its data is replaced whenever it rejoins.
+void note_release(const etcd::MemberOptions& member, etcd::Version version) {
+  const fs::path note = fs::path(member.credentials.certificate).replace_extension(".release");
+  if (fs::exists(note)) {
+    const etcd::Version last = etcd::supported_version(os::read_file(note));
+    if (last == version) return;
+    etcd::require_safe_step(last, version);
+  }
+  try {
+    fs::remove(note);
+    os::write_private_file(
+        note, fmt::format("etcd Version: {}.{}.{}\n", version.major, version.minor, version.patch));
+  } catch (const std::exception& error) {
+    spdlog::warn("the release of etcd cannot be noted: {}", error.what());
+  }
+}
+
 }  // namespace
 
 etcd::Version installed_etcd() {
   return etcd::supported_version(process::output_of({"etcd", "--version"}));
 }
 
-void check_etcd() {
+void check_etcd(const etcd::MemberOptions& member) {
   const etcd::Version version = installed_etcd();
+  note_release(member, version);
   if (!etcd::is_tested(version)) {
     spdlog::warn("etcd {}.{} should work, but Millpond is tested only with 3.4", version.major,
                  version.minor);
@@ -224,10 +226,11 @@ void back_up_stopped(const etcd::MemberOptions& member, const fs::path& file) {
       member.name, last.term, last.index);
 }
 
-fs::path restore(const etcd::MemberOptions& member, const fs::path& file, uint32_t attempt) {
+fs::path restore(const etcd::MemberOptions& member, const fs::path& file, std::string id) {
   const char* const restorer = etcd::restorer_for(installed_etcd());
   const etcd::MemberAddress& self = member.self();
   os::run([&](Env& env) { return require_stopped(env, self); });
+  if (id.empty()) id = etcd::restore_id(fingerprint(file), config::random_word());
   const fs::path directory = member.directory;
   os::create_private_directories(directory);
   const fs::path unfinished = directory / ("restoring-" + config::random_word());
@@ -239,23 +242,18 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file, uint32
       {"snapshot", "restore", fs::absolute(file), "--name=" + self.name,
        "--data-dir=" + unfinished.string(), "--initial-advertise-peer-urls=https://" + self.peer,
        "--initial-cluster=" + etcd::initial_cluster(member.members),
-       fmt::format("--initial-cluster-token={}-{:08x}-{}", member.token, fingerprint(file),
-                   attempt != 0 ? std::to_string(attempt) : today())},
+       fmt::format("--initial-cluster-token={}-{}", member.token, id)},
       restorer);
-  if (member.members.size() > 1 &&
-      has_run_in(directory, etcd::read_log(unfinished / "member/wal"))) {
-    throw Error(Code::kExists,
-                "{} has been restored here before, and etcd has run since. To go back to it again, "
-                "restore it with `--attempt {}` on every member, even those that took it without",
-                file.string(), std::max(attempt, 1U) + 1);
-  }
+  if (member.members.size() > 1) etcd::Restored(unfinished / "member").keep(file, id);
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);
   const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
   os::must(syncfs(folder.get()), "sync", directory.string());
 
   fs::path former;
-  if (fs::exists(directory / "member")) {
+  if (etcd::are_of_one_backup(etcd::Shelf(directory).restored().id(), id)) {
+    fs::rename(directory / "member", unfinished / "replaced");
+  } else if (fs::exists(directory / "member")) {
     former = directory / ("before-restore-" + config::random_word());
     fs::rename(directory / "member", former);
   }

@@ -10,8 +10,9 @@ namespace millpond::setup {
 
 // Of the `etcd` in $PATH. Throws if there is none, or it is not supported.
 etcd::Version installed_etcd();
-// Throws likewise, and warns if that release is untested or its backups could not be restored.
-void check_etcd();
+// Before a member starts. Throws likewise, or if that release cannot follow the one that it ran
+// last. Warns if it is untested or its backups could not be restored.
+void check_etcd(const etcd::MemberOptions& member);
 
 // Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
 // `file`.
@@ -20,12 +21,11 @@ void back_up(etcd::Options etcd, const std::filesystem::path& file);
 // reached that member's log.
 void back_up_stopped(const etcd::MemberOptions& member, const std::filesystem::path& file);
 
-// Makes `file` the data of a stopped member. Members restored from one file form a new cluster,
-// which is how managers see that the metadata has gone back in time. Returns where the member's
-// former data now is, or nothing if it had none.
-// Each `attempt` makes another cluster, and with zero each day does. Throws kExists if the member
-// has run in this one.
+// Makes `file` the data of a stopped member, in a new cluster of etcd, which is how managers see
+// that the metadata has gone back in time. The other members take it over as they start, and then
+// give the `id` of this restore. Returns where the member's former data now is, or nothing if it
+// had none.
 std::filesystem::path restore(const etcd::MemberOptions& member, const std::filesystem::path& file,
-                              uint32_t attempt);
+                              std::string id = "");
 
 }  // namespace millpond::setup

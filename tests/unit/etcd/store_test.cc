@@ -100,10 +100,10 @@ Task<> check_an_empty_commit_is_logged(Env& env, meta::Store& store, const Optio
 }
 
 TEST(Version, OnlySupportedReleasesPass) {
-  for (const char* good : {"3.4.16", "3.4.23", "3.5.20", "3.6.0-rc.1"}) {
+  for (const char* good : {"3.4.16", "3.4.23", "3.5.16", "3.6.0-rc.1"}) {
     EXPECT_NO_THROW(supported_version(fmt::format("etcd Version: {}\nGit SHA: x\n", good))) << good;
   }
-  for (const char* bad : {"3.3.25", "3.4.9", "3.5.19", "3.7.0", "4.0.0", "3.4", ""}) {
+  for (const char* bad : {"3.3.25", "3.4.9", "3.5.15", "3.7.0", "4.0.0", "3.4", ""}) {
     EXPECT_THROW(supported_version(fmt::format("etcd Version: {}\n", bad)), Error) << bad;
   }
 }
