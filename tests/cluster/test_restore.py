@@ -369,3 +369,34 @@ def test_a_folder_from_before_deletion_resumed_is_not_taken_for_a_restore(
     else:
         cluster.start("etcd0")
     wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)
+
+
+@pytest.mark.parametrize("has_run", [True, False])
+def test_a_folder_of_an_earlier_restore_is_not_taken_for_a_new_one(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, has_run: bool
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("a")
+    cluster.cli("metadata", "backup", tmp_path / "first")
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", tmp_path / "first")
+    old = cluster.save("etcd0")
+    start(cluster)
+    if has_run:
+        old = copy_of_etcd(cluster)
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+    fill(cluster, "a", b"n" * 4096)
+    cluster.cli("metadata", "backup", tmp_path / "second")
+    restore(cluster, tmp_path / "second")
+    assert not is_alarmed(cluster)
+    assert cluster.read("a", 0, 4096) == b"n" * 4096
+
+    cluster.kill_all()
+    cluster.restore("etcd0", old)
+    start(cluster)
+    wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)
+    with pytest.raises(nbd.Error):
+        cluster.read("a", 0, 4096)
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")

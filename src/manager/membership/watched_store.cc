@@ -208,6 +208,11 @@ Task<> WatchedStore::plan_leap(Found found) {
       !cluster.deletion_stopped() || (is_known && (has_fallen || !cluster_.deletion_stopped()));
   lineage.set_unasked(found.cluster.revision != 0 && cluster.store_id() == found.store_id &&
                       (old.unasked() || is_no_restore));
+  if (!lineage.unasked()) *lineage.mutable_restore() = old.restore();
+  if (cluster.store_id() != found.store_id && lineage.restore().store() != found.store_id) {
+    lineage.mutable_restore()->set_store(found.store_id);
+    lineage.mutable_restore()->set_id(meta::new_id(env_));
+  }
   lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
   meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), found.lineage.revision);
@@ -249,7 +254,8 @@ Task<> WatchedStore::record_start(Found found) {
   lineage.clear_leaping();
   transaction.put(meta::lineage_key(), lineage);
   const std::optional<Revision> revision = co_await transaction.commit();
-  started_ |= revision.has_value();
+  // After a leap it starts once more, since the nodes have not been asked about that.
+  if (revision) started_ = !leapt;
   on_roster_change(revision.value_or(0));
 }
 

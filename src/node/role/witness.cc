@@ -1,5 +1,8 @@
 #include "node/role/witness.h"
 
+#include <array>
+#include <ranges>
+
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 
@@ -21,15 +24,37 @@ struct Note {
 };
 static_assert(sizeof(Note) == 48);
 
-Note encode(const pb::Sight& sight) {
+// Follows the Note. Releases before 0.7.0 leave zeros there.
+struct RestoreList {
+  struct Entry {
+    uint64_t store = 0;
+    uint64_t id = 0;
+  };
+  uint32_t checksum = 0;  // of the whole, with this field zero
+  uint32_t count = 0;
+  std::array<Entry, meta::kRestoresKept> entries{};
+};
+
+struct Notes {
+  Note note;
+  RestoreList restores;
+};
+static_assert(sizeof(Notes) == 440);
+
+Notes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
   note.origin = sight.origin();
   note.checksum = checksum(bytes_of(note));
-  return note;
+  RestoreList list;
+  for (const pb::Restore& each : sight.restores()) {
+    list.entries.at(list.count++) = {each.store(), each.id()};
+  }
+  list.checksum = checksum(bytes_of(list));
+  return {note, list};
 }
 
 pb::Sight decode(const Bytes& block) {
-  auto note = load<Note>(block);
+  auto [note, list] = load<Notes>(block);
   const uint32_t stored = std::exchange(note.checksum, 0);
   pb::Sight sight;
   if (stored != checksum(bytes_of(note))) return sight;
@@ -39,6 +64,14 @@ pb::Sight decode(const Bytes& block) {
   sight.set_start_number(note.start_number);
   sight.set_leap(note.leap);
   sight.set_origin(note.origin);
+  if (const uint32_t sum = std::exchange(list.checksum, 0); sum != checksum(bytes_of(list))) {
+    return sight;
+  }
+  for (const RestoreList::Entry& each : list.entries | std::views::take(list.count)) {
+    pb::Restore& restore = *sight.add_restores();
+    restore.set_store(each.store);
+    restore.set_id(each.id);
+  }
   return sight;
 }
 
@@ -122,7 +155,7 @@ Task<> Witness::look() {
 Task<> Witness::keep(pb::Sight sight, bool is_passing) {
   const Semaphore::Permit turn = co_await keeping_.acquire();
   if (!meta::is_as_late(*sight_, sight)) {
-    sight_ = std::move(sight);
+    sight_ = meta::with_restores_of(*sight_, std::move(sight));
     is_passing_ = is_passing;
     is_kept_ = false;
   }

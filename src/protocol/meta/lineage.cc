@@ -2,12 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/base/probe.h"
 
 namespace millpond::meta {
 namespace {
 
 constexpr int kStartsKept = 200;
+
+const pb::Restore* find_restore(const pb::Sight& sight, const pb::Restore& restore) {
+  const auto found = std::ranges::find(sight.restores(), restore.store(), &pb::Restore::store);
+  return restore.id() == 0 || found == sight.restores().end() ? nullptr : &*found;
+}
 
 }  // namespace
 
@@ -17,6 +24,7 @@ pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
   sight.set_leap(lineage.leap());
   sight.set_revision(revision);
   sight.set_origin(lineage.origin());
+  if (lineage.restore().id() != 0) *sight.add_restores() = lineage.restore();
   if (!lineage.starts().empty()) {
     sight.set_start(lineage.starts().rbegin()->id());
     sight.set_start_number(lineage.forgotten() + lineage.starts_size() - 1);
@@ -24,8 +32,22 @@ pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
   return sight;
 }
 
+pb::Sight with_restores_of(const pb::Sight& earlier, pb::Sight later) {
+  auto restores = earlier.restores();
+  for (const pb::Restore& restore : later.restores()) {
+    if (find_restore(earlier, restore) == nullptr) *restores.Add() = restore;
+  }
+  restores.DeleteSubrange(0, std::max(0, restores.size() - kRestoresKept));
+  *later.mutable_restores() = std::move(restores);
+  return later;
+}
+
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight) {
   const pb::Lineage& record = lineage.record;
+  const pb::Restore* accepted = find_restore(sight, record.restore());
+  if (accepted != nullptr && accepted->id() != record.restore().id() && !record.unasked()) {
+    return true;
+  }
   if (sight.leap() != record.leap()) return sight.leap() > record.leap();
   if (sight.revision() > revision) return true;
   if (sight.start() == 0 || sight.start_number() < record.forgotten()) return false;
@@ -56,8 +78,11 @@ Task<bool> refute(Client client, pb::Sight sight) {
   spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
                 sight.revision());
   record.set_refuted(sight.leap());
-  // It has gone back since its own last leap, so this is not a restore that leapt too short.
-  if (sight.origin() != 0 && sight.origin() == record.origin()) record.set_unasked(true);
+  // If it was accepted once, this is not a restore that leapt too short.
+  if ((sight.origin() != 0 && sight.origin() == record.origin()) ||
+      find_restore(sight, record.restore()) != nullptr) {
+    record.set_unasked(true);
+  }
   Transaction transaction(client, Urgency::kUrgent);
   transaction.expect(lineage_key(), lineage.revision);
   transaction.put(lineage_key(), record);

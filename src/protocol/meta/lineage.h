@@ -5,6 +5,9 @@
 // continues a Sight has that start, and no later one at or before that revision.
 //
 // Once a store is known to have gone back its counters leap, and Sights from before prove nothing.
+//
+// Only a restore may go back, and each only once. So a Sight also lists the restores that came
+// before it, and an old copy of a restored store does not pass for a new restore.
 #pragma once
 
 #include "protocol/meta/client.h"
@@ -25,6 +28,9 @@ constexpr bool is_leap_between(uint32_t term, uint32_t later) {
 
 // Of a store that had `lineage` at `revision`.
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);
+// `later`, with the restores of `earlier` too, or the last kRestoresKept.
+inline constexpr int kRestoresKept = 24;
+pb::Sight with_restores_of(const pb::Sight& earlier, pb::Sight later);
 // Whether that store has lost something that it had at `sight`. It must have been read afterwards.
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
 // Whether its last leap ended after that revision.
