@@ -9,6 +9,9 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kRecallTimeout = 500ms;
+// Long enough for a node that has just started, or been reached again, to be counted on.
+constexpr Duration kLongestInsisting = 3s;
+constexpr Duration kInsistingPause = 100ms;
 
 }  // namespace
 
@@ -24,6 +27,26 @@ Notaries::Notaries(rpc::Network& network, meta::Store& store, const Roster& rost
 Task<> Notaries::remember(pb::Sight sight) {
   if (!meta::is_as_late(wanted_, sight)) wanted_ = std::move(sight);
   co_await rounds_.next();
+}
+
+Task<bool> Notaries::insist(pb::Sight sight) {
+  Env& env = network_.env();
+  const auto is_noted = [&] { return meta::is_as_late(noted_, sight) || domains_needed() == 0; };
+  for (const Time deadline = env.now() + kLongestInsisting; !is_noted() && env.now() < deadline;) {
+    co_await remember(sight);
+    if (!is_noted()) co_await env.sleep(kInsistingPause);
+  }
+  co_return is_noted();
+}
+
+size_t Notaries::domains_needed() const {
+  const Roster::Records& records = roster_.records();
+  std::set<std::string_view> domains;
+  for (const pb::Node& node : records.nodes) {
+    if (domains.size() == records.cluster.copies()) break;
+    domains.insert(node.domain());
+  }
+  return domains.size();
 }
 
 // One more than are needed, at random, and every one that is late, so that it can make up for that.
@@ -70,8 +93,8 @@ Task<> Notaries::run_round() {
     round->awaited += is_awaited;
     calls_.spawn(ask(std::move(node), sight, is_awaited, round));
   }
-  while (round->remembered < needed && round->awaited > 0) co_await round->changed.wait();
-  if (round->remembered == 0) probe("manager.commit_not_remembered");
+  while (round->domains.size() < needed && round->awaited > 0) co_await round->changed.wait();
+  if (round->domains.empty()) probe("manager.commit_not_remembered");
 }
 
 Task<> Notaries::ask(pb::Node node, pb::Sight sight, bool is_awaited,
@@ -81,7 +104,9 @@ Task<> Notaries::ask(pb::Node node, pb::Sight sight, bool is_awaited,
                            .call(cluster::kRemember, sight, cluster::kRememberWithin));
   if (kept) {
     late_.erase(node.boot());
-    ++round->remembered;
+    round->domains.insert(node.domain());
+    if (round->domains.size() >= domains_needed() && meta::is_as_late(sight, noted_))
+      noted_ = sight;
   } else {
     late_.insert(node.boot());
   }

@@ -21,16 +21,20 @@ class Notaries {
   // Returns once nodes in `copies` failure domains have `sight` on their drives, or as many as
   // answer. The metadata does not wait for nodes that are away.
   Task<> remember(pb::Sight sight);
+  // Waits some seconds for so many to have it, or for all domains if there are fewer. Returns
+  // whether they do.
+  Task<bool> insist(pb::Sight sight);
   // What those of `nodes` that answer promptly remember.
   Task<std::vector<pb::Sight>> recall(std::vector<pb::Node> nodes);
 
  private:
   struct Round {
-    size_t remembered = 0;
+    std::set<std::string> domains;  // in which a node has it
     size_t awaited = 0;
     Condition changed;
   };
 
+  size_t domains_needed() const;
   std::vector<pb::Node> choose() const;
   Task<> run_round();
   Task<pb::Sight> look();
@@ -41,6 +45,7 @@ class Notaries {
   const Roster& roster_;
   const Liveness& liveness_;
   pb::Sight wanted_;
+  pb::Sight noted_;        // the latest that enough nodes have
   std::set<BootId> late_;  // their last call failed, so they are not waited for
   TaskGroup calls_;
   Shuttle<> rounds_;

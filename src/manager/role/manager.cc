@@ -22,6 +22,7 @@
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/receipts.h"
+#include "runtime/base/outcome.h"
 #include "runtime/base/pieces.h"
 #include "runtime/rpc/old_release.h"
 
@@ -56,9 +57,37 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   return attempt;
 }
 
+// Only nodes could tell if etcd came back without the change.
+template <class Reply>
+Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
+  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
+  }
+  // A host may have made the commit, through another manager.
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (!lineage || co_await notaries.insist(meta::sight_of(lineage->record, reader.revision()))) {
+    co_return;
+  }
+  const Error unnoted =
+      left_open(Error(Code::kUndecided,
+                      "too few nodes answer to note the change, so it lasts only if etcd's "
+                      "data is not put back before they do"));
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
+      if (!is_done(outcome)) continue;
+      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
+      outcome.set_error(unnoted.what());
+    }
+  } else {
+    throw Error(unnoted);
+  }
+}
+
 template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Context&, Request),
-                      Request request) {
+Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
+                      Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
     // Clones are made all or none, and harm nothing if they come late.
     if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
@@ -71,8 +100,10 @@ Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Co
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
     context.attempt.asker = &asker;
     context.count_clones = shared.count_clones;
+    const bool must_be_noted = request.intent().must_be_noted();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) asker.outlast_attempt();
+    if (reply && must_be_noted) co_await require_noted(shared.meta, notaries, *reply);
     co_return unwrap(std::move(reply));
   } else {
     co_return co_await command(shared, std::move(request));
@@ -93,7 +124,7 @@ class Manager {
   template <class Request, class Reply>
   void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
     router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_),
-                                       std::ref(askers_), command));
+                                       std::ref(askers_), std::ref(notaries_), command));
   }
   void add_routes();
 

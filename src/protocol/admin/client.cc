@@ -88,6 +88,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();
       sent = changes;
+      if (sent) last_era_ = intent.era();
       co_return Answer{co_await call_while_alive(manager, method, encode(intent), intent), begun};
     } catch (const Error& error) {
       const Code code = error.code();
@@ -114,6 +115,10 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   throw Error(Code::kUnavailable, "{}{}",
               left_open(Error(Code::kUnavailable, "{}", failure)).what(),
               abandoned ? ", or may yet be" : "");
+}
+
+Task<> Client::withdraw() {
+  if (last_era_) co_await end_era(*last_era_);
 }
 
 // A manager that was cut off just before its hello, or since, had not yet noticed then.

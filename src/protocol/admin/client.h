@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,11 +30,12 @@ class Client {
   template <class Request, class Reply>
   Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
     constexpr bool kChanges = requires { request.mutable_intent(); };
+    pb::Intent chosen;
+    if constexpr (kChanges) chosen = request.intent();
     const auto encode = [&]([[maybe_unused]] const pb::Intent& intent) {
       if constexpr (kChanges) {
-        const uint64_t chosen = request.intent().id();
         *request.mutable_intent() = intent;
-        if (chosen != 0) request.mutable_intent()->set_id(chosen);
+        request.mutable_intent()->MergeFrom(chosen);
       }
       return rpc::encode(request);
     };
@@ -48,6 +50,10 @@ class Client {
     }
     co_return reply;
   }
+
+  // For a caller that has cancelled its only call: makes sure that nothing more of it happens.
+  // Throws kUnavailable if no manager can see to that.
+  Task<> withdraw();
 
  private:
   struct Contact {
@@ -72,6 +78,7 @@ class Client {
   rpc::Network& network_;
   std::vector<std::string> managers_;
   Duration patience_;
+  std::optional<int64_t> last_era_;  // of an attempt at a change
 };
 
 // Throws the first failure among `outcomes`, if there is one.

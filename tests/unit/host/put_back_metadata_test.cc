@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/meta/keys.h"
+#include "runtime/base/outcome.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -77,6 +78,34 @@ TEST_P(PutBackMetadata, HoldsUpOnlyOneCommandWhileNoNodeAnswers) {
   const Duration began = world.now();
   create("b");
   EXPECT_LT(world.now() - began, 100ms);
+}
+
+TEST_P(PutBackMetadata, LeavesACommandOpenUnlessTwoNodesNoteIt) {
+  const auto make = [&](const std::string& name) {
+    pb::CreateDiskRequest request;
+    request.mutable_intent()->set_must_be_noted(true);
+    request.set_name(name);
+    request.set_size(kMiB);
+    return try_command(admin::kCreateDisk, request);
+  };
+  wires.cut(manager(), first->process);
+  EXPECT_TRUE(make("noted"));
+  wires.cut(manager(), second->process);
+  const auto unnoted = make("unnoted");
+  ASSERT_FALSE(unnoted);
+  EXPECT_TRUE(is_left_open(unnoted.error()));
+  EXPECT_NE(record("unnoted").id(), 0);
+
+  pb::RemoveRequest removal;
+  removal.mutable_intent()->set_must_be_noted(true);
+  removal.add_names("noted");
+  removal.add_names("absent");
+  const pb::Outcomes outcomes = command(admin::kRemoveDisks, removal);
+  EXPECT_TRUE(says_left_open(outcomes.outcomes(0).error()));
+  EXPECT_EQ(outcomes.outcomes(1).code(), static_cast<uint32_t>(Code::kNotFound));
+
+  wires.heal_all();
+  EXPECT_TRUE(make("noted-again"));
 }
 
 TEST_P(PutBackMetadata, IsNotServedForAMomentByAManagerThatRestartsWithIt) {
