@@ -35,7 +35,6 @@ new map format.
 
 ## What is left
 
-If every member of a group has been removed or replaced under a new id, its patches count as lost, though an operator may still
-have the drives.
+Patches on nodes that had all been removed counted as lost. They now [wait for an operator's word](bugs/patches-on-removed-nodes-are-given-up.md).
 
 A hopeless flaw on a live block does not show in `status`. Only `check` reports it.

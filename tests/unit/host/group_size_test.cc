@@ -37,6 +37,9 @@ class ClonePool {
     }
   }
 
+  std::unique_ptr<Client> open(int host) {
+    return std::make_unique<Client>(stage, world.run(stage.process, connect(host)));
+  }
   // Gently, since hosts spread their data while a log is nearly full.
   void write(uint64_t bytes) {
     pieces_ = bytes / plan.hosts / kPieceBytes;
@@ -123,9 +126,6 @@ class ClonePool {
         co_await world.wires().connect(stage.process, socket, sim::kOldProgram), name_of(host),
         /*structured=*/true);
   }
-  std::unique_ptr<Client> open(int host) {
-    return std::make_unique<Client>(stage, world.run(stage.process, connect(host)));
-  }
 
   uint64_t pieces_ = 0;
 };
@@ -150,8 +150,8 @@ TEST(GroupSize, ANodeOfAHalfEmptyPoolOfClonesIsRebuiltByManyOthers) {
   pool.expect_contents();
 }
 
-// Each node has one partner, which cannot take its copies. 74% of what guests may fill.
-TEST(GroupSize, TheRoomOnALostNodesPartnerIsUsedToo) {
+// To 71% of what guests may fill, where the manual allows 75%.
+TEST(GroupSize, FourNodesMayBeFilledToNearlyThreeQuarters) {
   ClonePool pool({.nodes = 4, .hosts = 2, .pool_bytes = 128 * kMiB});
   pool.write(158 * kMiB);
   pool.kill_fullest_node();
@@ -170,6 +170,8 @@ class LargeGroups : public testing::Test, protected ClonePool {
 
 TEST_F(LargeGroups, AreWarnedOfAndSplit) {
   const ProbeCount split("cleaner.group_split");
+  // So one disk's segments are moved by its owner, and the other's by the manager.
+  const std::unique_ptr<Client> client = open(0);
   add_small_nodes();
   ASSERT_TRUE(eventually([this] { return warns(); }));
   ASSERT_TRUE(eventually([this] { return !warns(); }));

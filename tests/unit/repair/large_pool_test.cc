@@ -12,14 +12,13 @@ namespace {
 
 class LargePool : public testing::Test {
  protected:
-  static constexpr NodeId kNodes = 40;
   static constexpr uint64_t kCapacity = 6 * 1024 * kGiB;
   static constexpr uint64_t kLimit = kCapacity / 64;
   static constexpr uint64_t kStep = kLimit / 4;
 
-  LargePool() {
+  explicit LargePool(NodeId count = 40) : node_count(count) {
     view.set_copies(2);
-    for (NodeId id = 1; id <= kNodes; ++id) {
+    for (NodeId id = 1; id <= node_count; ++id) {
       pb::NodeView& node = *view.add_nodes();
       node.mutable_node()->set_id(id);
       node.mutable_node()->set_name(std::to_string(id));
@@ -33,7 +32,7 @@ class LargePool : public testing::Test {
 
   Reports reports() const {
     Reports all;
-    for (NodeId id = 1; id <= kNodes; ++id) all[id];
+    for (NodeId id = 1; id <= node_count; ++id) all[id];
     for (const pb::GroupView& listed : view.groups()) {
       const GroupId id = listed.group().id();
       for (const NodeId node : listed.group().nodes()) {
@@ -71,10 +70,16 @@ class LargePool : public testing::Test {
     }
   }
 
+  void lose(NodeId node) {
+    lost.insert(node);
+    view.mutable_nodes(static_cast<int>(node) - 1)->set_up(false);
+    carry_out_plans();
+  }
+
   // Each node is in one pair of first-choice logs, which has a group.
   void deal() {
     std::vector<NodeId> nodes;
-    for (NodeId id = 1; id <= kNodes; ++id) {
+    for (NodeId id = 1; id <= node_count; ++id) {
       nodes.insert(nodes.begin() + static_cast<ptrdiff_t>(random.below(id)), id);
     }
     pairs.clear();
@@ -102,6 +107,7 @@ class LargePool : public testing::Test {
     }
   }
 
+  NodeId node_count;
   sim::Random random{1};
   pb::ClusterView view;
   std::vector<uint64_t> bytes;  // of each group
@@ -115,14 +121,25 @@ TEST_F(LargePool, AllNodesButItsPartnerRebuildOneOfANearlyFullPool) {
   EXPECT_EQ(std::ranges::max(bytes), kLimit);
   EXPECT_THAT(assess(view, reports()).shortfalls, testing::IsEmpty());
   Reports before = reports();
-  lost = {1};
-  view.mutable_nodes(0)->set_up(false);
-  carry_out_plans();
+  lose(1);
   EXPECT_TRUE(assess(view, reports()).whole);
   const auto has_gained = [&](const auto& each) {
     return each.second.used_bytes() > before[each.first].used_bytes();
   };
-  EXPECT_EQ(std::ranges::count_if(reports(), has_gained), kNodes - 2);
+  EXPECT_EQ(std::ranges::count_if(reports(), has_gained), node_count - 2);
+}
+
+class FourLargeNodes : public LargePool {
+ protected:
+  FourLargeNodes() : LargePool(4) {}
+};
+
+// The partner cannot take the lost copies, and the other two have room only up to two thirds.
+TEST_F(FourLargeNodes, OtherGroupsMoveToALostNodesPartnerToMakeRoom) {
+  deal();
+  fill_to(0.7);
+  lose(1);
+  EXPECT_THAT(assess(view, reports()).problems, testing::IsEmpty());
 }
 
 // All the data is written afresh to other pairs, time after time.
@@ -134,9 +151,9 @@ TEST_F(LargePool, GroupsAreUsedAgainOnceThereAreAsManyAsThereMayBe) {
     fill_to(fill);
     EXPECT_EQ(std::ranges::max(bytes), kLimit);
   }
-  EXPECT_GE(view.groups_size(), 64 * kNodes);
+  EXPECT_GE(view.groups_size(), 64 * node_count);
   // But for those that deal() has added.
-  EXPECT_LE(view.groups_size(), 65 * kNodes);
+  EXPECT_LE(view.groups_size(), 65 * node_count);
 }
 
 }  // namespace
