@@ -12,6 +12,7 @@
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/membership/checksums.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
 #include "manager/membership/strays.h"
@@ -21,6 +22,7 @@
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/receipts.h"
+#include "runtime/base/outcome.h"
 #include "runtime/base/pieces.h"
 #include "runtime/rpc/old_release.h"
 
@@ -55,9 +57,37 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   return attempt;
 }
 
+// Only nodes could tell if etcd came back without the change.
+template <class Reply>
+Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
+  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
+  }
+  // A host may have made the commit, through another manager.
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (!lineage || co_await notaries.insist(meta::sight_of(lineage->record, reader.revision()))) {
+    co_return;
+  }
+  const Error unnoted =
+      left_open(Error(Code::kUndecided,
+                      "too few nodes answer to note the change, so it lasts only if etcd's "
+                      "data is not put back before they do"));
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
+      if (!is_done(outcome)) continue;
+      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
+      outcome.set_error(unnoted.what());
+    }
+  } else {
+    throw Error(unnoted);
+  }
+}
+
 template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Context&, Request),
-                      Request request) {
+Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
+                      Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
     // Clones are made all or none, and harm nothing if they come late.
     if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
@@ -70,8 +100,10 @@ Task<Reply> carry_out(Context& shared, Askers& askers, Task<Reply> (*command)(Co
         shared.cleaner,  attempt_of(shared.env(), request.intent())};
     context.attempt.asker = &asker;
     context.count_clones = shared.count_clones;
+    const bool must_be_noted = request.intent().must_be_noted();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) asker.outlast_attempt();
+    if (reply && must_be_noted) co_await require_noted(shared.meta, notaries, *reply);
     co_return unwrap(std::move(reply));
   } else {
     co_return co_await command(shared, std::move(request));
@@ -92,7 +124,7 @@ class Manager {
   template <class Request, class Reply>
   void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
     router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_),
-                                       std::ref(askers_), command));
+                                       std::ref(askers_), std::ref(notaries_), command));
   }
   void add_routes();
 
@@ -112,6 +144,7 @@ class Manager {
   Task<> watch_etcd_room(std::function<std::vector<std::string>()> full_members);
 
   Env& env_;
+  ChecksummedStore checksummed_;
   WatchedStore store_;
   meta::Client meta_;
   Liveness liveness_;
@@ -139,7 +172,8 @@ class Manager {
 
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
-      store_(env_, store, options.copies),
+      checksummed_(store),
+      store_(env_, checksummed_, options.copies),
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
@@ -180,6 +214,11 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
+  tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {
+    return leads(kSweepWork) &&
+           overview_.directory().view().level() >= cluster::kAttachmentsLevel &&
+           !store_.went_back_unasked();
+  }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   tasks_.spawn(repair::maintain(
