@@ -1,5 +1,7 @@
 # Holds
 
+[Attachments](attachments.md) replaced these in 0.7.0.
+
 ## The problem
 
 A disk was in use while a client was connected to it. QEMU does not behave so: after a break it reconnects at

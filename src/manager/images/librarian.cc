@@ -6,6 +6,7 @@
 
 #include "protocol/admin/parent.h"
 #include "protocol/meta/catalog.h"
+#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -256,7 +257,8 @@ Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> im
 void Librarian::describe(pb::ClusterStatus& status) const {
   for (const auto& [layer, image] : images_) {
     pb::ImageStatus& entry = *status.add_images();
-    entry.set_id(fmt::format("{:016x}", layer));
+    // The metrics and the page need no login, and the layer's id opens the snapshot.
+    entry.set_id(fmt::format("{:08x}", static_cast<uint32_t>(mix(layer))));
     entry.set_name(image.name());
     entry.set_boots(image.boots_size());
     entry.set_memory_only(image.memory_only());

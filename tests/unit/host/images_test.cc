@@ -461,6 +461,14 @@ TEST_F(Images, ARemovedSnapshotIsAnImageUntilOneCloneIsLeft) {
   boot(0, "golden-0001", boot_reads());
 }
 
+TEST_F(Images, TheIdThatTheMetricsShowDoesNotOpenTheSnapshot) {
+  learn();
+  pb::AttachRequest request;
+  request.add_names("golden@v1");
+  const std::string name = command(admin::kAttach, request).outcomes(0).export_name();
+  EXPECT_FALSE(name.contains(command(admin::kStatus, {}).images(0).id())) << name;
+}
+
 TEST_F(Images, WhatWasTrimmedTakesNoRoomInAWarming) {
   constexpr uint64_t kTrimmed = kImageBlocks - 256;
   {
