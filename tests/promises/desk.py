@@ -81,6 +81,8 @@ class Desk(threading.Thread):
                 self._boot(self._host(but=vm.host))
             else:
                 self._boot(self._host(), "--force")
+        elif vm.denied and self._rng.random() < 0.4:
+            self._force()
         if self._litter:
             self._site.insist("disk", "detach", self._litter[0], "--force")
             command = self._site.insist("disk", "rm", self._litter[0])

@@ -67,6 +67,7 @@ class Guest(threading.Thread):
         self.born = self.last_answer = time.monotonic()
         self.last_write = 0.0
         self.connected = False
+        self.denied = False  # Whether a write has had EPERM.
         self.writing = True
         self._pond, self._edges = pond, edges
         self._rng = random.Random(seed)
@@ -137,7 +138,9 @@ class Guest(threading.Thread):
                         link.send(kind, first, min(last, link.sectors()))
                 due = now + pause * burst
             for request in link.collect(max(1, int((due - now) * 1000)) if room > 0 else 50):
-                if request.outcome != "EPERM":
+                if request.outcome == "EPERM":
+                    self.denied = True
+                else:
                     self.last_answer = request.end
                 if request.kind == "write" and request.outcome == DONE:
                     self.last_write = request.start

@@ -132,6 +132,20 @@ TEST_F(OldReleases, OfALowLevelCannotRegister) {
   EXPECT_EQ(store.records(meta::hosts()).size(), 1);
 }
 
+TEST_F(OldReleases, KeepTheLevelDownWhileAHostIsOnRecord) {
+  const auto level = [&] {
+    world.run_for(15s);
+    return unwrap(call(cluster::kPulse, {})).view().level();
+  };
+  managers.emplace_back("m1:1");
+  start_manager();
+  ASSERT_EQ(register_host("h", 1, cluster::kOldestLevel), "");
+  world.process("m1").spawn(run_manager("m1"));
+  EXPECT_EQ(level(), cluster::kOldestLevel);
+  ASSERT_EQ(register_host("h", 2, cluster::kOwnLevel), "");
+  EXPECT_EQ(level(), cluster::kOwnLevel);
+}
+
 TEST_F(OldReleases, CannotLowerTheLevelOfAnUpgradedCluster) {
   start_manager();
   EXPECT_EQ(register_node("new", cluster::kOwnLevel), "");
