@@ -120,7 +120,7 @@ Task<pb::Attached> take_disk(Host& host, DiskId id) {
 
 Task<> take_back(Host& host) {
   meta::Reader reader(host.uplink.meta(), meta::Urgency::kUrgent);
-  std::vector<Task<Result<pb::Done>>> takeovers;
+  std::vector<Task<Result<pb::Attached>>> takeovers;
   for (const auto& [ref, revision] : co_await reader.list(meta::owned_by(host.report.name()))) {
     takeovers.push_back(attempt(take_disk(host, ref.disk())));
   }

@@ -258,7 +258,7 @@ void Librarian::describe(pb::ClusterStatus& status) const {
   for (const auto& [layer, image] : images_) {
     pb::ImageStatus& entry = *status.add_images();
     // The metrics and the page need no login, and the layer's id opens the snapshot.
-    entry.set_id(fmt::format("{:08x}", static_cast<uint32_t>(mix(layer))));
+    entry.set_id(fmt::format("{:08x}", static_cast<uint32_t>(mix(layer, 0))));
     entry.set_name(image.name());
     entry.set_boots(image.boots_size());
     entry.set_memory_only(image.memory_only());
