@@ -12,7 +12,7 @@ namespace {
 
 class LargePool : public testing::Test {
  protected:
-  static constexpr uint64_t kCapacity = 6 * 1024 * kGiB;
+  static constexpr uint64_t kCapacity = 6 * kGiB * 1024;
   static constexpr uint64_t kLimit = kCapacity / 64;
   static constexpr uint64_t kStep = kLimit / 4;
 
