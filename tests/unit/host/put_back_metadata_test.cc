@@ -129,6 +129,35 @@ TEST_P(PutBackMetadata, IsNotServedForAMomentByAManagerThatRestartsWithIt) {
   EXPECT_FALSE(has_served);
 }
 
+// The nodes that knew of the last epoch, and have its write, are still down.
+TEST_P(PutBackMetadata, ShouldNotBeServedBeforeANodeThatKnowsBetterHasStarted) {
+  const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
+  world.run_for(10s);
+  Copy old = copy_when_detached();
+  for (sim::Member* node : others) node->process.cut_power();
+  world.run_for(5s);
+  open(0)->write(0, 2);
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  cluster.store().put_back(std::move(old));
+  for (sim::Member* member : cluster.members()) {
+    if (std::ranges::count(nodes(), member) == 0) cluster.start(*member);
+  }
+  world.run_for(5s);
+  expect_to_fail("no disk opens on the old metadata", try_open(0) == nullptr);
+  for (sim::Member* node : nodes()) cluster.start(*node);
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, IsNotSuspectedAfterAPowerCutThatLeavesTwoOfFiveNodesDown) {
+  const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
+  world.run_for(10s);
+  restart_all_with(cluster.store().save());
+  for (sim::Member* node : others) node->process.cut_power();
+  world.run_for(5s);
+  create("new");
+  open(0, "new")->write(0, 1);
+}
+
 TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
   Copy old = copy_when_detached();
   client = open(0);
