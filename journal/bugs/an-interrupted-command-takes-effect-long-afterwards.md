@@ -16,6 +16,12 @@ check expects the revisions that it read, so a pause after it harms nothing that
 closes nothing. Catching SIGINT would not cover SIGKILL. A fixed deadline would fail long commands. Failing at once on an old proof
 would turn a busy client's plain refusals into "may have been carried out".
 
-**What remains.** A command can still act within 1.5 s of its end, and an order that was held up within 7 s. A client of 0.3.0 sends no proof, and is taken to stay.
+That left 1.5 s after the command's end, and 7 s for an order that was held up. With a frozen host that was thawed as `disk rm` exited, the disk was removed, in 2 runs of 2.
+
+**So signals are caught as well.** On SIGINT or SIGTERM the command line cancels its call, ends its era, says that the command may have been carried out, and then dies of the signal, so that a shell's loop stops too.
+If no manager answers in 5 s it adds "or may yet be". A signal that the process ignores, or that an import handles, is passed on. `clone` is left to finish, since it makes all or none.
+
+**What remains.** After SIGKILL, or a second signal, the outcome is open for those seconds, as for any remote call.
 
 **Tests.** `InterruptedCommands`: `ARollbackDoesNotHappenLongAfterwards`, `ARemovalDoesNotHappenLongAfterwards` and `AForcedDetachThatWasHeldUpCutsNobodyOff`.
+For signals, `tests/cluster/test_interrupts.py`.

@@ -279,20 +279,25 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     cluster.wait_for_health("ok")
 
 
-@pytest.mark.parametrize("frozen", [1, pytest.param(3, marks=pytest.mark.xfail(
-    strict=True, raises=OpenBug, reason="with no node running, only etcd knows of a command"))])
+@pytest.mark.parametrize("frozen", [1, 3])
 def test_a_folder_that_lacks_only_the_last_moment_is_noticed(
     make_cluster: Callable[..., Cluster], frozen: int
 ) -> None:
+    """Or else the command has not claimed success."""
     cluster = make_cluster(hosts=1)
     cluster.freeze(*list(cluster.processes("node"))[:frozen])
     old = copy_of_etcd(cluster)
+    if frozen == 3:
+        left_open = cluster.cli("disk", "create", "last", "--size=1M", status=3)
+        assert "too few nodes" in left_open.stderr
+        cluster.cli("node", "remove", "--force", "node0")
+        return
     cluster.create("last")
     cluster.kill_all()
     cluster.restore("etcd0", old)
     start(cluster)
     wait_until(lambda: is_alarmed(cluster) or cluster.status()["health"] == "ok", "a verdict")
-    require(is_alarmed(cluster), "a disk has gone, and health is ok")
+    assert is_alarmed(cluster), "a disk has gone, and health is ok"
 
 
 def test_logged_writes_outlast_a_start_with_an_old_folder(

@@ -1,14 +1,19 @@
 #include "tools/cli/context.h"
 
+#include <csignal>
+
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
+#include "tools/cli/role_startup.h"
 
 namespace millpond::cli {
 namespace {
+
+constexpr Duration kWithdrawalTimeout = 5s;
 
 Task<> with_network(Env& env, const rpc::Handshake& handshake,
                     const std::function<Task<>(rpc::Network&)>& main) {
@@ -39,13 +44,40 @@ Task<> until_one_is_found(Env& env, const std::vector<std::string>& addresses) {
   co_await first.get();
 }
 
-Task<> with_client(rpc::Network& network, Context& context, std::string activity,
+// Passes on a signal that this process ignores, or handles elsewhere.
+Task<> until_fatal_signal(Env& env, int& fatal) {
+  for (;;) {
+    const int number = co_await os::stop_signal(env);
+    struct sigaction action{};
+    sigaction(number, nullptr, &action);
+    if (action.sa_handler == SIG_DFL) {
+      fatal = number;
+      co_return;
+    }
+    std::raise(number);
+  }
+}
+
+// The signal ends the process only once the command can do nothing more. A second one does at once.
+Task<> withdraw_on_signal(Env& env, admin::Client& client, Task<> command) {
+  int number = 0;
+  co_await either(env, until_fatal_signal(env, number), std::move(command));
+  if (number == 0) co_return;
+  const Result<> withdrawn =
+      co_await attempt(with_timeout(env, kWithdrawalTimeout, client.withdraw()));
+  complain(fmt::format("{}{}", left_open(Error(Code::kUnavailable, "interrupted")).what(),
+                       withdrawn ? "" : ", or may yet be"));
+  std::raise(number);
+}
+
+Task<> with_client(rpc::Network& network, Context& context, std::string activity, bool withdraws,
                    const std::function<Task<>(admin::Client&)>& question) {
   TaskGroup display(network.env());
   display.spawn(show_activity(network.env(), std::move(activity)));
   co_await until_one_is_found(network.env(), context.config().manager_addresses);
   admin::Client client(network, context.config().manager_addresses, context.patience);
-  co_await question(client);
+  co_await (withdraws ? withdraw_on_signal(network.env(), client, question(client))
+                      : question(client));
 }
 
 }  // namespace
@@ -61,9 +93,11 @@ void Context::run(const std::function<Task<>(rpc::Network&)>& main) {
   os::run([&](Env& env) { return with_network(env, handshake, main); });
 }
 
-void Context::ask(const std::string& activity,
+void Context::ask(const std::string& activity, OnSignal on_signal,
                   const std::function<Task<>(admin::Client&)>& question) {
-  run([&](rpc::Network& network) { return with_client(network, *this, activity, question); });
+  run([&](rpc::Network& network) {
+    return with_client(network, *this, activity, on_signal == OnSignal::kWithdraw, question);
+  });
 }
 
 int exit_status_for(std::string_view error) { return says_left_open(error) ? 3 : 1; }

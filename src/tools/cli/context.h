@@ -38,8 +38,15 @@ class Context {
       for (const ProcessName& process : os::lineage())
         *request.add_askers() = meta::to_record(process);
     }
+    OnSignal on_signal = OnSignal::kExit;
+    if constexpr (requires { request.mutable_intent(); }) {
+      request.mutable_intent()->set_must_be_noted(must_be_noted(request));
+      // Clones are made all or none, so they go on.
+      if (!std::same_as<Request, pb::CloneRequest>) on_signal = OnSignal::kWithdraw;
+    }
     Reply reply;
-    ask(activity, [&](admin::Client& client) { return keep(client.call(method, request), reply); });
+    ask(activity, on_signal,
+        [&](admin::Client& client) { return keep(client.call(method, request), reply); });
     return reply;
   }
 
@@ -58,11 +65,26 @@ class Context {
   }
 
  private:
+  enum class OnSignal : uint8_t { kExit, kWithdraw };
+
+  // Not what an operator does about nodes that are gone, or to read what the others still have. If
+  // the metadata lost such a change, no disk would be any different.
+  template <class Request>
+  static bool must_be_noted(const Request& request) {
+    if constexpr (requires { request.temporary(); }) return !request.temporary();
+    if constexpr (std::same_as<Request, pb::RemoveRequest>) return request.made_by() == 0;
+    return !kIsAnyOf<Request, pb::MemberRequest, pb::ResumeDeletionRequest, pb::AttachRequest,
+                     pb::DetachRequest, pb::MigrateRequest, pb::RenewalRequest>;
+  }
+  template <class T, class... Others>
+  static constexpr bool kIsAnyOf = (std::same_as<T, Others> || ...);
+
   template <class Reply>
   static Task<> keep(Task<Reply> call, Reply& reply) {
     reply = co_await call;
   }
-  void ask(const std::string& activity, const std::function<Task<>(admin::Client&)>& question);
+  void ask(const std::string& activity, OnSignal on_signal,
+           const std::function<Task<>(admin::Client&)>& question);
 
   bool had_effect_ = false;
   std::optional<config::Config> config_;
