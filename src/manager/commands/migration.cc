@@ -54,17 +54,19 @@ bool is_in_use_on(const pb::Disk& disk, const std::function<bool(const std::stri
   });
 }
 
-// Nothing if the destination is to come by a name that it has already.
-std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
-                                             const pb::Disk& disk, const pb::Host& host) {
-  if (host.level() < cluster::kAttachmentsLevel || request.incoming_only()) return std::nullopt;
+bool is_for_relayed(const pb::MigrateRequest& request, const pb::Disk& disk) {
   const auto is_relayed = [&](const pb::Attachment& source) {
     return meta::is_active(disk, source) && source.role() == pb::Attachment::WRITER &&
            meta::kind_of(source) == pb::Attachment::RELAYED;
   };
-  if (request.token() || std::ranges::any_of(disk.attachments(), is_relayed)) {
-    return pb::Attachment::RELAYED;
-  }
+  return request.token() || std::ranges::any_of(disk.attachments(), is_relayed);
+}
+
+// Nothing if the destination is to come by a name that is not recorded.
+std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
+                                             const pb::Disk& disk, const pb::Host& host) {
+  if (host.level() < cluster::kAttachmentsLevel || request.incoming_only()) return std::nullopt;
+  if (is_for_relayed(request, disk)) return pb::Attachment::RELAYED;
   return opens_by_name(host) ? std::nullopt : std::optional(pb::Attachment::VM);
 }
 
@@ -135,8 +137,13 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   if (is_done && destination == nullptr && kind_for(request, disk, host)) {
     throw left_open(meta::migration_over(disk));
   }
-  const bool is_there = destination != nullptr && destination->client().host() == host.name();
-  give_directions(outcome, host, is_there ? meta::export_name(disk, *destination) : disk.name());
+  std::string name = disk.name();
+  if (destination != nullptr && destination->client().host() == host.name()) {
+    name = meta::export_name(disk, *destination);
+  } else if (host.level() < cluster::kAttachmentsLevel && is_for_relayed(request, disk)) {
+    name = meta::with_token(name, meta::make_token(disk, context.env().random()));
+  }
+  give_directions(outcome, host, name);
   co_return co_await try_change(context, present, [&](pb::Disk& record) { record = disk; });
 }
 

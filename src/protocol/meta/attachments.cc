@@ -19,7 +19,10 @@ constexpr ptrdiff_t kMostIdle = 16;
 void retire(pb::Disk& disk, pb::Attachment& attachment, LastRecord last) {
   const bool writes = attachment.role() == pb::Attachment::WRITER;
   if (writes || is_active(disk, attachment)) note_stop(disk, attachment, last);
-  if (is_pending(disk, attachment.migration())) disk.mutable_migration()->clear_to();
+  // A host of 0.6.0 marks a source that it has ended with the migration too.
+  if (attachment.state() <= pb::Attachment::IDLE && is_pending(disk, attachment.migration())) {
+    disk.mutable_migration()->clear_to();
+  }
   attachment.clear_migration();
   attachment.clear_sockets();
   if (!writes) return;
