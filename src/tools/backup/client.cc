@@ -38,11 +38,6 @@ Client::Client(const std::string& uri, const std::string& context) : handle_(nbd
   checked(nbd_connect_uri(handle_.get(), uri.c_str()));
 }
 
-bool Client::is_cut_off() const {
-  nbd_poll(handle_.get(), 0);
-  return nbd_aio_is_ready(handle_.get()) != 1;
-}
-
 std::vector<Client::Run> Client::status(uint64_t offset, uint64_t length) {
   std::vector<Run> runs;
   checked(nbd_block_status(handle_.get(), std::min(length, kMostRangeBytes), offset,

@@ -21,8 +21,6 @@ class Client {
   // `context` is the one for block status.
   Client(const std::string& uri, const std::string& context);
 
-  // Whether the host has closed the connection. It neither waits nor throws.
-  bool is_cut_off() const;
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);
   // These two have the whole batch in flight together. A read fills the buffers that are there.

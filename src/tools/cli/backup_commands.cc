@@ -52,14 +52,15 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     if (label.base.empty()) return;
     require_same_snapshot(context, meta::parse_path(label.base), label.base_identity);
   };
+  uint64_t bytes = 0;
   const auto save = [&](std::ostream& out) {
     Progress progress;
-    return backup::save(uri, label, out, shown_on(progress, "Exporting " + arguments.name), check);
+    const auto shown = shown_on(progress, "Exporting " + arguments.name);
+    explain_refusal(check, [&] { bytes = backup::save(uri, label, out, shown, check); });
   };
   const Progress whole;
-  uint64_t bytes = 0;
   if (arguments.file == kPipe) {
-    bytes = save(binary_output());
+    save(binary_output());
   } else {
     const fs::path file = fs::weakly_canonical(fs::absolute(arguments.file));
     if (fs::is_block_file(file)) throw Error(Code::kInvalid, "a backup goes to a file, or to -");
@@ -67,7 +68,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     defer_interrupts();
     write_whole(file, arguments.overwrite, [&](const fs::path& unfinished) {
       std::ofstream out(unfinished, std::ios::binary);
-      bytes = save(out);
+      save(out);
     });
   }
   fmt::print(stderr, "Exported {}{}: {} of data in {:.1f} s.\n", arguments.name,

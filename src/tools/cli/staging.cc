@@ -201,6 +201,17 @@ void require_same_snapshot(Context& context, const meta::Path& path, uint64_t id
               path.disk, path.snapshot);
 }
 
+// libnbd drops the host's reason, and qemu-img passes on advice that is meant for other clients.
+void explain_refusal(const std::function<void()>& check, const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const Error& error) {
+    const std::string_view said = error.what();
+    if (said.contains("nbd_connect_uri") || said.contains("Could not open 'nbd")) check();
+    throw;
+  }
+}
+
 // A failed write-back is reported once to each descriptor that was open at the time. qemu-img syncs
 // as it ends and ignores the result, so a descriptor opened after that would hear nothing.
 void write_durably(const fs::path& file, const std::function<void()>& write) {

@@ -37,6 +37,8 @@ pb::SnapshotInfo snapshot_info(Context& context, const meta::Path& path);
 std::optional<pb::DiskInfo> find_disk(Context& context, const std::string& name);
 // For whoever has looked a snapshot up, and then opened it by its name.
 void require_same_snapshot(Context& context, const meta::Path& path, uint64_t identity);
+// Calls `read`. If that cannot open its snapshot, `check` may throw the cause.
+void explain_refusal(const std::function<void()>& check, const std::function<void()>& read);
 
 void require_free_name(Context& context, const std::string& name);
 void require_writable(const std::filesystem::path& file, bool overwrite);

@@ -92,12 +92,14 @@ void export_disk(Context& context, const Transfer& transfer) {
         .location = attach_as_tool(context, snapshot, host), .format = "raw", .size = info.size()};
     const std::string activity = "Exporting " + transfer.name;
     const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
-    if (pipe != nullptr) {
+    const auto copy = [&] {
+      if (pipe == nullptr)
+        return write_image(activity, image, file, format, transfer.overwrite, check);
       Progress progress;
-      return backup::stream(image.location, image.size, *pipe, shown_on(progress, activity), check);
-    }
+      backup::stream(image.location, image.size, *pipe, shown_on(progress, activity), check);
+    };
     try {
-      write_image(activity, image, file, format, transfer.overwrite, check);
+      explain_refusal(check, copy);
     } catch (const Error& error) {
       // qemu-img drops the reason that the host gives with an error.
       if (!std::string_view(error.what()).contains("error while reading")) throw;
