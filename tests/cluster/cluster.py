@@ -145,6 +145,11 @@ class Cluster:
     def kill_all(self) -> None:
         self.kill(*(name for name, process in self.processes().items() if process["pid"]))
 
+    def restart_host(self, name: str = "host0") -> None:
+        self.kill(name)
+        self.start(name)
+        self.wait_for_member(name, up=True)
+
     def freeze(self, *names: str) -> None:
         self.signal(SIGSTOP, *names)
 
@@ -182,8 +187,17 @@ class Cluster:
             return str(near)
         return str(next(h["socket"] for h in self.status()["hosts"] if h["name"] == host))
 
+    def attach(self, name: str, host: str = "host0", *flags: str) -> str:
+        """Returns the export's name."""
+        return str(self.json("disk", "attach", name, "--host", host, *flags)[0]["export"])
+
+    def export_for(self, name: str, host: str = "host0") -> str:
+        """The name itself, if it is a printed one or the host opens by name. Else it attaches."""
+        by_name = self.settings()["host"][host].get("open_by_name")
+        return name if by_name or "~" in name else self.attach(name, host)
+
     def uri(self, export: str, host: str = "host0") -> str:
-        """Attaches nothing: opening it does."""
+        """Attaches nothing."""
         return f"nbd+unix:///{export}?socket={quote(self.socket(host))}"
 
     def open(self, export: str, host: str = "host0") -> nbd.NBD:
@@ -195,7 +209,7 @@ class Cluster:
         return client
 
     def write(self, disk: str, offset: int, data: bytes, host: str = "host0") -> None:
-        client = self.open(disk, host)
+        client = self.open(self.export_for(disk, host), host)
         for at in range(0, len(data), 4 * MIB):
             client.pwrite(data[at : at + 4 * MIB], offset + at)
         client.shutdown()
@@ -204,7 +218,7 @@ class Cluster:
         self, export: str, offset: int = 0, length: int | None = None, host: str = "host0"
     ) -> bytes:
         """Reads to the end if no length is given."""
-        client = self.open(export, host)
+        client = self.open(self.export_for(export, host), host)
         end = client.get_size() if length is None else offset + length
         data = b"".join(
             client.pread(min(4 * MIB, end - at), at) for at in range(offset, end, 4 * MIB)

@@ -5,8 +5,9 @@ from typing import Callable, Iterator
 
 import pytest
 
-pytest.register_assert_rewrite("cluster")
+pytest.register_assert_rewrite("clients", "cluster")
 
+from clients import Clients  # noqa: E402
 from cluster import Cluster  # noqa: E402
 
 SMALL: dict[str, object] = {
@@ -61,6 +62,20 @@ def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     """Three nodes, two hosts, a manager and etcd, for this test alone."""
     return make_cluster()
+
+
+@pytest.fixture
+def strict(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """Like `cluster`, but as one is installed: no plain name opens. It has the disk `d`."""
+    made = make_cluster(open_by_name=False)
+    made.create("d", "1M")
+    return made
+
+
+@pytest.fixture
+def clients(strict: Cluster) -> Iterator[Clients]:
+    with Clients(strict) as made:
+        yield made
 
 
 @pytest.fixture(scope="module")

@@ -33,7 +33,8 @@ class Guest(threading.Thread):
         self.requests = 0
         self.most = most
         self.cut_off = False
-        self._client = cluster.open(disk, host)
+        self._export = cluster.export_for(disk, host)
+        self._client = cluster.open(self._export, host)
         self._random = random.Random(disk)
         self._stopping = False
         self._failure: BaseException | None = None
@@ -84,7 +85,7 @@ class Guest(threading.Thread):
 
     def _reconnect(self) -> bool:
         try:
-            self._client = self.cluster.open(self.disk, self.host)
+            self._client = self.cluster.open(self._export, self.host)
         except nbd.Error:
             return False
         return True

@@ -56,7 +56,8 @@ def test_a_thawed_owner_neither_writes_nor_reads_stale_data(cluster: Cluster) ->
             cluster.open("disk", "host0")
         cluster.kill("host0")
         cluster.start("host0")
-    assert cluster.json("disk", "info", "disk")["barred"] == ["host0"]
+    clients = cluster.json("disk", "info", "disk")["clients"]
+    assert [(one["host"], one["role"]) for one in clients] == [("host0", "former")]
     assert cluster.read("disk", host="host1") == NEW + OLD
 
     cluster.cli("disk", "attach", "disk", "--host", "host0")

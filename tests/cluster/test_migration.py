@@ -3,124 +3,49 @@
 from __future__ import annotations
 
 import errno
-import json
 import os
-import random
-import subprocess
-from pathlib import Path
-from typing import Any, Callable, Iterator
+import re
+from typing import Callable, Iterator
 
 import nbd
 import pytest
 
-from cluster import KIB, MIB, PATIENCE, Cluster, assert_same, wait_until
+from clients import Clients, Port, Process, Qemu
+from cluster import MIB, PATIENCE, Cluster, run, wait_until
 from guest import Guest
-
-SIZE = 16 * MIB
-BLOCK = 4 * KIB
-
-
-class Qemu:
-    """A VM with no operating system. Its monitor sends requests through its virtio disk."""
-
-    def __init__(self, cluster: Cluster, host: str, *options: str) -> None:
-        disk = cluster.cli("disk", "attach", "vm", "--host", host, "--qemu").stdout.split()
-        machine = ["-machine", "accel=tcg", "-m", "32", "-nodefaults", "-display", "none"]
-        self.process = subprocess.Popen(
-            ["qemu-system-x86_64", *machine, "-qmp", "stdio", *disk, *options],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-        self._printed = ""
-        self.command("qmp_capabilities")
-
-    def command(self, name: str, **arguments: object) -> Any:
-        assert self.process.stdin and self.process.stdout
-        arguments = {key.replace("_", "-"): value for key, value in arguments.items()}
-        print(json.dumps({"execute": name, "arguments": arguments}), file=self.process.stdin)
-        self.process.stdin.flush()
-        for line in self.process.stdout:
-            if not line.startswith("{"):
-                self._printed += line
-            elif "error" in (message := json.loads(line)):
-                raise AssertionError(f"{name}: {message}")
-            elif "return" in message:
-                return message["return"]
-        raise AssertionError(f"QEMU ended during {name}")
-
-    def io(self, request: str) -> None:
-        self._printed = ""
-        line = f'qemu-io -d millpond0-device/virtio-backend "{request}"'
-        said = self.command("human-monitor-command", command_line=line) + self._printed
-        assert "failed" not in said and "ops/sec" in said, f"{request}: {said}"
-
-    def migration(self) -> Any:
-        return self.command("query-migrate").get("status")
-
-    def quit(self) -> None:
-        self.command("quit")
-        assert self.process.wait(PATIENCE) == 0
+from moving_vm import BLOCK, SIZE, MovingVm
+from ports import free_ports
 
 
-class Vm:
-    """One VM across its QEMU processes, and what its disk must hold."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
-        self.contents = bytearray(SIZE)
-        self.started = [Qemu(cluster, "host0")]
-        self.qemu = self.started[0]
-        self._random = random.Random(1)
-        self._last = 0
-
-    def work(self, requests: int = 20) -> None:
-        """Reads first, so that a destination does so before it has the disk."""
-        for _ in range(requests):
-            self.qemu.io(f"read -P {self.contents[self._last]} {self._last} {BLOCK}")
-            self._last, byte = self._random.randrange(0, SIZE, BLOCK), self._random.randint(1, 255)
-            self.qemu.io(f"write -P {byte} {self._last} {BLOCK}")
-            self.contents[self._last : self._last + BLOCK] = bytes([byte]) * BLOCK
-
-    def copy_memory_to(self, host: str) -> Qemu:
-        """Writes until QEMU is about to switch over."""
-        self.cluster.cli("disk", "migrate", "vm", "--to", host)
-        address = f"unix:{Path(self.cluster.socket()).parent}/{len(self.started)}"
-        self.started.append(Qemu(self.cluster, host, "-incoming", address))
-        self.work()
-        pause = [{"capability": "pause-before-switchover", "state": True}]
-        self.qemu.command("migrate-set-capabilities", capabilities=pause)
-        self.qemu.command("migrate-set-parameters", max_bandwidth=MIB)
-        self.qemu.command("migrate", uri=address)
-        while (status := self.qemu.migration()) != "pre-switchover":
-            assert status in ("setup", "active")
-            self.work(1)
-        return self.started[-1]
-
-    def migrate(self, host: str) -> None:
-        source, destination = self.qemu, self.copy_memory_to(host)
-        assert self.cluster.owner("vm") != host
-        source.command("migrate-continue", state="pre-switchover")
-        wait_until(lambda: destination.command("query-status")["running"], "the switchover")
-        self.qemu = destination
-        self.work()
-        assert self.cluster.owner("vm") == host
-        source.quit()
-        self.work()
-
-    def finish(self) -> None:
-        self.qemu.quit()
-        assert_same(self.cluster.read("vm", host=self.cluster.owner("vm")), self.contents)
+@pytest.fixture(params=["by name", "printed", "token"])
+def vm(request: pytest.FixtureRequest, make_cluster: Callable[..., Cluster]) -> Iterator[MovingVm]:
+    with Clients(make_cluster(open_by_name=request.param == "by name")) as clients:
+        yield MovingVm(clients, *["--token"] * (request.param == "token"))
 
 
-@pytest.fixture
-def vm(cluster: Cluster) -> Iterator[Vm]:
-    cluster.create("vm", SIZE)
-    made = Vm(cluster)
-    yield made
-    for qemu in made.started:
-        qemu.process.kill()
-        qemu.process.communicate()
+class RemoteVm(MovingVm):
+    """Each of its QEMUs comes over TCP, through a proxy of its own."""
+
+    def __init__(self, clients: Clients) -> None:
+        self.ports = {host: Port(clients.cluster, host) for host in ("host0", "host1")}
+        super().__init__(clients, "--token")
+
+    def start(self, host: str, options: list[str]) -> Qemu:
+        self._way = (free_ports(1), self.ports[host].number)
+        self._start_proxy()
+        server = self.ports[host].server(self._way[0])
+        options = [re.sub("server.type=unix,server.path=[^,]*", server, word) for word in options]
+        return super().start(host, ["-object", self.ports[host].credentials, *options])
+
+    def _start_proxy(self) -> None:
+        near, far = self._way
+        listen = f"TCP-LISTEN:{near},bind=127.0.0.1,reuseaddr,nodelay"
+        self._proxy = self.clients.keep(Process("socat", listen, f"TCP:127.0.0.1:{far},nodelay"))
+        wait_until(lambda: run("ss", "-Hltn", f"sport = {near}").stdout, "the proxy")
+
+    def break_newest_connection(self) -> None:
+        self._proxy.kill()
+        self._start_proxy()
 
 
 def assert_denied(request: Callable[[], object]) -> None:
@@ -129,14 +54,14 @@ def assert_denied(request: Callable[[], object]) -> None:
     assert caught.value.errnum == errno.EPERM
 
 
-def test_qemu_migrates_there_and_back(vm: Vm) -> None:
+def test_qemu_migrates_there_and_back(vm: MovingVm) -> None:
     vm.work()
     vm.migrate("host1")
     vm.migrate("host0")
     vm.finish()
 
 
-def test_a_migration_that_qemu_cancels_needs_no_step(vm: Vm) -> None:
+def test_a_migration_that_qemu_cancels_needs_no_step(vm: MovingVm) -> None:
     destination = vm.copy_memory_to("host1")
     vm.qemu.command("migrate_cancel")
     wait_until(lambda: vm.qemu.migration() == "cancelled", "the cancellation")
@@ -145,23 +70,47 @@ def test_a_migration_that_qemu_cancels_needs_no_step(vm: Vm) -> None:
     assert vm.cluster.owner("vm") == "host0"
     with pytest.raises(nbd.Error):
         vm.cluster.open("vm", "host1")
+    if not vm.flags:  # A destination with a token looks the same when only its proxy has died.
+        assert vm.cluster.json("disk", "info", "vm")["migrating_to"] is None
     vm.migrate("host1")
     vm.finish()
 
 
-def test_a_vm_that_moved_while_suspended_keeps_its_disk(vm: Vm) -> None:
+def test_a_vm_that_moved_while_suspended_keeps_its_disk(vm: MovingVm) -> None:
     vm.work()
     vm.cluster.cli("snapshot", "create", "vm@s")
-    source, destination = vm.qemu, vm.copy_memory_to("host1")
-    source.command("migrate-continue", state="pre-switchover")
-    wait_until(lambda: destination.command("query-status")["running"], "the switchover")
-    destination.command("stop")
+    source = vm.switch_to(vm.copy_memory_to("host1"))
+    vm.qemu.command("stop")
     source.quit()
-    assert "in use on host1 by qemu" in vm.cluster.refused("disk", "reset", "vm", "--to", "vm@s")
-    destination.command("cont")
-    vm.qemu = destination
+    holder = "the client with the token" if vm.flags else "qemu"
+    refusal = vm.cluster.refused("disk", "reset", "vm", "--to", "vm@s")
+    assert f"in use on host1 by {holder}" in refusal
+    vm.qemu.command("cont")
     vm.work()
     vm.finish()
+
+
+def test_a_remote_destination_comes_back_when_its_connection_breaks(clients: Clients) -> None:
+    vm = RemoteVm(clients)
+    for host in ("host1", "host0"):
+        destination = vm.copy_memory_to(host)
+        vm.break_newest_connection()
+        source = vm.switch_to(destination)
+        vm.work()
+        assert vm.cluster.owner("vm") == host
+        source.quit()
+    vm.finish()
+
+
+def test_a_relayed_sources_destination_is_relayed(strict: Cluster, clients: Clients) -> None:
+    source = clients.vm(strict.attach("d", "host0", "--token"), clients.socat())
+    assert source.does("write -P 1")
+    [printed] = strict.json("disk", "migrate", "d", "--to", "host1")
+    destination = clients.vm(printed["export"], clients.socat("other", "host1"))
+    assert destination.does("read -P 1") and destination.does("write -P 2")
+    assert not source.does("write -P 3")
+    [client] = strict.json("disk", "info", "d")["clients"]
+    assert (client["host"], client["kind"], client["role"]) == ("host1", "relayed", "writer")
 
 
 def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
@@ -190,7 +139,9 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     assert second.pread(2 * BLOCK, 0) == 2 * data
 
     info = cluster.json("disk", "info", "vm")
-    assert (info["owner"], info["migrating_to"], info["barred"]) == ("host1", None, ["host0"])
+    assert (info["owner"], info["migrating_to"]) == ("host1", None)
+    roles = {client["host"]: client["role"] for client in info["clients"]}
+    assert roles == {"host0": "former", "host1": "writer"}
     second.shutdown()
     sibling.shutdown()
     with pytest.raises(nbd.Error):

@@ -9,58 +9,15 @@ import subprocess
 import termios
 import time
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGSTOP
 from subprocess import PIPE, STDOUT
 from typing import Callable
 
 import nbd
 import pytest
 
+from clients import Port
 from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
-from ports import free_ports
-
-
-class Port:
-    """Has host0 serve remote clients, with a key that is in a folder as QEMU wants it."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self.number = free_ports(1)
-        self.key = cluster.dir / "keys.psk"
-        self.key.touch(0o600)
-        self.key.write_text(f"desks:{os.urandom(32).hex()}\n")
-        settings = f'remote_address = "127.0.0.1:{self.number}"\nremote_key_file = "keys.psk"\n'
-        title = "[host.host0]\n"
-        cluster.config.write_text(cluster.config.read_text().replace(title, title + settings))
-        cluster.kill("host0", number=SIGTERM)
-        cluster.start("host0")
-        self.cluster = cluster
-        self.tokens = dict[str, str]()
-
-    def named(self, disk: str) -> str:
-        """With a token, which stays the same."""
-        if disk not in self.tokens:
-            [attached] = self.cluster.json("disk", "attach", disk, "--host", "host0", "--token")
-            self.tokens[disk] = attached["export"]
-        return self.tokens[disk]
-
-    def uri(self, export: str, key: Path | None = None, user: str = "desks") -> str:
-        return f"nbds://{user}@127.0.0.1:{self.number}/{export}?tls-psk-file={key or self.key}"
-
-    def qemu_io(self, export: str, *options: str) -> list[str]:
-        credentials = f"tls-creds-psk,id=tls,endpoint=client,dir={self.key.parent},username=desks"
-        disk = f"driver=nbd,host=127.0.0.1,port={self.number},export={export},tls-creds=tls"
-        return ["qemu-io", "--object", credentials, "--image-opts", ",".join([disk, *options])]
-
-    def has_unread_request(self) -> bool:
-        sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
-        ours = [fields for fields in sockets if fields[1].endswith(f":{self.number:04X}")]
-        return any(int(fields[4].split(":")[1], 16) > 0 for fields in ours)
-
-    def open(self, uri: str) -> nbd.NBD:
-        client = nbd.NBD()
-        client.set_uri_allow_local_file(True)
-        client.connect_uri(uri)
-        return client
 
 
 def hear_only(client: nbd.NBD, longest: int) -> None:
@@ -136,18 +93,15 @@ def test_remote_vms_of_one_machine_are_told_apart_by_the_tokens_that_they_need(
     cluster: Cluster
 ) -> None:
     cluster.create("d", "1M")
-    first, second = (
-        cluster.json("disk", "attach", "d", "--host", "host0", "--token")[0]["export"]
-        for _ in range(2)
-    )
+    first, second = (cluster.attach("d", "host0", "--token") for _ in range(2))
     port = Port(cluster)
     assert "--token" in run(*port.qemu_io("d"), "-c", "write 0 512", status=1).stderr
     idle = port.open(port.uri(first))
     idle.pwrite(b"a" * 512, 0)
     cluster.kill("host0")
     cluster.start("host0")
-    with pytest.raises(nbd.Error, match="not permitted"):
-        port.open(port.uri(second)).pwrite(b"b" * 512, 0)
+    with pytest.raises(nbd.Error, match="policy"):
+        port.open(port.uri(second))
     run(*port.qemu_io(first), "-c", "read -P 97 0 512", "-c", "write 0 512")
 
 
@@ -179,8 +133,9 @@ def test_a_vanished_client_loses_its_disk_and_a_stopped_one_does_not(
     time.sleep(20)
     for name in names:
         assert port.open(port.uri(port.named(name))).pread(512, 0) == b"a" * 512
-    # It may only have been out of reach, so it must not come back once another has had its disk.
+    # It may only have been out of reach, so it must not come back once another has written.
     assert cluster.read("taken", 0, 512, host="host1") == b"a" * 512
+    cluster.write("taken", 0, b"b" * 512, host="host1")
     with pytest.raises(nbd.Error, match="policy"):
         cluster.open(port.named("taken"), host="host1")
     with pytest.raises(nbd.Error, match="policy"):

@@ -102,7 +102,7 @@ def test_desktops_follow_their_disks_when_a_host_and_a_node_fail(
     assert undisturbed["writes"]["count"] < everyone["writes"]["count"]
 
 
-def test_a_desktop_gets_back_in_where_its_host_was_barred(cluster: Cluster) -> None:
+def test_a_desktop_gets_back_in_where_its_attachment_has_ended(cluster: Cluster) -> None:
     flags = ["--desktops", 1, "--seconds", 3, "--snapshots", 0, "--clones", 0, "--host", "host0"]
     storm = start_storm(cluster, *flags)
     await_boot(storm)
@@ -113,7 +113,7 @@ def test_a_desktop_gets_back_in_where_its_host_was_barred(cluster: Cluster) -> N
         cluster.read(disk, 0, 512, host="host1")
         cluster.kill("host1")
         wait_until(lambda: cluster.owner(disk) == "host0", "the disk's return")
-        assert "host0" in cluster.json("disk", "info", disk)["barred"]
+        assert cluster.json("disk", "info", disk)["clients"] == []
     finally:
         storm.send_signal(signal.SIGCONT)
     assert report_of(storm)["tally"]["reconnections"] > 0

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -32,13 +33,22 @@ def begin(
     )
 
 
-def stalled(cluster: Cluster, folder: Path, *words: object) -> subprocess.Popen[bytes]:
-    """Returns once the command has started qemu-img, which waits for the file `folder`/go."""
+def stalled(
+    cluster: Cluster, folder: Path, *words: object, connected: bool = False
+) -> subprocess.Popen[bytes]:
+    """Returns once the command has started qemu-img, which waits for the file `folder`/go. If it is
+    `connected`, it has its target open meanwhile."""
     folder.mkdir()
+    (folder / "wait").write_text(
+        f"echo $$ >{folder}/new; mv {folder}/new {folder}/pid\n"
+        f"while [ -d {folder} -a ! -e {folder}/go ]; do sleep 0.1; done\n"
+    )
+    wait = f". {folder}/wait"
+    if connected:
+        wait = f"""/usr/bin/python3 -m nbd -u "$target" -c 'import os; os.system("{wait}")'"""
     (folder / "qemu-img").write_text(
         "#!/bin/sh\n"
-        f'if [ "$1" = convert ]; then echo $$ >{folder}/new; mv {folder}/new {folder}/pid\n'
-        f"  while [ -d {folder} -a ! -e {folder}/go ]; do sleep 0.1; done\n"
+        f'if [ "$1" = convert ]; then for target; do :; done; {wait}\n'
         "fi\n"
         'PATH=${PATH#*:} exec qemu-img "$@"\n'
     )
@@ -67,7 +77,7 @@ def test_only_what_dead_commands_made_is_removed(cluster: Cluster, tmp_path: Pat
 
     slow = stalled(cluster, tmp_path / "slow", "import", "slow", image)
     slow_export = stalled(cluster, tmp_path / "slow-export", "export", own, out / "slow")
-    holding = stalled(cluster, tmp_path / "holding", "import", "holding", image)
+    holding = stalled(cluster, tmp_path / "holding", "import", "holding", image, connected=True)
     disks, snapshots = names(cluster), names(cluster, "snapshot", "ls", own)
     paused = stalled(cluster, tmp_path / "paused", "export", own, out / "paused")
     for work in (holding, paused):
@@ -78,7 +88,7 @@ def test_only_what_dead_commands_made_is_removed(cluster: Cluster, tmp_path: Pat
     assert failed.stdin
     failed.stdin.write(backup[: len(backup) // 2])
     failed.stdin.flush()
-    wait_until(lambda: any(disk["owner"] for disk in cluster.json("disk", "ls")), "import-diff")
+    wait_until(lambda: sum(d["connected"] for d in cluster.json("disk", "ls")) > 1, "import-diff")
     for work in (killed, killed_export):
         work.kill()
         work.communicate(timeout=PATIENCE)
@@ -143,7 +153,8 @@ def late_to_open(
     os.rename(path + "x", path)
     with connection:
         yield work
-        relay = ["socat", "STDIO", f"UNIX-CONNECT:{path}"]
+        (cluster.dir / "relay").symlink_to(str(shutil.which("socat")))  # A host refuses socat.
+        relay = [cluster.dir / "relay", "STDIO", f"UNIX-CONNECT:{path}"]
         subprocess.run(relay, stdin=connection, stdout=connection, timeout=PATIENCE)
 
 
@@ -164,17 +175,29 @@ def test_a_late_import_spares_a_disk_of_its_temporarys_name(
     assert_same(cluster.read(name), bytes(MIB))
 
 
-def test_an_import_holds_its_temporary_until_it_has_written(
-    cluster: Cluster, tmp_path: Path
+@pytest.mark.parametrize("connected", [False, True])
+def test_an_imports_copier_writes_to_no_disk_but_its_temporary(
+    cluster: Cluster, tmp_path: Path, connected: bool
 ) -> None:
     (tmp_path / "image").write_bytes(b"imported" * 512)
-    work = stalled(cluster, tmp_path / "bin", "import", "new", tmp_path / "image")
+    work = stalled(cluster, tmp_path / "bin", "import", "new", tmp_path / "image",
+                   connected=connected)
     try:
-        assert "in use" in cluster.refused("disk", "rm", *names(cluster))
+        [name] = names(cluster)
+        if connected:
+            assert "in use" in cluster.refused("disk", "rm", name)
+        else:
+            cluster.cli("disk", "rm", name)
+            cluster.create(name, "4K")
     finally:
         (tmp_path / "bin" / "go").touch()
-        work.communicate(timeout=PATIENCE)
-    assert_same(cluster.read("new"), b"imported" * 512)
+        said = work.communicate(timeout=PATIENCE)[1]
+    if connected:
+        assert_same(cluster.read("new"), b"imported" * 512)
+    else:
+        assert b"is gone" in said and work.returncode == 1
+        assert names(cluster) == [name]
+        assert_same(cluster.read(name), bytes(4096))
 
 
 @pytest.mark.parametrize("replaced", ["d@base", "d@s"])

@@ -2,13 +2,16 @@
 
 import random
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 
 import pytest
 
+from clients import Clients, Qemu, remake_snapshot
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests, stream
+from moving_vm import MovingVm
 
 RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.6.0" / "millpond"
 MACHINES = 3
@@ -33,6 +36,16 @@ def old(tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
         yield cluster
     finally:
         cluster.destroy()
+
+
+@pytest.fixture
+def clients(old: Cluster) -> Iterator[Clients]:
+    with Clients(old) as made:
+        yield made
+
+
+def processes_of(machine: int) -> list[str]:
+    return [f"{role}{machine}" for role in ("etcd", "manager", "node", "host")]
 
 
 def store_a_family(cluster: Cluster) -> dict[str, bytes]:
@@ -69,7 +82,7 @@ def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
         guest.stop()
 
     old.program = MILLPOND
-    old.up()
+    old.up(open_by_name=False)
     old.wait_for_health("ok")
     assert_stored(old, stored, "host0")
     for guest in guests:
@@ -85,7 +98,7 @@ def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
 
     old.program = MILLPOND
     for number in range(MACHINES):
-        machine = [f"{role}{number}" for role in ("etcd", "manager", "node", "host")]
+        machine = processes_of(number)
         old.kill(*machine, number=signal.SIGTERM)
         advance([guest for guest in guests if guest.host not in machine])
         old.start(*machine)
@@ -116,8 +129,10 @@ def upgrade(cluster: Cluster, *names: str) -> None:
 @pytest.mark.parametrize("role", ["node", "host"])
 def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str) -> None:
     old.kill_all()
+    settings = old.config.read_text()
     old.program = MILLPOND
-    old.up()
+    old.up(open_by_name=False)
+    old.config.write_text(settings)  # The release knows no such setting.
     old.wait_for_health("ok")
     old.kill(f"{role}0")
     error = run(RELEASE, "--config", old.config, role, f"--name={role}0", status=1).stderr
@@ -153,3 +168,112 @@ def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
     old.kill("host0", "host1")
     wait_until(lambda: old.owner("streamed") == "host2", "the takeover")
     assert_stored(old, stored, "host2")
+
+
+def start_old_vms(clients: Clients, host: str, stem: str, delay: int) -> dict[str, Qemu]:
+    """By the disk, one VM for each way in which the release let one in. Each has written ones."""
+    cluster, vms = clients.cluster, {}
+    for way in ("plain", "token", "proxied"):
+        cluster.create(disk := f"{stem}-{way}", "1M")
+        export = disk if way == "plain" else cluster.attach(disk, host, "--token")
+        via = clients.socat(stem, host, forks=True) if way == "proxied" else host
+        vms[disk] = clients.vm(export, via, delay=delay)
+        assert vms[disk].does("write -P 1")
+    return vms
+
+
+def which_do(vms: dict[str, Qemu], request: str) -> set[str]:
+    with ThreadPoolExecutor(len(vms)) as pool:
+        done = pool.map(lambda vm: vm.does(request), vms.values())
+        return {name for name, did in zip(vms, done) if did}
+
+
+def wait_for_plain_names_to_end(cluster: Cluster) -> None:
+    cluster.create("unattached", "1M")
+    for host in cluster.processes("host"):
+        ask = ["nbdinfo", "--size", cluster.uri("unattached", host)]
+        wait_until(lambda: run(*ask, status=None).returncode != 0, f"a refusal by {host}")
+
+
+def test_vms_of_the_release_run_on_and_then_no_plain_name_opens(
+    old: Cluster, clients: Clients
+) -> None:
+    old.create("image", "1M")
+    old.cli("snapshot", "create", "image@s")
+    busy, idle, readers, idle_readers = {}, {}, {}, {}
+    for host in old.processes("host"):
+        busy |= start_old_vms(clients, host, f"busy-{host}", delay=60)
+        idle |= start_old_vms(clients, host, f"idle-{host}", delay=60)
+        readers[host] = clients.vm("image@s", host, delay=60, read_only=True)
+        idle_readers[host] = clients.vm("image@s", host, read_only=True)
+    assert which_do(idle_readers, "read -P 0") == set(idle_readers)
+
+    for number in range(MACHINES):
+        upgrade(old, *processes_of(number))
+        for request in (f"read -P {number + 1}", f"write -P {number + 2}"):
+            assert which_do(busy, request) == set(busy)
+        assert which_do(readers, "read -P 0") == set(readers)
+        assert old.cli("disk", "rm", *busy, *idle, status=1).stderr.count("in use") == 2 * len(busy)
+
+    wait_for_plain_names_to_end(old)
+    for name in ("unattached", "image@s", "idle-host0-plain"):
+        assert "has no attachment" in clients.vm(name, read_only=True).refusal
+    old.restart_host()
+    assert which_do(idle, "read -P 1") == set(idle)
+    assert which_do(busy | idle, "write -P 9") == set(busy | idle)
+    assert which_do(readers, "read -P 0") == set(readers)
+    remake_snapshot(old, "image")
+    assert which_do(idle_readers, "read") == set()
+    for vm in (busy | idle).values():
+        vm.quit()
+    old.cli("disk", "rm", *busy, *idle)
+
+
+def test_vms_that_had_lost_their_disks_stay_out(old: Cluster, clients: Clients) -> None:
+    # A VM that has been refused waits no more, so each is asked at one stage only.
+    stages = []
+    for stage in range(3):
+        taken, reset, remade = (
+            start_old_vms(clients, "host0", f"{loss}{stage}", delay=3)
+            for loss in ("taken", "reset", "remade")
+        )
+        old.cli("disk", "attach", *taken, "--host", "host1", "--force")
+        old.cli("disk", "detach", *taken)
+        old.cli("disk", "detach", *remade, "--force")
+        old.cli("disk", "rm", *remade)
+        for disk in remade:
+            old.create(disk, "1M")
+        old.cli("snapshot", "create", f"remade{stage}-plain@s")
+        old.cli("disk", "reset", *reset, "--to", f"remade{stage}-plain@s", "--force")
+        stages.append(taken | reset | remade)
+
+    upgrade(old, "host0")
+    assert which_do(stages[0], "write -P 2") == set()
+    upgrade(old, *old.processes("manager"))
+    assert which_do(stages[1], "write -P 2") == set()
+    upgrade(old, "host1", "host2", *old.processes("node"))
+    wait_for_plain_names_to_end(old)
+    assert which_do(stages[2], "write -P 2") == set()
+    for disk in stages[2]:
+        new = clients.vm(old.attach(disk, "host0", "--qemu"))
+        assert new.does(f"read -P {int(disk.startswith('taken'))}") and new.does("write -P 3")
+
+
+@pytest.mark.parametrize("flags", [[], ["--token"]], ids=["local", "token"])
+@pytest.mark.parametrize("managers", ["new"])
+def test_a_vm_migrates_between_old_and_new_hosts(
+    old: Cluster, clients: Clients, managers: str, flags: list[str]
+) -> None:
+    vm = MovingVm(clients, *flags)
+    vm.work()
+    upgrade(old, "host1", *(old.processes("manager") if managers == "new" else []))
+    for host in ("host1", "host0", "host1"):
+        vm.migrate(host)
+        [writer] = [c for c in old.json("disk", "info", "vm")["clients"] if c["role"] == "writer"]
+        assert (writer["host"], writer["kind"] == "relayed") == (host, bool(flags))
+    upgrade(old, "host0", "host2", *old.processes("manager"), *old.processes("node"))
+    wait_for_plain_names_to_end(old)
+    old.restart_host("host1")
+    vm.work()
+    vm.migrate("host0")
+    vm.finish()
