@@ -223,7 +223,8 @@ def churn(cluster: Cluster, options: Any) -> None:
 def latency(cluster: Cluster, options: Any) -> None:
     # The trims are few, so that the cleaner has no time for them before the storm.
     size, piece = options.pool_mib * MIB, MIB
-    cluster.up(hosts=HOSTS, pool_size=f"{4 * options.pool_mib}M", log_size="256M")
+    cluster.up(hosts=HOSTS, pool_size=f"{4 * options.pool_mib}M", log_size="256M",
+               open_by_name=False)
 
     def storm(label: str) -> None:
         cleaned = cluster.status()["totals"]["cleaned_bytes"]
@@ -253,7 +254,7 @@ def latency(cluster: Cluster, options: Any) -> None:
         cluster.write("old", 0, FILLER * (size // BLOCK))
         cluster.cli("disk", "detach", "old")
         storm("quiet")
-        client = cluster.open("old")
+        client = cluster.open(cluster.attach("old"))
         for offset in range(0, size, piece):
             client.trim(piece * 5 // 8, offset)
         client.shutdown()

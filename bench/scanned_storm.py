@@ -23,9 +23,10 @@ def morning(cluster: Cluster, flags: list[str], number: int) -> Any:
 
 
 def scan(cluster: Cluster, disk: str, host: str) -> None:
+    uri = cluster.uri(cluster.attach(disk, host), host)
     for _ in range(2):
-        command = ["nbdcopy", "--requests=4", "--request-size=65536", cluster.uri(disk, host)]
-        subprocess.run([*command, "null:"], check=True)
+        command = ["nbdcopy", "--requests=4", "--request-size=65536", uri, "null:"]
+        subprocess.run(command, check=True)
 
 
 def make_scanned(cluster: Cluster) -> list[tuple[str, str]]:
@@ -61,6 +62,7 @@ def main() -> None:
             pool_size=size["pool_bytes"],
             host_memory=arguments.host_memory,
             host_cache=0,
+            open_by_name=False,
         )
         for number in (1, 2, 3):
             disks = make_scanned(cluster) if number == 2 else []

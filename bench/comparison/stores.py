@@ -96,6 +96,8 @@ class Millpond(Store):
         size = ["--hosts", str(self.FIO_HOSTS), "--pool-size", "64G"]
         if storm:
             size = self.cli("bench", "size", *storm).split()
+            if "--open-by-name" in self.cli("dev", "up", "--help"):  # the earlier commits lack it
+                size += ["--open-by-name", "false"]
         flags = [*size, *self.layout]
         size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()

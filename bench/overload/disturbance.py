@@ -25,7 +25,7 @@ OLD_DATA_MIB = 1024
 def start(options: argparse.Namespace, cluster: Cluster, repair_delay: str = "1h") -> Cluster:
     cluster.up(nodes=options.nodes + 1, hosts=math.ceil(options.desktops / 30),
                log_size=f"{options.log_mib}M", node_cache="256M", host_cache=0, commit_memory=True,
-               host_memory=f"{options.memory_mib}M", repair_delay=repair_delay)
+               host_memory=f"{options.memory_mib}M", repair_delay=repair_delay, open_by_name=False)
     return cluster
 
 
@@ -126,7 +126,7 @@ def destage(options: argparse.Namespace, squeeze: Squeeze) -> None:
 def write_snapshots(cluster: Cluster, count: int) -> list[str]:
     """Each overwrites half of the one before, so removing them leaves segments half dead."""
     cluster.create("old", "1G")
-    client, length = cluster.open("old"), OLD_DATA_MIB * MIB // count
+    client, length = cluster.open(cluster.attach("old")), OLD_DATA_MIB * MIB // count
     for i in range(count):
         client.pwrite(os.urandom(length), i * length // 2)
         cluster.cli("snapshot", "create", f"old@{i}")
