@@ -48,6 +48,8 @@ def _is_explained(storm: Storm, start: float, end: float, error: str, outages: O
     """A clone or a snapshot may fail only in an outage that it met."""
     if down := HOST_DOWN.match(error):
         return down[1] in storm.hosts and outages.no_host(storm.hosts, start - LOOKING, end)
+    if NO_HOST in error:
+        return outages.no_host(storm.hosts, start - LOOKING, end)
     return (_blames_an_outage(error, start, end, outages)
             or (NO_MANAGER in error or NO_ETCD in error) and outages.recovering(start, end))
 

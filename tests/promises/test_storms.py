@@ -127,6 +127,16 @@ def test_storms_snapshot_blames_a_host(planted: bool, flaw: str) -> None:
 
 
 @both
+@pytest.mark.parametrize("flaw", ["other time", "one manager", "one host"])
+def test_storms_snapshot_finds_no_host(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    cut = [*MANAGERS[flaw == "one manager" :], "from", *["host0", "host1"][flaw == "one host" :]]
+    story = lapsed(f"snapshot b@storm: {NO_HOST}; start one",
+                   Fault("cut out", cut, 100, 104 if flaw == "other time" else 115))
+    story.expect(Promise.STORM, planted)
+
+
+@both
 @pytest.mark.parametrize("named", [False, True])
 def test_one_storms_outage_excuses_anothers_disks(planted: bool, named: bool) -> None:
     story = Story()

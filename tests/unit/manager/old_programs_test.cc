@@ -133,17 +133,15 @@ TEST_F(OldReleases, OfALowLevelCannotRegister) {
 }
 
 TEST_F(OldReleases, KeepTheLevelDownWhileAHostIsOnRecord) {
-  const auto level = [&] {
-    world.run_for(15s);
-    return unwrap(call(cluster::kPulse, {})).view().level();
-  };
   managers.emplace_back("m1:1");
   start_manager();
   ASSERT_EQ(register_host("h", 1, cluster::kOldestLevel), "");
   world.process("m1").spawn(run_manager("m1"));
-  EXPECT_EQ(level(), cluster::kOldestLevel);
-  ASSERT_EQ(register_host("h", 2, cluster::kOwnLevel), "");
-  EXPECT_EQ(level(), cluster::kOwnLevel);
+  world.run_for(15s);
+  EXPECT_EQ(register_host("h", 2, cluster::kOldestLevel), "");
+  ASSERT_EQ(register_host("h", 3, cluster::kOwnLevel), "");
+  world.run_for(15s);
+  EXPECT_THAT(register_host("h", 4, cluster::kOldestLevel), HasSubstr("upgrade it"));
 }
 
 TEST_F(OldReleases, CannotLowerTheLevelOfAnUpgradedCluster) {
