@@ -32,7 +32,7 @@ A disk's record lists its attachments. Each is for one host. A client gets in on
    until another writes first or a VM opens, as long as it has not written. Any other tool may become the writer by writing, if the disk has no writer that
    stays and has had no record since that tool opened it. Otherwise it gets EPERM, and is a reader until it lets go.
 3. **Letting go.** A process lets go when it exits, or closes its last connection while none of its earlier sockets is open. A tool is then idle, and
-   `disk attach` prints the same name again. A VM's attachment is erased, unless it hung up with no `DISC` and still runs: then it is idle until it exits. A relayed
+   `disk attach` prints the same name again. A VM's attachment is erased, unless it hung up with no `DISC` and still runs: then it is idle, or stays next, until it exits. A relayed
    client is idle after `DISC` or TCP's timeout, and stays active if its connection merely closes. A connection that the host closed changes nothing.
 4. **Ending.** Force, reset, rollback, rename and removal end all. So does an attach or an opening elsewhere while their host is silent. A failover does not.
    `disk detach --force` leaves a client that came by a plain name idle, as 0.6.0 did. `disk disconnect` only closes connections.

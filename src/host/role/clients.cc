@@ -169,6 +169,8 @@ void Clients::tidy(pb::Disk& disk) const {
     if (outcome == Outcome::kStays) continue;
     const bool is_reused = !client.id().empty() && attachment.kind() == pb::Attachment::TOOL;
     const bool is_next = attachment.state() == pb::Attachment::NEXT;
+    // An idle destination would miss its confirmation, so a VM that may come back stays next.
+    if (is_next && outcome == Outcome::kIdle && attachment.kind() == pb::Attachment::VM) continue;
     if (is_next || (outcome == Outcome::kLetsGo && !is_reused)) {
       gone.push_back(client);
       if (client.has_process()) *unpinned.Add() = client.process();

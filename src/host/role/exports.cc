@@ -102,12 +102,12 @@ Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
 
 Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
   const Caller caller = identify(name, std::move(peer));
-  while (caller.name.path.snapshot.empty()) {
-    Result<std::unique_ptr<nbd::Export>> opened = co_await attempt(open_disk(caller));
-    if (opened || !is_lost_race(opened.error())) co_return unwrap(std::move(opened));
+  if (caller.name.path.snapshot.empty()) {
+    co_return co_await despite_lost_races([&] { return open_disk(caller); });
   }
   auto snapshot = std::make_unique<SnapshotExport>(
-      context_, co_await find_snapshot_for(caller, true), snapshots_changed_);
+      context_, co_await despite_lost_races([&] { return find_snapshot_for(caller, true); }),
+      snapshots_changed_);
   co_await snapshot->open();
   co_return snapshot;
 }

@@ -47,7 +47,9 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kDisconnect, &Orders::disconnect);
   handle(control::kConfirmVm, &Orders::confirm_vm);
   handle(control::kReleaseVm, &Orders::release_vm);
-  router_.on(control::kAttachVm, std::bind_front(&Attaching::attach_vm, &attaching_));
+  router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
+    return despite_lost_races([this, order] { return attaching_.attach_vm(order); });
+  });
   handle(control::kFindClients, &Orders::find_clients);
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
@@ -106,12 +108,12 @@ Task<pb::Done> Orders::disconnect(pb::RefreshOrder order) {
 }
 
 Task<pb::Done> Orders::confirm_vm(pb::VmOrder order) {
-  co_await attaching_.confirm_vm(std::move(order));
+  co_await despite_lost_races([&] { return attaching_.confirm_vm(order); });
   co_return {};
 }
 
 Task<pb::Done> Orders::release_vm(pb::VmOrder order) {
-  co_await attaching_.release_vm(std::move(order));
+  co_await despite_lost_races([&] { return attaching_.release_vm(order); });
   co_return {};
 }
 

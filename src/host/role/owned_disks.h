@@ -20,6 +20,15 @@ inline bool is_lost_race(const Error& error) {
   return code == Code::kFenced || code == Code::kStale || code == Code::kUndecided;
 }
 
+// Runs the task that `begin` gives, and another for as long as they lose races.
+template <class Begin>
+std::invoke_result_t<Begin> despite_lost_races(Begin begin) {
+  for (;;) {
+    auto done = co_await attempt(begin());
+    if (done || !is_lost_race(done.error())) co_return unwrap(std::move(done));
+  }
+}
+
 class OwnedDisks {
  public:
   using Edit = std::function<void(pb::Disk&)>;

@@ -58,11 +58,12 @@ bool Clients::may_hold_unseen(size_t client, Tick at) const {
     return access.is_acknowledged_write() &&
            is_since(history_.sessions[access.session].disk, access.time);
   };
-  // A migration's source writes on, whatever becomes of its destination.
+  // Others write on beside a reader, and beside a migration's destination.
   const History::Attachment* own = history_.attachment_of(client);
   return std::ranges::none_of(history_.evictions, evicts) &&
          std::ranges::none_of(history_.restores, takes) &&
-         ((own != nullptr && own->migration) || std::ranges::none_of(history_.accesses, writes));
+         ((own != nullptr && (own->is_reader || own->migration)) ||
+          std::ranges::none_of(history_.accesses, writes));
 }
 
 std::set<std::string> Clients::disks_held_unseen(Tick at) const {

@@ -40,9 +40,14 @@ class Excuses {
   bool hook_may_refuse() const {
     if (client_.resumes) return !save_fits();
     if (!client_.migrates) return !is_alone(refusal_.time);
-    const Tick opened = first_opened(*client_.migrates);
-    return opened > refusal_.time.start || history_.attachment_of(client_.migrates)->migration ||
-           !is_alone({opened, refusal_.time.end});
+    const Tick since = writer_since(*client_.migrates);
+    return since > refusal_.time.start || !is_alone({since, refusal_.time.end});
+  }
+
+  // Of a VM that libvirt started.
+  Tick writer_since(size_t client) const {
+    const std::optional<Interval>& confirmed = history_.attachment_of(client)->confirmed;
+    return confirmed ? confirmed->end : first_opened(client);
   }
 
   Tick first_opened(size_t client) const {
@@ -98,9 +103,9 @@ class Excuses {
 
   // The disk is as the saved VM left it, or has been rolled back to a snapshot of that.
   bool save_fits() const {
-    const Tick opened = first_opened(*client_.resumes);
+    const Tick opened = writer_since(*client_.resumes);
     const Tick saved = history_.clients[*client_.resumes].saved;
-    if (history_.attachment_of(client_.resumes)->migration) return false;
+    if (opened > saved) return false;
     return is_alone({opened, refusal_.time.end}) ||
            std::ranges::any_of(history_.restores, [&](const History::Restore& rollback) {
              const Interval taken = history_.snapshots[rollback.snapshot].taken;

@@ -44,6 +44,8 @@ Task<> follow_goodbye(Stage& stage, size_t client, const Member& host, int death
 Guest::Guest(Stage& stage, Target target) : stage_(stage), target_(std::move(target)) {
   if (!target_.machine) target_.machine = std::make_shared<Machine>(stage, target_);
   if (++machine().guests > 1) machine().record().steady = false;
+  times_out_ = stage.history.has_one_connection(machine().index()) && !stage.calm &&
+               !stage.plan.drill && stage.random.chance(0.1);
   name_ = fmt::format("{} (pid {})", machine().export_name(), machine().name().pid);
   tasks_.spawn(stay_connected());
 }
@@ -136,6 +138,11 @@ Task<> Guest::converse() {
         (!dead_tunnel_ || dead_tunnel_->is_over())) {
       changed_.notify_all();
       abandon_tunnel();
+    }
+    if (times_out_ && stage_.random.chance(0.03)) {
+      machine().record().steady = false;
+      changed_.notify_all();
+      throw Error(Code::kUnavailable, "it has given the connection up");
     }
   }
 }

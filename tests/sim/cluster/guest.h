@@ -56,6 +56,7 @@ class Guest {
   Target target_;
   std::string name_;  // for people to read
   const bool lazy_ = stage_.random.chance(0.5);
+  bool times_out_ = false;  // it hangs up now and then, with no goodbye, and comes back
   bool was_served_ = false;
   Condition submitted_;
   std::optional<NbdClient> client_;

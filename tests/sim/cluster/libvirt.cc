@@ -104,6 +104,7 @@ Task<> Libvirt::confirm(Domain& domain, Time at) {
   }
   co_await stage_.env.sleep_until(at);
   std::optional<Interval>& time = stage_.history.attachments[*domain.target.attachment].confirmed;
+  *domain.order.mutable_arrived() = stamps_.at(client);
   if (time) time->start = stage_.tick();
   if (!co_await call_hook(control::kConfirmVm, domain.target.host, domain.order) || !time)
     co_return;

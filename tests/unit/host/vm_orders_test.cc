@@ -225,5 +225,17 @@ TEST_P(VmOrders, NoSaveFitsADiskWhoseLossWasAccepted) {
   expect_unfit(stamp);
 }
 
+TEST_P(VmOrders, ACompactionOfTheMetadataFailsNoStartOfAVm) {
+  cluster.store().latency = {2ms, 2ms};
+  TaskGroup compactions(stage.env);
+  for (Duration at = 0ms; at < 50ms; at += 1ms) {
+    compactions.spawn(after(at, [this] {
+      plant(record());
+      cluster.store().compact(cluster.store().revision());
+    }));
+  }
+  EXPECT_TRUE(tell(0, control::kAttachVm, order_for(0, "d@s"))) << refusal;
+}
+
 }  // namespace
 }  // namespace millpond::host
