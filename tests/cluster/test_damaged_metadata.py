@@ -14,6 +14,8 @@ from typing import Any, Callable
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, wait_until
+from guest import advance, finish, start_guests
+from test_upgrade import assert_stored, old, sizes, store_a_family, upgrade  # noqa: F401
 
 MEMBERS = ("etcd0", "etcd1", "etcd2")
 DATA = os.urandom(MIB)
@@ -74,11 +76,11 @@ def stop_everything(cluster: Cluster) -> None:
     cluster.kill_all()
 
 
-def replace(old: bytes, new: bytes) -> Damage:
+def replace(sound: bytes, damaged: bytes) -> Damage:
     def damage(cluster: Cluster) -> None:
         image = database(cluster).read_bytes()
-        assert old in image
-        database(cluster).write_bytes(image.replace(old, new))
+        assert sound in image
+        database(cluster).write_bytes(image.replace(sound, damaged))
 
     return damage
 
@@ -225,21 +227,21 @@ def test_two_members_start_though_etcd_crashes_on_the_database_of_the_first(
     check_whole(cluster)
 
 
-@pytest.mark.parametrize("members, old, new", [
+@pytest.mark.parametrize("members, sound, damaged", [
     pytest.param(1, b"\x08keptdisk", b"\x08keptdisj", id="a name"),
     pytest.param(3, b"\x08keptdisk", b"\x08keptdisj", id="a name in three members"),
     pytest.param(1, b"millpond/layer/", b"millpond/laxer/", id="a layer's key"),
     pytest.param(1, b"millpond/disk/", b"milmpond/disk/", id="a key's prefix"),
 ])
 def test_damage_that_most_members_share_is_not_served(
-    make_cluster: Callable[..., Cluster], members: int, old: bytes, new: bytes
+    make_cluster: Callable[..., Cluster], members: int, sound: bytes, damaged: bytes
 ) -> None:
     cluster = make_with_a_disk(make_cluster, members)
     cluster.cli("metadata", "backup", cluster.dir / "sound")
     stop_everything(cluster)
     # As when the leader has sent its database to the others before any manager has seen the damage.
     for path in cluster.dir.glob("etcd*/member/snap/db"):
-        path.write_bytes(path.read_bytes().replace(old, new))
+        path.write_bytes(path.read_bytes().replace(sound, damaged))
     with ThreadPoolExecutor() as threads:
         list(threads.map(cluster.start, cluster.processes("etcd")))
     with subprocess.Popen([MILLPOND, "manager", "--name", "manager0"], env=cluster.env) as manager:
@@ -258,3 +260,22 @@ def test_damage_that_most_members_share_is_not_served(
         cluster.cli("metadata", "restore", cluster.dir / "sound", "--name", member)
     cluster.up()
     assert_same(cluster.read("keptdisk", 0, MIB), DATA)
+
+
+def test_records_gain_checksums_once_the_last_program_is_upgraded(
+    old: Cluster  # noqa: F811
+) -> None:
+    def formats(prefix: str) -> set[int]:
+        found = json.loads(old.etcdctl("get", "--prefix", f"millpond/{prefix}", "-wjson"))
+        return {base64.b64decode(record["value"])[0] for record in found["kvs"]}
+
+    stored = store_a_family(old)
+    guests = start_guests(old, 2, "host0", reconnects=True)
+    upgrade(old, *old.processes("node"), *old.processes("host"), "manager0", "manager1")
+    old.create("mixed")
+    assert formats("") == {1}
+    upgrade(old, "manager2")
+    wait_until(lambda: formats("snapshot/") == formats("name/") == {2}, "the checksums")
+    advance(guests)
+    finish(guests)
+    assert_stored(old, stored, "host0")
