@@ -28,9 +28,11 @@ std::string date_text(int64_t unix_seconds) {
 
 std::string shell_word(const std::string& text) {
   const auto is_plain = [](char c) {
-    return absl::ascii_isalnum(c) || std::string_view("-._/@=,:+").contains(c);
+    return absl::ascii_isalnum(c) || std::string_view("-._/@=,:+~").contains(c);
   };
-  if (!text.empty() && std::ranges::all_of(text, is_plain)) return text;
+  // Export names have a tilde, and what `$(...)` gives a command must have no quotes.
+  const bool expands = text.starts_with('~') || text.contains("=~") || text.contains(":~");
+  if (!text.empty() && !expands && std::ranges::all_of(text, is_plain)) return text;
   return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
 }
 
