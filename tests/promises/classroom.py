@@ -11,6 +11,7 @@ import threading
 import time
 
 from .guest import MOST_SECTORS, Guest, sweep
+from .link import Link, knock
 from .record import DONE, VM, Sighting
 from .site import Site
 from .stamp import SECTOR
@@ -74,6 +75,8 @@ class Classroom(threading.Thread):
             time.sleep(self._rng.uniform(0.2, 1))
             guest.kill()
         self._site.insist("disk", "detach", seat, "--force")
+        if name and name.token:
+            knock(Link(self._pond, seat, host, name), 1)
         if len(self._seats) > SEATS:
             old, host = self._seats.pop(0), self._host()
             self._pond.command("disk", "attach", old, "--host", host, "--force")
