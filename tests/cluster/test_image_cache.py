@@ -153,6 +153,20 @@ def test_harm_to_the_file_in_the_middle_of_a_boot_changes_no_answer(learnt: Clus
     assert file.read_bytes() == IMAGE
 
 
+def test_a_file_that_was_cut_under_its_host_gets_its_size_back(learnt: Cluster) -> None:
+    """The host's later writes leave it short, with chunks and no label."""
+    file = learnt.dir / "host0" / "cache"
+    learnt.cli("image", "warm", "golden@v1", "--host", "host0")
+    learnt.kill("host0")
+    with file.open("r+b") as out:
+        out.write(bytes(4 * KIB))
+        out.truncate(8 * MIB)
+    learnt.start("host0")
+    assert file.stat().st_size == 64 * MIB
+    (host,) = learnt.json("image", "warm", "golden@v1", "--host", "host0")
+    assert host["warm"] and host["lasting"]
+
+
 def test_a_file_system_that_is_frozen_or_full_costs_only_time(
     volume: Path, learnt: Cluster  # noqa: F811
 ) -> None:

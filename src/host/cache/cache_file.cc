@@ -52,12 +52,9 @@ Task<std::unique_ptr<CacheFile>> CacheFile::open(Env& env, std::string path, uin
 Task<> CacheFile::claim(const std::string& path) {
   const Bytes head = co_await file_->read(0, kBlankBytes);
   if (is_file_label(head)) co_return;
-  bool ours = is_blank(head, co_await file_->read(file_->size() - kBlankBytes, kBlankBytes), 0) &&
-              is_zeros(head.slice(0, kBlockBytes));
-  for (uint64_t at = kBlockBytes; !ours && at < head.size(); at += kBlockBytes) {
-    ours = ChunkHeader::decode(head.slice(at, kBlockBytes)).has_value();
-  }
-  if (!ours) {
+  const Bytes tail = co_await file_->read(file_->size() - kBlankBytes, kBlankBytes);
+  const bool is_unused = is_blank(head, tail, 0) && is_zeros(head.slice(0, kBlockBytes));
+  if (!is_unused && !is_cache(head)) {
     throw Error(Code::kInvalid,
                 "{} holds something that is no cache. If nothing needs that, remove the file or "
                 "zero both ends of the device",

@@ -98,4 +98,11 @@ bool is_file_label(ByteSpan block) {
          std::ranges::equal(block.first(kLabel.size()), bytes_in(kLabel));
 }
 
+bool is_cache(ByteSpan head) {
+  for (size_t at = kBlockBytes; at + kBlockBytes <= head.size(); at += kBlockBytes) {
+    if (ChunkHeader::decode(head.subspan(at, kBlockBytes))) return true;
+  }
+  return is_file_label(head);
+}
+
 }  // namespace millpond::cache

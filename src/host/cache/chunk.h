@@ -57,5 +57,7 @@ struct Chunk {
 // The file's first block, which says whose it is.
 Bytes file_label();
 bool is_file_label(ByteSpan block);
+// Whether a file that starts so is a cache. One that was cut while in use has lost its label.
+bool is_cache(ByteSpan head);
 
 }  // namespace millpond::cache

@@ -22,9 +22,9 @@ constexpr uint64_t kMostUsualCacheFile = 64 * kGiB;
 constexpr uint64_t kMostUsualCacheDevice = 256 * kGiB;
 
 bool is_cache_file(const fs::path& path) {
-  std::string start(kSectorBytes, '\0');
+  std::string start(kBlankBytes, '\0');
   std::ifstream(path).read(start.data(), std::ssize(start));
-  return cache::is_file_label(bytes_in(start));
+  return cache::is_cache(bytes_in(start));
 }
 
 bool is_blank_file(const fs::path& path, uint64_t size) {
