@@ -260,7 +260,7 @@ def test_vms_that_had_lost_their_disks_stay_out(old: Cluster, clients: Clients) 
 
 
 @pytest.mark.parametrize("flags", [[], ["--token"]], ids=["local", "token"])
-@pytest.mark.parametrize("managers", ["new"])
+@pytest.mark.parametrize("managers", ["old", "new"])
 def test_a_vm_migrates_between_old_and_new_hosts(
     old: Cluster, clients: Clients, managers: str, flags: list[str]
 ) -> None:

@@ -180,6 +180,20 @@ void add_attach(CLI::App& family, Context& context) {
   command.callback([&] { attach(context, arguments); });
 }
 
+// A manager of 0.6.0 gives them only in answer to an attach, which leaves a migrating disk alone.
+pb::Outcomes with_directions(Context& context, const pb::MigrateRequest& migration,
+                             const pb::Outcomes& outcomes) {
+  Names names;
+  for (const pb::Outcome& outcome : outcomes.outcomes()) {
+    if (outcome.code() == 0 && outcome.uri().empty()) names.push_back(outcome.name());
+  }
+  if (names.empty()) return outcomes;
+  pb::AttachRequest request;
+  request.set_host(migration.host());
+  request.set_token(migration.token());
+  return call_for_each(context, admin::kAttach, request, names, "Attaching");
+}
+
 void add_migrate(CLI::App& family, Context& context) {
   auto& names = context.make<Names>();
   auto& request = context.make<pb::MigrateRequest>();
@@ -205,8 +219,8 @@ void add_migrate(CLI::App& family, Context& context) {
     if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
     const pb::Outcomes outcomes =
         call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
-    cancel ? print_outcomes(outcomes, context.json)
-           : print_directions(context, outcomes, qemu, false);
+    if (cancel) return print_outcomes(outcomes, context.json);
+    print_directions(context, with_directions(context, request, outcomes), qemu, false);
   });
 }
 
