@@ -3,6 +3,7 @@
 import ctypes
 import os
 import shutil
+import subprocess
 import urllib.request
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -128,6 +129,24 @@ def test_a_planned_stop_is_shown_until_the_node_is_back(cluster: Cluster) -> Non
     assert node(cluster.status(), "node0")["away_until"] is None
 
 
+def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Cluster) -> None:
+    def start_without_its_log() -> None:
+        cluster.kill("node0")
+        log.replace(hidden)
+        with subprocess.Popen([cluster.program, "dev", "start", cluster.dir, "node0"]) as starter:
+            wait_until(lambda: "replace-log node0" in str(cluster.status()), "the advice")
+            starter.kill()
+
+    log, hidden = cluster.dir / "node0" / "log", cluster.dir / "hidden"
+    start_without_its_log()
+    hidden.replace(log)
+    cluster.wait_for_health("ok")
+
+    start_without_its_log()
+    cluster.cli("node", "replace-log", "node0")
+    cluster.wait_for_health("ok")
+
+
 @pytest.mark.parametrize("mounted", [["log"], ["log", "pool"]], ids="-".join)
 def test_a_node_makes_no_log_where_a_mount_would_hide_it(
     volume: Path, make_cluster: Callable[..., Cluster], mounted: list[str]
@@ -163,8 +182,8 @@ def test_a_node_makes_no_log_where_a_mount_would_hide_it(
     finally:
         run("mount", "-o", "loop", volume.with_suffix(".img"), volume)
 
-    # A log that is replaced is made unasked.
     (volume / "log").unlink()
+    cluster.cli("node", "replace-log", "node0")
     assert not start_is_refused()
     cluster.wait_for_health("ok")
     assert cluster.read("a", 0, 4096) == b"a" * 4096

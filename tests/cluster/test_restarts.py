@@ -42,6 +42,8 @@ def test_after_a_clean_stop_a_detached_clone_needs_no_log(cluster: Cluster) -> N
     data = os.urandom(4 * MIB)
     cluster.write("desk", 0, data)
     cluster.cli("disk", "detach", "desk")
+    for name in cluster.processes("node"):
+        cluster.cli("node", "replace-log", name)
     cluster.down()
     for name in cluster.processes("node"):
         (cluster.dir / name / "log").unlink()

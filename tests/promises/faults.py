@@ -293,11 +293,17 @@ class Faults:
     def _note_absence(self) -> None:
         self._pond.recorder.add(Fault("absent", ["node"], self._absent_since, time.monotonic()))
 
+    def _replace_log(self, drive: str) -> None:
+        demand(self._pond, f"the log of {drive} can be replaced",
+               lambda: self._pond.command("node", "replace-log", drive).outcome == DONE)
+
     def _node_damage(self) -> None:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
         demand_health(self._pond)
         nodes = self._take("node", self._copies - 1)
         kind = self._rng.choice(self._node_harms)
+        if kind == "wipe log" and self._pond.outdated.intersection(self._pond.names("manager")):
+            kind = "wipe"  # Such a manager knows no `node replace-log`.
         if kind.startswith("old"):
             self._keep_copies(nodes, fresh=kind != "old copy")
         note_state(self._pond, kind, nodes)
@@ -314,6 +320,11 @@ class Faults:
             with self._down(ending, nodes + others), self._noted(kind, nodes):
                 self._damage(kind, nodes)
                 self._linger()
+                blank = [drive for node in nodes if kind == "wipe log"
+                         for drive, folder in self._pond.drives(node).items()
+                         if not (self._pond.folder / node / folder / "log").exists()]
+            for drive in blank:
+                self._replace_log(drive)
         demand_health(self._pond)
         if kind.startswith("flip"):
             demand_clean_check(self._pond)

@@ -410,6 +410,10 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
   pb::Layer layer;
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
     disk.set_destaged(end);
+    if (flight.trimmed != 0) {
+      pb::Epoch& epoch = *disk.mutable_epochs()->rbegin();
+      epoch.set_trimmed(std::max(epoch.trimmed(), flight.trimmed));
+    }
     layer = stack_.filling().record;
     map.store_in(layer);
     writer.prepare_commit(transaction, layer);

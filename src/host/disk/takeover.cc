@@ -9,6 +9,7 @@
 #include "host/disk/pointer.h"
 #include "protocol/meta/barring.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/doubt.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -88,7 +89,8 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
       wanted.erase(seq);
     }
     if (fetched.complete) {
-      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size())};
+      Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
+                          .is_doubtful = history.is_doubtful && history.loss.empty()};
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
@@ -104,11 +106,24 @@ Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify
   }
 }
 
+// An epoch that ends earlier has had such a loss accepted already.
+std::string_view trims_ahead_text(const pb::Disk& disk, const Recovered& recovered) {
+  const Seq last = disk.destaged() + recovered.records.size();
+  const bool went_ahead = std::ranges::any_of(disk.epochs(), [last](const pb::Epoch& epoch) {
+    return epoch.trimmed() > last && appender::counts(epoch, epoch.trimmed());
+  });
+  return went_ahead ? "; later trims have taken effect already, so without those writes it is in a "
+                      "state that it never had"
+                    : "";
+}
+
 Task<> stay_down(Context& context, Tenure& tenure, const Settled& settled,
                  std::string advice = {}) {
   const Result<std::string> snapshots =
       co_await attempt(lost_snapshots(context.meta, tenure.record(), settled.recovered.mark));
-  co_await tenure.declare_loss(settled.loss + snapshots.value_or(""), std::move(advice));
+  const std::string_view trims = trims_ahead_text(tenure.record(), settled.recovered);
+  co_await tenure.declare_loss(fmt::format("{}{}{}", settled.loss, trims, snapshots.value_or("")),
+                               std::move(advice));
 }
 
 // Accepting a loss moves cuts back, so nothing but the disk itself may be left to read their
@@ -243,8 +258,12 @@ Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& reco
     }
     *disk.add_epochs() = epoch;
     disk.clear_loss();
+    if (recovered.is_doubtful) disk.set_doubtful_term(disk.term());
   };
   co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
+  if (!recovered.is_doubtful) co_return;
+  probe("takeover.doubtful");
+  spdlog::warn("disk {} goes on, although {}", tenure.record().name(), meta::kDoubtWords);
 }
 
 }  // namespace millpond::disk

@@ -31,6 +31,7 @@ inline constexpr Duration kAcceptanceLasts = 5s;
 struct Recovered {
   Seq mark = 0;
   std::vector<log::Record> records;  // pointers, and those past the mark, have their data
+  bool is_doubtful = false;          // see appender::History
 };
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then

@@ -31,6 +31,7 @@ class Host {
         exports_(network, uplink_, context_, attachments_, holds_),
         orders_(context_, attachments_, holds_, exports_),
         tasks_(network.env()) {
+    context_.links.set_confirms_reads(options_.confirm_reads);
     context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));

@@ -8,6 +8,7 @@
 #include "manager/commands/converge.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/release.h"
+#include "protocol/admin/loss.pb.h"
 
 namespace millpond::manager {
 
@@ -20,8 +21,9 @@ Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request);
 Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request);
 Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request);
 Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request);
-// As accept_loss, or has a disk whose destage waits for absent pools give those up.
-Task<pb::AdminDone> accept_any_loss(Context& context, pb::AcceptLossRequest request);
+// As accept_loss, or has a disk whose destage waits for absent pools give those up, or clears
+// a doubt of its last write.
+Task<pb::AcceptLossReply> accept_any_loss(Context& context, pb::AcceptLossRequest request);
 
 // attachments.cc
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request);
@@ -49,6 +51,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
 // members.cc
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request);

@@ -2,6 +2,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/holders.h"
 #include "manager/commands/orders.h"
+#include "protocol/meta/doubt.h"
 #include "protocol/meta/obstacle.h"
 #include "protocol/pool/absent_keepers.h"
 
@@ -153,7 +154,7 @@ Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
   co_return wanted;
 }
 
-Task<pb::AdminDone> accept_any_loss(Context& context, pb::AcceptLossRequest request) {
+Task<pb::AcceptLossReply> accept_any_loss(Context& context, pb::AcceptLossRequest request) {
   const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
   std::set<NodeId> absent;
   if (seen.loss().empty() && !meta::obstacle_of(seen).empty()) {
@@ -162,13 +163,25 @@ Task<pb::AdminDone> accept_any_loss(Context& context, pb::AcceptLossRequest requ
       absent.merge(pool::absent_keepers(listed.group(), directory));
     }
   }
-  if (absent.empty()) co_return co_await accept_loss(context, std::move(request));
-  co_await edit_disk(context, seen, [&](pb::Disk& disk) {
-    if (std::ranges::equal(absent, disk.given_up_nodes())) return false;
-    disk.mutable_given_up_nodes()->Assign(absent.begin(), absent.end());
-    return true;
-  });
-  co_return {};
+  pb::AcceptLossReply reply;
+  if (!absent.empty()) {
+    co_await edit_disk(context, seen, [&](pb::Disk& disk) {
+      if (std::ranges::equal(absent, disk.given_up_nodes())) return false;
+      disk.mutable_given_up_nodes()->Assign(absent.begin(), absent.end());
+      return true;
+    });
+  } else if (seen.loss().empty() && seen.doubtful_term() != 0) {
+    co_await edit_disk(context, seen, [&](pb::Disk& disk) {
+      if (disk.doubtful_term() != seen.doubtful_term()) return false;
+      disk.clear_doubtful_term();
+      return true;
+    });
+    reply.set_loss(std::string(meta::kDoubtWords));
+  } else {
+    co_await accept_loss(context, std::move(request));
+    reply.set_loss(seen.loss());
+  }
+  co_return reply;
 }
 
 }  // namespace millpond::manager

@@ -75,6 +75,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   info.set_created(disk.created());
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
+  info.set_doubtful(disk.doubtful_term() != 0);
   *info.mutable_barred() = disk.barred();
   if (meta::has_leave(disk, now)) info.set_migrating_to(disk.migration().to());
   for (const pb::Hold& hold : disk.holds()) {

@@ -227,6 +227,16 @@ Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
   co_return {};
 }
 
+// That record ends this too.
+Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request) {
+  pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
+  const auto change = [&](pb::Node& node) {
+    if (node.boot() == seen.boot()) node.set_may_format_log(!request.cancel());
+  };
+  co_await converge(context, [&] { return try_change_node(context, seen, change); });
+  co_return {};
+}
+
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request) {
   const pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
   co_await until_settled(context);

@@ -65,6 +65,7 @@ void Census::take(const pb::Entry& entry) {
   disk.name = record_.name();
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   disk.lost = !record_.loss().empty();
+  disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.logs.clear();
   for (const pb::Epoch& epoch : record_.epochs()) {
@@ -97,6 +98,7 @@ Census::Count Census::count() const {
       if (count.lost.add(disk.name)) count.loss = disk.trouble;
       continue;
     }
+    if (disk.doubtful) count.doubtful.add(disk.name);
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
     if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);

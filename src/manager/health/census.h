@@ -29,7 +29,8 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
-    Tally stuck;  // its log cannot be destaged
+    Tally doubtful;  // it may lack an acknowledged write
+    Tally stuck;     // its log cannot be destaged
     std::string obstacle;
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
   };
@@ -47,6 +48,7 @@ class Census {
     std::optional<SessionId> owner;
     absl::InlinedVector<std::pair<NodeId, size_t>, 3> logs;  // with a hash of the boot; sorted
     bool lost = false;
+    bool doubtful = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it
   };

@@ -12,6 +12,7 @@
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/meta/doubt.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/address.h"
 #include "runtime/base/probe.h"
@@ -236,6 +237,11 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
     add(status, Problem::UNAVAILABLE, "log records are lost for " + disks_text(count.lost),
         count.loss,
         "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
+  }
+  if (count.doubtful.disks != 0) {
+    add(status, Problem::WARNING, "a last write may be missing from " + disks_text(count.doubtful),
+        std::string(meta::kDoubtWords),
+        "check the guest's data, and then clear this with `millpond disk accept-loss`");
   }
   if (count.stuck.disks != 0) {
     add(status, Problem::DEGRADED, "the log cannot be destaged for " + disks_text(count.stuck),

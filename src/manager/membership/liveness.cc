@@ -39,8 +39,9 @@ void Liveness::tick() {
   ticked_ = clock_.now();
 }
 
-void Liveness::hear(pb::Heartbeat heartbeat) {
+uint64_t Liveness::hear(pb::Heartbeat heartbeat, uint64_t number) {
   const Time now = clock_.now();
+  uint64_t highest = 0;
   if (heartbeat.has_log()) *heartbeat.add_more_logs() = std::move(*heartbeat.mutable_log());
   for (pb::LogReport& log : *heartbeat.mutable_more_logs()) {
     const LogKey key = absl::HashOf(log.boot());
@@ -55,6 +56,9 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
     if (const auto node = nodes_.find(log.node()); node != nodes_.end()) node->second.log = key;
     log.mutable_renewals()->DeleteSubrange(0, log.renewals_size());
     note(logs_, key, std::move(log), now);
+    uint64_t& own_highest = logs_.at(key).highest_number;
+    own_highest = std::max(own_highest, number);
+    highest = std::max(highest, own_highest);
   }
   if (heartbeat.has_pool()) *heartbeat.add_more_pools() = std::move(*heartbeat.mutable_pool());
   for (pb::PoolReport& pool : *heartbeat.mutable_more_pools()) {
@@ -68,6 +72,7 @@ void Liveness::hear(pb::Heartbeat heartbeat) {
     const SessionId session = heartbeat.host().session();
     note(hosts_, session, std::move(*heartbeat.mutable_host()), now, kGap + rest_);
   }
+  return highest;
 }
 
 void Liveness::set_nodes(std::span<const pb::Node> nodes) {

@@ -31,7 +31,8 @@ template <class Report>
 struct Heard {
   Report report;
   Time last;
-  Time since;  // the start of its present run of reports without a gap
+  Time since;                   // the start of its present run of reports without a gap
+  uint64_t highest_number = 0;  // of a log's heartbeats
 };
 
 class Liveness {
@@ -41,7 +42,8 @@ class Liveness {
 
   // To be called several times a second. A gap shows that this manager was paused.
   void tick();
-  void hear(pb::Heartbeat heartbeat);
+  // Returns the highest number of any heartbeat that has reported one of these boots of logs.
+  uint64_t hear(pb::Heartbeat heartbeat, uint64_t number = 0);
   // The longest that hosts are told to leave between heartbeats, beyond the usual.
   void allow_rest(Duration rest) { rest_ = rest; }
   // Only these can be witnesses.

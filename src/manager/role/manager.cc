@@ -272,6 +272,7 @@ void Manager::add_routes() {
   on(admin::kResumeDeletion, resume_deletion);
   on(admin::kDrainNode, drain_node);
   on(admin::kExcuseNode, excuse_node);
+  on(admin::kReplaceLog, replace_log);
   on(admin::kRemoveNode, remove_node);
   on(admin::kRemoveHost, remove_host);
   on(admin::kStatus, &Manager::status);
@@ -300,7 +301,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   old_programs_.check(pulse.heartbeat());
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
-  liveness_.hear(std::move(*pulse.mutable_heartbeat()));
+  const uint64_t highest = liveness_.hear(std::move(*pulse.mutable_heartbeat()), pulse.number());
   store_.hear_of(pulse.leap(), pulse.revision());
   // Otherwise a process that has outlived a restore would never be given a view again.
   if (pulse.leap() < store_.leap() && pulse.revision() > roster_.records().revision) {
@@ -308,6 +309,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   }
   if (pulse.changed() != 0) roster_.want(pulse.changed());
   pb::PulseReply reply = overview_.answer(pulse, session);
+  reply.set_highest_number(highest);
   if (from_peer) {
     reply.set_informed(reply.informed() && !peers_.outheard());
     reply.set_level(cluster::kOwnLevel);

@@ -69,6 +69,13 @@ Task<Bytes> read_front(File& file) {
   co_return unwrap(std::move(front));
 }
 
+Task<bool> may_format(File& file, Bytes front) {
+  if (superblock_in(front).intact()) co_return false;
+  const uint64_t end = round_down(file.size(), kBlockBytes);
+  co_return is_blank(front, co_await read_patiently(file, end - kBlankBytes, kBlankBytes),
+                     kSpareAt);
+}
+
 Superblock new_superblock(Env& env, uint64_t size, NodeId node) {
   const uint64_t room = std::min(size, kMaxLogBytes) - Layout::kFirstChunkAt;
   const uint64_t chunk_bytes =
@@ -112,8 +119,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
   const Bytes front = co_await read_front(*file);
   Superblock superblock = superblock_in(front);
   if (!superblock.intact()) {
-    const Bytes back = co_await read_patiently(*file, size - kBlankBytes, kBlankBytes);
-    if (!is_blank(front, back, kSpareAt)) {
+    if (!co_await may_format(*file, front)) {
       throw Error(Code::kInvalid,
                   "{} holds something other than a Millpond log: choose another path, or wipe it",
                   path);
@@ -137,6 +143,12 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
 }
 
 Task<uint64_t> Device::audit() { return drive::mend_twins(*file_, {kSpareAt, 0}, superblock_); }
+
+Task<bool> Device::is_blank(Env& env, std::string path, uint64_t size_if_new) {
+  const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
+  if (file->size() < kMinLogBytes) co_return false;
+  co_return co_await may_format(*file, co_await read_front(*file));
+}
 
 Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);

@@ -18,6 +18,8 @@ class Device {
   // Formats it if it is blank. Throws kInvalid if it is too small, or holds anything other than
   // the log of `node`.
   static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node);
+  // Whether open() would format it.
+  static Task<bool> is_blank(Env& env, std::string path, uint64_t size_if_new);
   // The node whose log it holds, or zero.
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
   // Whether it holds a log that has had no record, and has never been found to lack none, as a new

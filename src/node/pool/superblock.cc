@@ -61,6 +61,17 @@ Superblock design(Env& env, uint64_t bytes, NodeId node) {
 
 }  // namespace
 
+Task<NodeId> owner_of(File& file) {
+  if (file.size() < kMinPoolBytes) co_return 0;
+  Result<NodeId> none = 0;
+  for (const uint64_t home : kSuperblockHomes) {
+    const Result<Superblock> copy = co_await attempt(read_copy(file, home));
+    if (copy) co_return copy->node;
+    if (copy.error().code() == Code::kIo) none = std::unexpected(copy.error());
+  }
+  co_return unwrap(std::move(none));
+}
+
 Task<> write_superblock(File& file, Superblock superblock) {
   for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
 }

@@ -16,6 +16,9 @@ using IdSource = std::function<Task<NodeId>()>;
 // kIo or kDamaged if it may be a pool but cannot be read.
 Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new);
 
+// The node whose pool it holds, or zero if it has no sound superblock. Writes nothing.
+Task<NodeId> owner_of(File& file);
+
 Task<> write_superblock(File& file, Superblock superblock);
 // Writes the copies that differ from it, and returns how many did.
 Task<uint64_t> audit_superblock(File& file, const Superblock& superblock);

@@ -62,11 +62,13 @@ void Bay::ask(const std::shared_ptr<Round>& round) {
 
 // The first reports go where every version of the manager looks for them.
 void Bay::report(pb::Heartbeat& heartbeat, bool with_pool) {
-  if (const Error* error = stopped_by()) {
+  std::string failure = run_ ? run_->drive.obstacle() : "";
+  if (failure.empty() && stopped_by() != nullptr) failure = stopped_by()->what();
+  if (!failure.empty()) {
     pb::StoppedDrive& stopped = *heartbeat.add_stopped_drives();
     stopped.set_name(options_.name);
     stopped.set_path(options_.pool_path);
-    stopped.set_failure(error->what());
+    stopped.set_failure(std::move(failure));
   }
   if (!run_) return;
   if (std::optional<pb::LogReport> log = run_->log.take()) {

@@ -4,18 +4,21 @@
 
 #include "node/log/service.h"
 #include "node/pool/service.h"
+#include "node/role/blank_log.h"
 #include "node/role/division.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
 #include "node/role/witness.h"
 #include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::node {
 namespace {
 
 // At the metadata, before a stop. The managers may be stopping too.
 constexpr Duration kLastLook = 200ms;
+constexpr Duration kBlankLogPause = 250ms;
 
 BootId draw_boot(Env& env) {
   BootId boot(log::kBootIdBytes, '\0');
@@ -185,6 +188,8 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
     plan.options.log_path = division.log_path;
     plan.options.pool_path = division.pool_path;
     options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);
+  } else {
+    co_await await_log();
   }
   if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
   record_.set_unmet(options_.unmet);
@@ -193,6 +198,22 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   tasks.push_back(follow_pool(plan, log_thread));
   tasks.push_back(fail_if_refused(surroundings_.uplink.meta()));
   co_await run_all(env_, std::move(tasks));
+}
+
+// Neither file is kept open meanwhile, so a late mount is found.
+Task<> Drive::await_log() {
+  while (co_await must_keep_log_blank(surroundings_.uplink.meta(), options_)) {
+    if (obstacle_.empty()) {
+      probe("node.waited_for_log");
+      obstacle_ = fmt::format(
+          "its log {} is blank, and its pool has been in use: mount the log or put it back, or if "
+          "it is gone for good run `millpond node replace-log {}`",
+          options_.log_path, options_.name);
+      spdlog::warn("drive {} waits, since {}", options_.name, obstacle_);
+    }
+    co_await env_.sleep(kBlankLogPause);
+  }
+  obstacle_.clear();
 }
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.

@@ -31,6 +31,8 @@ class Drive {
   // It has both addresses once the drive is open.
   const pb::Node& record() const { return record_; }
   bool is_registered() const { return registered_; }
+  // Why it waits for an operator before it opens, if it does.
+  const std::string& obstacle() const { return obstacle_; }
 
   // These throw kUnavailable until that part is open.
   Task<pb::LogReport> log_report() const;
@@ -42,6 +44,7 @@ class Drive {
 
   static Task<> serve_log(const Plan& plan, NodeId id, Workplace place);
   static Task<> serve_pool(const Plan& plan, Workplace place);
+  Task<> await_log();
   Task<> follow_pool(Plan plan, DataThread& log_thread);
   Task<> announce();
   Task<> register_after_leaps();
@@ -52,6 +55,7 @@ class Drive {
   uint32_t number_;
   pb::Node record_;
   bool registered_ = false;
+  std::string obstacle_;
   Remote<OpenLog> log_;
   Remote<OpenPool> pool_;
 };

@@ -43,6 +43,7 @@ class Process final : public Controls {
         uplink_home_(remote_uplink_, env_, uplink_) {}
 
   Task<> run(Remote<Controls> controls) {
+    tasks_.spawn(relay(uplink_.fail_if_rewound(), failure_));
     tasks_.spawn(relay(supervise(std::move(controls)), failure_));
     co_await failure_.get();
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/admin/admin.pb.h"
+#include "protocol/admin/loss.pb.h"
 #include "runtime/rpc/method.h"
 
 namespace millpond::admin {
@@ -28,8 +29,8 @@ inline constexpr rpc::Method<pb::SnapshotRequest, pb::AdminDone> kRollback{0x061
 // As a rollback, for many disks and to a snapshot of any disk.
 inline constexpr rpc::Method<pb::ResetRequest, pb::Outcomes> kReset{0x0619};
 inline constexpr rpc::Method<pb::LimitsRequest, pb::Limits> kSetLimits{0x061a};
-// Lets a disk serve again without the log records that it lost.
-inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AdminDone> kAcceptLoss{0x061b};
+// Lets a disk serve again without the log records that it lost, or clears a doubt of its last.
+inline constexpr rpc::Method<pb::AcceptLossRequest, pb::AcceptLossReply> kAcceptLoss{0x061b};
 // Lets a host read the disks while they are in use elsewhere, and take each by writing to it.
 inline constexpr rpc::Method<pb::MigrateRequest, pb::Outcomes> kMigrate{0x061c};
 // Keeps a temporary disk or snapshot, which managers remove once this stops. Throws kNotFound if
@@ -61,6 +62,8 @@ inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x063
 inline constexpr rpc::Method<pb::ResumeDeletionRequest, pb::AdminDone> kResumeDeletion{0x0635};
 // Puts off the rebuilding of a node's copies until it has restarted, or the time has passed.
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kExcuseNode{0x0636};
+// Lets a node format a blank log in place of its own, at its present or its next start.
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kReplaceLog{0x0665};
 
 // For those who show health and problems, and so can tell "unknown" from "none".
 inline pb::StatusRequest health_request() {

@@ -100,6 +100,7 @@ bool Managers::is_due(const Manager& manager, uint64_t gist) const {
 
 Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pb::Pulse pulse;
+  pulse.set_number(++pulses_);
   pulse.set_host(heartbeat.host().name());
   *pulse.mutable_heartbeat() = std::move(heartbeat);
   pulse.set_want_view(&manager == chosen_);
@@ -131,6 +132,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
       directory_.confirm(asked);
     }
     if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
+    if (reply->highest_number() > pulses_) rewound_.notify_all();
     manager.standing = std::move(*reply);
   }
   if (manager.usefulness() != was) {

@@ -31,6 +31,8 @@ class Managers : public meta::Store {
   Task<> catch_up(Revision revision);
   // Notified while this is a host, and its name is not on record.
   Condition& unlisted() { return unlisted_; }
+  // Notified when a manager has had more pulses from this node than it remembers sending.
+  Condition& rewound() { return rewound_; }
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -89,6 +91,8 @@ class Managers : public meta::Store {
   Revision wanted_revision_ = 0;
   Condition hurry_;
   Condition unlisted_;
+  uint64_t pulses_ = 0;
+  Condition rewound_;
   TaskGroup tasks_;
 };
 

@@ -149,6 +149,12 @@ Task<> Uplink::stay_registered(pb::Host host) {
   }
 }
 
+Task<> Uplink::fail_if_rewound() {
+  co_await managers_->rewound().wait();
+  throw Error(Code::kStale,
+              "this node has been restored from a snapshot of its memory: it must start again");
+}
+
 Task<bool> Uplink::is_silent(SessionId session) {
   pb::SilenceQuery query;
   query.set_session(session);

@@ -37,6 +37,10 @@ class Uplink {
   // meanwhile, and is up.
   Task<> stay_registered(pb::Host host);
 
+  // Throws once a manager shows that this node's memory has gone back in time. It may have
+  // forgotten fences and records, and only a new boot id tells others so.
+  Task<> fail_if_rewound();
+
   // Asks a manager whether the log nodes have stopped hearing from this run of a host.
   Task<bool> is_silent(SessionId session);
 

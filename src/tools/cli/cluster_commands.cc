@@ -166,6 +166,14 @@ void add_node_commands(CLI::App& app, Context& context) {
 
   add_away_command(family, context);
 
+  CLI::App& replace =
+      add_command(family, "replace-log", "Let a node format a blank log in place of its own, once",
+                  {"node replace-log node3", "node replace-log node3 --cancel"});
+  add_operand(replace, "NAME", *request.mutable_name(), "The node, as `node ls` names it");
+  replace.add_flag_callback(
+      "--cancel", [&] { request.set_cancel(true); }, "Have it wait for its own log again");
+  replace.callback([&] { context.call(admin::kReplaceLog, request); });
+
   CLI::App& remove = add_command(
       family, "remove", "Forget a node that is drained, or down for good", {"node remove node3"});
   add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The node");

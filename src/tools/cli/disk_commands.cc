@@ -293,8 +293,12 @@ void add_accept_loss(CLI::App& family, Context& context) {
                   "Let a disk serve again without the writes that were lost with its nodes",
                   {"disk accept-loss alice"});
   add_operand(command, "NAME", *request.mutable_name(),
-              "A disk that `status` reports as down for a loss");
-  command.callback([&] { context.call(admin::kAcceptLoss, request); });
+              "A disk that `status` reports as down for a loss, or as lacking a last write");
+  command.callback([&] {
+    const pb::AcceptLossReply reply = context.call(admin::kAcceptLoss, request);
+    if (reply.loss().empty()) return;
+    fmt::print(stderr, "Disk {} goes on, although {}.\n", request.name(), reply.loss());
+  });
 }
 
 }  // namespace

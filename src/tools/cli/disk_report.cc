@@ -100,6 +100,7 @@ Json disk_json(const pb::DiskInfo& disk) {
           {"id", fmt::format("{:016x}", disk.id())},
           {"limits", limits_json(disk.limits())},
           {"barred", std::vector(disk.barred().begin(), disk.barred().end())},
+          {"doubtful", disk.doubtful()},
           {"loss", or_null(disk.loss())}};
 }
 
@@ -143,6 +144,7 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
     table.add({"Barred", fmt::format("{}; `disk attach --host` lets one back",
                                      fmt::join(disk.barred(), ", "))});
   }
+  if (disk.doubtful()) table.add({"Doubtful", "a last write may be missing"});
   if (!disk.loss().empty()) table.add({"Down", disk.loss()});
   table.print();
 }

@@ -193,7 +193,8 @@ class Loader {
   void add_host(const Section& section, uint64_t usual_memory) {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
-                   "destage_pace", "remote_address", "remote_key_file", "metrics_address"});
+                   "destage_pace", "remote_address", "remote_key_file", "metrics_address",
+                   "confirm_reads"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -211,6 +212,7 @@ class Loader {
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
+    host.confirm_reads = section.flag("confirm_reads", false);
     read_cache(section, host);
     config_.hosts.push_back(std::move(host));
   }

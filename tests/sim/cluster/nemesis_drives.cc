@@ -167,8 +167,9 @@ Task<> Nemesis::read_errors_in_rebuild() {
   co_await await_recovery(*lost);
 }
 
-// After a power cut every node starts once without its logs, or without its pools. The hosts stay
-// off meanwhile, since what they wrote to those files would be hidden by the mount.
+// After a power cut every node starts once without its logs, or without its pools. An operator may
+// take the logs for lost. The hosts stay off meanwhile, since what they wrote to those files would
+// be hidden by the mount.
 Task<> Nemesis::mount_late() {
   const std::vector<Member*> members = cluster_.members();
   if (victims_ > 0 || std::ranges::any_of(members, &Member::struck)) co_return;
@@ -182,6 +183,7 @@ Task<> Nemesis::mount_late() {
     member->struck = true;
     member->process.cut_power();
   }
+  const bool is_mistaken = random_.chance(0.5);
   std::vector<std::pair<Drive*, Drive::Image>> unmounted;
   const std::vector<pb::Node> known = cluster_.store().records(meta::nodes());
   for (Member* node : nodes) {
@@ -193,12 +195,14 @@ Task<> Nemesis::mount_late() {
       unmounted.emplace_back(&drive, drive.save());
       drive.wipe();
     }
+    if (!is_mistaken) stage_.log_replacer.left_waiting.insert(node);
     cluster_.start(*node);
   }
   co_await hold();
   probe("sim.mounted_late");
   co_await outage(struck, true, [&] {
     for (auto& [drive, image] : unmounted) drive->restore(std::move(image));
+    stage_.log_replacer.left_waiting.clear();
   });
   co_await await_recovery(*nodes.front());
   victims_ -= stage_.plan.copies - 2;

@@ -4,6 +4,7 @@
 #include "protocol/admin/client.h"
 #include "sim/checker/history.h"
 #include "sim/cluster/cluster.h"
+#include "sim/cluster/log_replacer.h"
 
 namespace millpond::sim {
 
@@ -25,6 +26,7 @@ struct Stage {
   Env& env = process.env();
   rpc::Network network{env, cluster.handshake()};
   admin::Client admin{network, cluster.manager_addresses(), 24h};
+  LogReplacer log_replacer{env, cluster, admin};
 
   bool calm = false;  // no more faults or work are to be started
   bool emptied = false;

@@ -4,7 +4,6 @@
 #include "protocol/cluster/figures.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -36,7 +35,7 @@ class BothCopies : public Site {
       }
     });
   }
-  // Returns the logs that the mount has hidden.
+  // An operator takes the logs for lost. Returns the new ones, which the mount has hidden.
   Logs write_before_the_mount(size_t late_nodes) {
     client->write(0, 1);
     put_away();
@@ -92,6 +91,9 @@ class BothCopies : public Site {
   bool is_down_for_a_loss() {
     return !try_open(1) && !record().loss().empty() &&
            command(admin::kStatus, {}).health() == "unavailable";
+  }
+  bool is_named_as_doubtful() {
+    return command(admin::kStatus, {}).DebugString().contains("may be missing from disk d");
   }
   bool reads_or_reports(int value) { return is_down_for_a_loss() || open(1)->read(0) == value; }
   void expect_errors_and_an_alarm(const std::string& disk) {
@@ -206,16 +208,72 @@ TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
   EXPECT_EQ(open(1)->read(0), 1) << "the mark has ended with its epoch";
 }
 
-TEST_P(BothCopies, WritesThatAMountHidAreServedUnaided) {
-  write_before_the_mount(3);
-  world.run_for(2min);
-  client = try_open(1);
-  expect_to_fail("the disk serves its last write", client && client->read(0) == 2);
+TEST_P(BothCopies, NodesWaitForALateMountAndSoItHidesNoWrite) {
+  client->write(0, 1);
+  put_away();
+  Logs logs(3);
+  for (sim::Member* node : nodes()) stage.log_replacer.left_waiting.insert(node);
+  swap_logs(logs);
+  EXPECT_THAT(command(admin::kStatus, {}).DebugString(),
+              HasSubstr("millpond node replace-log " + first->name()));
+  EXPECT_FALSE(try_open(0));
+  for (size_t i = 0; i < logs.size(); ++i) {
+    sim::Drive& log = nodes()[i]->log();
+    EXPECT_EQ(log.allocated_bytes(), 0U);
+    ASSERT_TRUE(eventually([&] { return !log.is_open(); }));
+    log.restore(logs[i]);
+  }
+  open(0)->write(1, 2);
+  crash([] {});
+  client = open(1);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 2);
+}
+
+TEST_P(BothCopies, AnOperatorsWordReplacesOneLog) {
+  stage.log_replacer.left_waiting.insert(first);
+  const auto replace_log = [&](bool cancel) {
+    pb::MemberRequest request;
+    request.set_name(first->name());
+    request.set_cancel(cancel);
+    command(admin::kReplaceLog, request);
+  };
+  const auto is_formatted = [&] {
+    world.run_for(10s);
+    return first->log().allocated_bytes() > 0;
+  };
+  const auto erase = [&] { restart(*first, [&] { first->log().wipe(); }); };
+  replace_log(false);
+  replace_log(true);
+  erase();
+  EXPECT_FALSE(is_formatted());
+  replace_log(false);
+  EXPECT_TRUE(is_formatted());
+  erase();
+  EXPECT_FALSE(is_formatted());
 }
 
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);
-  expect_to_fail("the write is there, or its loss is reported", reads_or_reports(2));
+  EXPECT_EQ(open(1)->read(0), 1);
+  crash([] {});
+  EXPECT_TRUE(is_named_as_doubtful());
+  accept_loss();
+  EXPECT_FALSE(is_named_as_doubtful());
+  open(1)->write(0, 3);
+  crash([] {});
+  EXPECT_FALSE(is_named_as_doubtful());
+}
+
+TEST_P(BothCopies, APowerCutThatTearsBothCopiesRaisesNoDoubt) {
+  client->write(0, 1);
+  client->write(0, 2);
+  const Bytes block = client->read_bytes(0);
+  crash([&] {
+    for (sim::Member* node : {first, second}) ASSERT_TRUE(rot(node->log(), plan.log_bytes, block));
+  });
+  EXPECT_EQ(open(1)->read(0), 1);
+  EXPECT_FALSE(is_named_as_doubtful());
 }
 
 TEST_P(BothCopies, LogsThatArePutBackToBeforeALastWriteAreReported) {

@@ -299,7 +299,7 @@ TEST_P(Checking, AcceptingALossNamesANodeThatIsDown) {
   world.run_for(5s);
   pb::AcceptLossRequest request;
   request.set_name("d");
-  const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
+  const auto done = try_command(admin::kAcceptLoss, request);
   ASSERT_FALSE(done);
   EXPECT_THAT(done.error().what(), HasSubstr("node " + spare->process.name() + " is down"));
 }
@@ -364,7 +364,7 @@ TEST_P(Checking, OldCopiesOfEveryLostLogDoNotEndALoss) {
 TEST_P(Checking, TheCloneOfARemovedImageThatIsLostGetsNoOtherBytes) {
   pb::AcceptLossRequest request;
   request.set_name(lose_the_log_of_a_removed_image());
-  const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
+  const auto done = try_command(admin::kAcceptLoss, request);
   ASSERT_FALSE(done);
   EXPECT_THAT(done.error().what(), HasSubstr("remove desk with"));
   EXPECT_FALSE(try_open(1, "desk"));

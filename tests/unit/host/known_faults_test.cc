@@ -41,32 +41,6 @@ class KnownFaults : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
 
-TEST_P(KnownFaults, AHostWhoseClockStoodStillGivesNoStaleRead) {
-  client->write(0, 1);
-  host(0).pause();
-  host(0).set_drift(-0.999);
-  wires.isolate(host(0));
-  attach(1, /*force=*/true);
-  open(1)->write(0, 2);
-  host(0).set_drift(0);
-  host(0).resume();
-  const bool is_answered = client->succeeds(client->send_read(0), 100ms);
-  expect_to_fail("no older bytes are read", !is_answered || client->read(0) == 2);
-}
-
-TEST_P(KnownFaults, ABitThatFlipsBeforeTheWholeWriteHasArrivedIsNotStored) {
-  const Bytes sent = Bytes::copy(std::string(kBlockBytes, 'x'));
-  bool flipped = false;
-  host(0).on_received = [&](Bytes bytes) {
-    const size_t at = bytes.text().find(sent.text().substr(0, kSectorBytes));
-    if (at != std::string::npos && !std::exchange(flipped, true)) bytes.mutable_data()[at] ^= 8;
-  };
-  const bool is_written = client->succeeds(client->send_bytes(0, Bytes::copy(sent)));
-  host(0).on_received = nullptr;
-  ASSERT_TRUE(flipped);
-  expect_to_fail("it fails, or is stored as sent", !is_written || client->read_bytes(0) == sent);
-}
-
 TEST_P(KnownFaults, APoolWhoseDriveFailedForAMomentRecoversUnaided) {
   const auto is_failed = [&] {
     return command(admin::kStatus, {}).DebugString().contains("its drive has failed");

@@ -81,6 +81,26 @@ TEST_P(OwingLogs, ATrimFreesRoomThoughTheWritesBeforeItDoNotFit) {
   EXPECT_TRUE(a_trim_frees_room());
 }
 
+TEST_P(OwingLogs, AcceptingALossSaysThatTrimsWentAhead) {
+  fill_file_systems_after(3min);
+  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+  world.run_for(1min);
+  const ProbeCount went_ahead("disk.trims_went_ahead");
+  ASSERT_TRUE(big->succeeds(big->send_trim(kBlockBytes, kBlockBytes)));
+  ASSERT_TRUE(eventually([&] { return went_ahead() > 0; }));
+  world.run_for(1s);
+  host(0).kill();
+  for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+  ASSERT_TRUE(eventually([&] { return !record("big").loss().empty(); }));
+  const auto tells = [](const auto& reply) {
+    return reply.DebugString().contains("later trims have taken effect");
+  };
+  EXPECT_TRUE(tells(command(admin::kStatus, {})));
+  pb::AcceptLossRequest request;
+  request.set_name("big");
+  EXPECT_TRUE(tells(command(admin::kAcceptLoss, request)));
+}
+
 TEST_P(OwingLogs, ATrimThatWentAheadKeepsItsPlaceAmongTheWrites) {
   fill_file_systems_after(3min);
   big->write(1, 2);

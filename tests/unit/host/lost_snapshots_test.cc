@@ -70,7 +70,7 @@ class LostSnapshots : public Site {
   std::string objection() {
     pb::AcceptLossRequest request;
     request.set_name("d");
-    const Result<pb::AdminDone> done = try_command(admin::kAcceptLoss, request);
+    const auto done = try_command(admin::kAcceptLoss, request);
     return done ? "" : done.error().what();
   }
 

@@ -243,9 +243,14 @@ class WedgedBehindAnother : public Wedged {
     EXPECT_TRUE(eventually([&] { return !meta::obstacle_of(record("e")).empty(); }));
     // It keeps its disk, and never hears of the room.
     wires.cut(manager(), host(1));
+    // So little that no pool sets any aside.
+    for (sim::Member* node : nodes()) {
+      node->pool().most_bytes = node->pool().allocated_bytes() + 15 * kMiB;
+    }
     set_room(true);
     EXPECT_TRUE(eventually([&] { return record().cuts_size() == 1; }));
     set_room(false);
+    for (sim::Member* node : nodes()) node->pool().most_bytes = UINT64_MAX;
     world.run_for(3s);
     wires.heal(manager(), host(1));
     world.run_for(20s);

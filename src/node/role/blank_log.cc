@@ -1,0 +1,31 @@
+#include "node/role/blank_log.h"
+
+#include "node/log/device.h"
+#include "node/pool/superblock.h"
+#include "protocol/meta/keys.h"
+
+namespace millpond::node {
+namespace {
+
+constexpr Duration kMetadataPause = 500ms;
+
+Task<NodeId> pool_beside_blank_log(Env& env, const DriveOptions& options) {
+  if (!co_await logstore::Device::is_blank(env, options.log_path, options.log_bytes)) co_return 0;
+  const std::unique_ptr<File> pool = co_await env.open(options.pool_path, options.pool_bytes);
+  co_return co_await poolstore::owner_of(*pool);
+}
+
+}  // namespace
+
+Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options) {
+  for (;; co_await meta.env.sleep(kMetadataPause)) {
+    const NodeId id = co_await pool_beside_blank_log(meta.env, options);
+    if (id == 0) co_return false;
+    meta::Reader reader(meta);
+    const auto node = co_await attempt(reader.get(meta::nodes() / options.name));
+    if (node) co_return *node && (*node)->record.id() == id && !(*node)->record.may_format_log();
+    if (node.error().code() == Code::kDenied) throw Error(node.error());
+  }
+}
+
+}  // namespace millpond::node

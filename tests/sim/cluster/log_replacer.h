@@ -1,0 +1,28 @@
+// An operator who has erased a node's log runs `node replace-log`.
+#pragma once
+
+#include <set>
+
+#include "protocol/admin/client.h"
+#include "runtime/io/task_group.h"
+#include "sim/cluster/cluster.h"
+
+namespace millpond::sim {
+
+class LogReplacer {
+ public:
+  LogReplacer(Env& env, Cluster& cluster, admin::Client& admin);
+
+  std::set<const Member*> left_waiting;  // their logs are only not mounted
+
+ private:
+  Task<> run();
+  bool waits(const Member& node, size_t drive);
+
+  Env& env_;
+  Cluster& cluster_;
+  admin::Client& admin_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::sim

@@ -1,0 +1,112 @@
+// What is still promised when a machine's clock or memory misleads it.
+#include "host/role/host.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/meta/keys.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+class Assumptions : public Site {
+ protected:
+  Task<> serve_with_confirmed_reads() {
+    rpc::Network network(host(0).env(), cluster.handshake());
+    co_await serve(network,
+                   {.name = host(0).name(),
+                    .managers = cluster.manager_addresses(),
+                    .address = host(0).name() + ":1",
+                    .socket = sim::Cluster::socket_of(host(0).name()),
+                    .memory_bytes = plan.host_bytes,
+                    .confirm_reads = true},
+                   {});
+  }
+  void confirm_reads() {
+    host(0).kill();
+    host(0).spawn(serve_with_confirmed_reads());
+    world.run_for(5s);
+    attach(0, /*force=*/true);
+    client = open(0);
+  }
+  // Meanwhile another host takes the disk, and writes.
+  void stop_the_clock() {
+    client->write(0, 1);
+    ASSERT_EQ(client->read(0), 1);
+    host(0).pause();
+    host(0).set_drift(-0.999);
+    wires.isolate(host(0));
+    attach(1, /*force=*/true);
+    open(1)->write(0, 2);
+    host(0).set_drift(0);
+    host(0).resume();
+  }
+  pb::Node record_of(const sim::Member& node) {
+    const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+    return *std::ranges::find(all, node.name(), &pb::Node::name);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Assumptions, kSeeds);
+
+TEST_P(Assumptions, AHostWhoseClockStoodStillTakesNoWriteAndReadsForOneLeaseAtMost) {
+  stop_the_clock();
+  const Client::Ticket write = client->send_write(1, 3);
+  world.run_for(1s);
+  EXPECT_FALSE(client->succeeds(client->send_read(0), 5s));
+  EXPECT_FALSE(client->has_succeeded(write));
+}
+
+TEST_P(Assumptions, OneThatConfirmsReadsGivesNoStaleRead) {
+  confirm_reads();
+  stop_the_clock();
+  const Client::Ticket read = client->send_read(0);
+  const Client::Ticket status = client->send_block_status(0);
+  EXPECT_FALSE(client->succeeds(read, 100ms));
+  wires.rejoin(host(0));
+  EXPECT_FALSE(client->succeeds(read));
+  EXPECT_FALSE(client->has_succeeded(status));
+}
+
+TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {
+  confirm_reads();
+  client->write(0, 1);
+  first->process.pause();
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(client->succeeds(client->send_read(0), 5ms));
+}
+
+// The node's lost future is played by a heartbeat with a number that it has yet to reach.
+TEST_P(Assumptions, ANodeWhoseMemoryWentBackStartsAgain) {
+  const pb::Node before = record_of(*first);
+  pb::Pulse pulse;
+  pulse.mutable_heartbeat()->mutable_log()->set_node(before.id());
+  pulse.mutable_heartbeat()->mutable_log()->set_boot(before.boot());
+  const auto is_same_boot_after = [&](uint64_t number) {
+    pulse.set_number(number);
+    world.run(stage.process,
+              stage.network.peer(cluster.manager_addresses()[0]).call(cluster::kPulse, pulse, 1s));
+    world.run_for(2s);
+    return record_of(*first).boot() == before.boot();
+  };
+  first->damaged = true;
+  EXPECT_TRUE(is_same_boot_after(1)) << "a heartbeat that was held up";
+  EXPECT_FALSE(is_same_boot_after(1000));
+  client->write(0, 1);
+}
+
+// NBD has no checksum, so the changed write is another valid one.
+TEST_P(Assumptions, ABitThatFlipsBeforeAWriteHasArrivedSpoilsThatBitAlone) {
+  std::string stored(kBlockBytes, 'x');
+  const Bytes sent = Bytes::copy(stored);
+  bool flipped = false;
+  host(0).on_received = [&](Bytes bytes) {
+    const size_t at = bytes.text().find(sent.text().substr(0, kSectorBytes));
+    if (at != std::string::npos && !std::exchange(flipped, true)) bytes.mutable_data()[at] ^= 8;
+  };
+  client->write_bytes(0, Bytes::copy(sent));
+  host(0).on_received = nullptr;
+  stored[0] ^= 8;
+  EXPECT_EQ(client->read_bytes(0).text(), stored);
+  host(0).kill();
+  EXPECT_EQ(open(1)->read_bytes(0).text(), stored);
+}
+
+}  // namespace
+}  // namespace millpond::host
