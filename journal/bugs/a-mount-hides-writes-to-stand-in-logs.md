@@ -34,3 +34,17 @@ refusing appends while the pool lacks its pins, which would stop all writes once
 
 Without systemd the note first lay beside the pool. An independent test of that fix, by a model, put log and pool on one late file system, and the
 note was hidden with them. It now lies beside the configuration file.
+
+## A blank log now waits for an operator
+
+The note misses a bind mount, and a node that has nowhere to keep it. What was rejected above is the only rule that misses nothing, so it is now the rule, at the price of one
+more command when a log is replaced. A drive whose log is blank, and whose pool the metadata lists, waits until the log is back or `node replace-log` has been run.
+
+- The word is kept in the node's record, which its next registration replaces. So it serves once. A setting or a flag would stay, and let the next late mount through.
+- The drive waits before it opens its pool, with neither file open. An open pool would go on reading the file that the mount then hides.
+- A pool that the metadata does not list needs no word, or a crash between a new node's two formattings would.
+- It does not wait for the cluster's level. After a power cut that may not be known yet, which is just when mounts are late. A manager of 0.6.0 lacks the command, so no log can be replaced on an upgraded node until the managers are upgraded.
+
+The simulator's operator gives the word, and in half of its late mounts gives it wrongly, so the older defences are still tried.
+
+**Tests.** `BothCopies.NodesWaitForALateMountAndSoItHidesNoWrite` and `AnOperatorsWordReplacesOneLog` fail without it. `test_a_node_waits_for_its_log_until_told_that_it_was_replaced` runs real processes.

@@ -13,11 +13,13 @@ given up a chunk. Without enough of those the disk stays down for `accept-loss`.
 needs `accept-loss`. A log that was replaced since the backup vouched wrongly at first; it is now known by the id that the epoch
 records.
 
-**Still open.** A log that is put back to a copy from before the backup can vouch for a tail that it lacks, if the others have been
-reused. Nothing on it shows that it is old. Doubting any one log would shut every attached disk after the loss of one node.
+**A log that was put back** to a copy from before the backup could vouch for a tail that it lacked, if the others had been
+reused. Nothing on it shows that it is old. Now either every log of the epoch must vouch, or two that hold records of the tail.
+Two of any kind would not do: the old copy and a quiet spare are two. Demanding all of them would shut nearly every attached disk, since a spare
+seldom has the next record. The price is more `accept-loss` after a restore: for a disk with no tail once any of its logs has turned over, and for any disk that has lost a first choice.
 
 **Test.** `tests/cluster/test_restore.py`: `test_a_disk_whose_logged_writes_were_released_stays_down` and
-`test_logs_that_were_replaced_since_the_backup_vouch_for_nothing`. `test_a_log_that_was_put_back_does_not_vouch_after_a_restore` is
-expected to fail.
+`test_logs_that_were_replaced_since_the_backup_vouch_for_nothing`. `test_a_log_that_was_put_back_does_not_vouch_after_a_restore[at once]` and
+`History.AfterARestoreOneLogAloneVouchesForNoTail` fail without the second rule.
 
 **Tried.** Asking only for the next record is not enough: chunks are freed out of order, so a later one may be gone.

@@ -20,8 +20,15 @@ with one node lost as well a disk would stay down with nothing missing.
 
 Telling rot from a tear by its shape: a CRC can find one flipped bit, but drives spoil whole sectors, and a packed record's checksum is not of what is stored.
 
-**No fix is possible for the rest.** Take two histories. In one the write was acknowledged, the host and one node were lost within 0.1 s, and the other
+**The rest cannot be told apart.** Take two histories. In one the write was acknowledged, the host and one node were lost within 0.1 s, and the other
 copy rotted. In the other the power failed while that copy was being written, nothing was acknowledged, and one node was lost. They leave the same bytes
 everywhere, and the second is promised to recover unaided. Only a second write to the log before each answer would part them, which doubles a write's
-time. A last batch that cannot be *read* is known for damage. `BothCopies.RotInALastWriteIsReportedAfterACrashAtOnce` is expected to fail.
-`RotInALastWriteIsReportedAfterAPause` is the same fault 150 ms later, and passes.
+time. A last batch that cannot be *read* is known for damage. `BothCopies.RotInALastWriteIsReportedAfterAPause` is the same fault 150 ms later.
+
+**But it need not be silent.** A torn batch's table usually survives. A start keeps how far each epoch went in it, as a mark, so that a second start still knows.
+If the record after a disk's history is among those, and enough other logs are lost to have held its other copies, the disk opens and `status` warns until `accept-loss`.
+It is a warning, and health stays `ok`, because the second history must recover unaided.
+
+The plain rule, to doubt whatever no partner denies, would fire after a power cut that tears both copies. So one log must be lost. Rot in both logs' last batches, or in the batch's own table, still passes.
+
+Tests: `RotInALastWriteIsReportedAfterACrashAtOnce`, which fails without this, and `APowerCutThatTearsBothCopiesRaisesNoDoubt`.

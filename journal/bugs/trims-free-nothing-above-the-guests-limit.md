@@ -32,6 +32,8 @@ Recorded during development. It showed on a file system that another file had fi
 tail, so reads are unchanged, and are applied again in their turn. No format changed.
 
 **Cost.** If every log that has the tail is lost just then, `accept-loss` gives a disk that has those trims and lacks the writes before them.
+That commit now notes the last such trim in the epoch, and the loss that `status` and `accept-loss` print says so. In the disk's own record the note would have outlived a rollback, and the numbers that it names.
+`OwingLogs.AcceptingALossSaysThatTrimsWentAhead` fails without the note.
 
 **What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's. `OwingLogs.ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog` is expected to fail.
 
