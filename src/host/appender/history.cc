@@ -39,6 +39,11 @@ Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testi
   return useless >= copies ? Proof::kImpossible : Proof::kProved;
 }
 
+bool can_vouch(const pb::Member& member, const Testimony& testimony) {
+  return !is_useless(member, testimony) && testimony.unbroken &&
+         (testimony.boot != member.boot() || !testimony.headers.empty());
+}
+
 // Restored metadata may be from before a destage, which had the logs release the disk's records.
 // A log that has released none may be an old copy, so one alone never vouches for the tail. Nor
 // does it with a log that holds none of it, which may have been the spare.
@@ -47,13 +52,10 @@ bool may_be_released(const pb::Epoch& epoch, int copies, const Testimonies& test
   int holders = 0;
   for (const pb::Member& member : epoch.members()) {
     const auto found = testimonies.find(member.node());
-    if (found == testimonies.end() || is_useless(member, found->second) ||
-        !found->second.unbroken) {
+    if (found == testimonies.end() || !can_vouch(member, found->second)) {
       ++cannot_vouch;
     } else if (!found->second.headers.empty()) {
       ++holders;
-    } else if (found->second.boot == member.boot()) {
-      ++cannot_vouch;
     }
   }
   return cannot_vouch >= copies || (cannot_vouch > 0 && holders < 2);
