@@ -32,6 +32,7 @@ class Host {
         exports_(network, uplink_, context_, disks_, clients_, options_.open_by_name),
         orders_(context_, disks_, clients_, attaching_, exports_),
         tasks_(network.env()) {
+    context_.links.set_confirms_reads(options_.confirm_reads);
     context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });
     orders_.router().on(control::kSlowRequests,
                         std::bind_front(&disk::SlowRequests::list, &context_.slow));

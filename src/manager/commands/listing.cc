@@ -75,6 +75,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   info.set_created(disk.created());
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
+  info.set_doubtful(disk.doubtful_term() != 0);
   const pb::Migration& migration = disk.migration();
   if (migration.for_attachment() || meta::find_next(disk) != nullptr ||
       meta::awaits_client_by_name(disk, now)) {

@@ -346,9 +346,14 @@ void add_accept_loss(CLI::App& family, Context& context) {
       add_command(family, "accept-loss",
                   "Let a disk serve again without the writes that were lost with its nodes",
                   {"disk accept-loss alice"});
-  add_operand(command, "NAME", *request.mutable_name(),
-              "A disk that `status` reports as down for a loss");
-  command.callback([&] { context.call(admin::kAcceptLoss, request); });
+  add_operand(
+      command, "NAME", *request.mutable_name(),
+      "A disk that `status` reports as down, as lacking a write or as waiting for removed nodes");
+  command.callback([&] {
+    const pb::AcceptLossReply reply = context.call(admin::kAcceptLoss, request);
+    if (reply.loss().empty()) return;
+    fmt::print(stderr, "Disk {} goes on, although {}.\n", request.name(), reply.loss());
+  });
 }
 
 }  // namespace

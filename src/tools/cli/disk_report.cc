@@ -109,6 +109,7 @@ Json disk_json(const pb::DiskInfo& disk) {
           {"created", disk.created()},
           {"id", fmt::format("{:016x}", disk.id())},
           {"limits", limits_json(disk.limits())},
+          {"doubtful", disk.doubtful()},
           {"loss", or_null(disk.loss())}};
 }
 
@@ -149,6 +150,7 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   table.add({"Snapshots", std::to_string(disk.snapshots())});
   table.add({"Limits", limits_text(disk.limits())});
   table.add({"Created", date_text(disk.created())});
+  if (disk.doubtful()) table.add({"Doubtful", "a last write may be missing"});
   if (!disk.loss().empty()) table.add({"Down", disk.loss()});
   table.print();
 }

@@ -194,7 +194,7 @@ class Loader {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
                    "destage_pace", "remote_address", "remote_key_file", "metrics_address",
-                   "open_by_name"});
+                   "open_by_name", "confirm_reads"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -213,6 +213,7 @@ class Loader {
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
+    host.confirm_reads = section.flag("confirm_reads", false);
     read_cache(section, host);
     config_.hosts.push_back(std::move(host));
   }

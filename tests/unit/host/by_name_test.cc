@@ -206,6 +206,7 @@ TEST_P(ByName, AVmThatLostItsDiskStaysOutAfterAnAttach) {
   open(1, "d", newcomer())->write(0, 3);
   restart_host(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_THAT(refusal, HasSubstr("taken from it"));
   EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
   attach(0);
   EXPECT_FALSE(try_open(0, "d", vm->name()));
@@ -257,6 +258,17 @@ TEST_P(ByName, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
   manager().resume();
   world.run_for(10s);
   expect_in_use();
+}
+
+TEST_P(ByName, AClientThatWasRefusedAWriteNeverWrites) {
+  const ProcessName& name = newcomer();
+  auto twin = open(0, "d", name);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+  stop_vm();
+  world.run_for(1s);
+  restart_host(0);
+  twin = open(0, "d", name);
+  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
 }
 
 // It may have read what the other went on to change.

@@ -206,6 +206,25 @@ TEST_P(VmOrders, AWriteBetweenTheCheckAndTheStartKeepsASaveOut) {
   EXPECT_FALSE(try_open(0, "d", restored));
 }
 
+TEST_P(VmOrders, SoDoesOneDuringTheCheck) {
+  cluster.store().latency = {20ms, 20ms};
+  for (Duration lead = 400ms; lead < 800ms; lead += 10ms) {
+    pb::VmOrder order = order_for(0);
+    *order.mutable_resumes() = write_and_save();
+    auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+    Client::Ticket write = 0;
+    TaskGroup writing(stage.env);
+    writing.spawn(after(lead, [&] { write = tool->send_write(0, 5); }));
+    tell(0, control::kAttachVm, order);
+    world.run_for(1s);
+    ASSERT_TRUE(tool->succeeds(write));
+    tool.reset();
+    const ProcessName& restored = newcomer();
+    wires.pid_files[order.pid_file()] = restored.pid;
+    ASSERT_FALSE(try_open(0, "d", restored)) << lead / 1ms;
+  }
+}
+
 TEST_P(VmOrders, NoSaveFitsADiskWhoseLossWasAccepted) {
   detach();
   delay_destage(1h);
