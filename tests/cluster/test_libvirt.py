@@ -23,6 +23,11 @@ HALT_AND_REPEAT, HALT_FOR_EVER = b"\xf4\xeb", b"\xf4\xeb\xfd"
 SOURCE = f"<source protocol='nbd' name='{{}}'><host transport='unix' socket='{SOCKET}'/></source>"
 
 
+def plain_device(name: str, target: str) -> str:
+    ending = f"<target dev='{target}' bus='virtio'/>" + ("<readonly/>" if "@" in name else "")
+    return f"<disk type='network'>{SOURCE.format(name)}{ending}</disk>"
+
+
 @contextlib.contextmanager
 def site(folder: Path, program: str = MILLPOND) -> Iterator[tuple[Cluster, Machines]]:
     if os.geteuid() != 0:
@@ -277,15 +282,16 @@ def test_a_vm_opens_a_disk_only_once_it_is_attached_to_it(
     other, device = f"{vm}-other", tmp_path / "device.xml"
     shared_cluster.create(other, "4M")
     shared_cluster.cli("snapshot", "create", f"{other}@s")
-    for name, target in ((other, "vdx"), (f"{other}@s", "vdy")):
-        device.write_text(device_xml(shared_cluster, name).replace("vda", target))
+    for name in (f"{other}@s", other):
+        device.write_text(plain_device(name, "vdx"))
         assert "Denied by server" in a.virsh("attach-device", "vm", device, status=1)
-        words = ["disk", "attach", name, "--host", "host0", "--libvirt", "--vm"]
-        assert "runs no VM absent" in a.millpond(*words, "absent", status=1)
-        printed = a.millpond(*words, "vm").replace(shared_cluster.socket("host0"), SOCKET)
-        assert printed.replace("vda", target) == device.read_text()
+    words = ["disk", "attach", "--host", "host0", "--libvirt", "--vm"]
+    assert "runs no VM absent" in a.millpond(*words, "absent", other, status=1)
+    for name, target in ((other, "vdx"), (f"{other}@s", "vdy")):
+        printed = a.millpond(*words, "vm", name).replace(shared_cluster.socket("host0"), SOCKET)
         stranger = ["qemu-io", "-r", "-f", "raw", "-c", "quit", shared_cluster.uri(name)]
         assert "has no attachment" in run(*stranger, status=1).stderr
+        device.write_text(printed.replace("vda", target))
         a.virsh("attach-device", "vm", device)
     a.migrate(b)
     b.wait_for_work()
@@ -302,7 +308,7 @@ def test_a_vm_cannot_open_its_neighbours_disk(
         (tmp_path / "neighbour.xml").write_text(xml.replace("log/serial", "log/neighbour"))
         return tmp_path / "neighbour.xml"
 
-    device = f"<disk type='network'>{SOURCE.format(vm)}<target dev='vdx' bus='virtio'/></disk>"
+    device = plain_device(vm, "vdx")
     assert f"disk {vm} is in use" in a.virsh("create", write_neighbour(device), status=1)
     a.virsh("create", write_neighbour(""))
     try:
@@ -446,6 +452,23 @@ def test_a_managed_save_is_not_resumed_after_any_change(
         assert f"disk {vm}-idle has been written, reset" in refusal and "--force-boot" in refusal
     a.virsh("start", "vm", "--force-boot")
     a.wait_for_work()
+
+
+def test_no_vm_goes_on_with_another_snapshot_of_the_same_name(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    snapshot = f"{vm}-idle@s"
+    shared_cluster.cli("snapshot", "create", snapshot)
+    a.virsh("destroy", "vm")
+    disks = device_xml(shared_cluster, vm) + plain_device(snapshot, "vdb")
+    boot(machines, domain_xml(disks), tmp_path)
+    shared_cluster.cli("snapshot", "rm", snapshot)
+    change_disk(shared_cluster, f"{vm}-idle", "write")
+    shared_cluster.cli("snapshot", "create", snapshot)
+    assert f"snapshot {snapshot} has been replaced" in a.migrate(b, status=1)
+    a.virsh("managedsave", "vm")
+    assert f"snapshot {snapshot} has been replaced" in a.virsh("start", "vm", status=1)
 
 
 def test_a_managed_save_outlasts_a_start_with_no_host(
@@ -674,7 +697,7 @@ def test_the_hook_leaves_other_vms_alone(tmp_path: Path, settings: str | None) -
     if settings:
         (tmp_path / "millpond.toml").write_text(settings)
     words = [MILLPOND, "--config", tmp_path / "millpond.toml", "libvirt", "hook", "start"]
-    ours = domain_xml(f"<disk>{SOURCE.format('a')}</disk>")
+    ours = domain_xml(plain_device("a", "vda"))
     assert run(*words, input=ours.replace(SOCKET, "/another")).stdout == ""
     assert "millpond.toml" in run(*words, input=ours, status=1).stderr
     assert "not libvirt's XML" in run(*words, input="<domain>", status=1).stderr

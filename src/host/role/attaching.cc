@@ -135,7 +135,9 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
     const LayerId layer =
         (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
     co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), layer);
-    co_return {};
+    pb::VmAttached attached;
+    attached.set_snapshot_layer(layer);
+    co_return attached;
   }
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
   attachment.set_pid_file(order.pid_file());

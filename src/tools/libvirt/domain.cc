@@ -25,18 +25,21 @@ void add_sources(pugi::xml_node layer, NbdDisk disk, std::vector<NbdDisk>& disks
   add_sources(layer.child("backingStore"), disk, disks);
 }
 
-std::optional<pb::Process> read_stamp(pugi::xml_node metadata) {
+std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
   for (const pugi::xml_node element : metadata.children()) {
     const pugi::xml_attribute space = element.find_attribute([](pugi::xml_attribute each) {
       return std::string_view(each.name()).starts_with("xmlns") &&
              std::string_view(each.value()) == kStampNamespace;
     });
     if (space.empty()) continue;
-    pb::Process process;
-    process.set_boot(element.attribute("boot").value());
-    process.set_pid(element.attribute("pid").as_uint());
-    process.set_started(element.attribute("started").as_ullong());
-    if (process.pid() != 0) return process;
+    Stamp stamp;
+    stamp.process.set_boot(element.attribute("boot").value());
+    stamp.process.set_pid(element.attribute("pid").as_uint());
+    stamp.process.set_started(element.attribute("started").as_ullong());
+    for (const pugi::xml_node snapshot : element.children()) {
+      stamp.snapshots[snapshot.attribute("name").value()] = snapshot.attribute("layer").as_ullong();
+    }
+    if (stamp.process.pid() != 0) return stamp;
   }
   return std::nullopt;
 }
@@ -94,9 +97,13 @@ Domain parse_domain(const std::string& xml) {
   return domain;
 }
 
-std::string stamp_xml(const pb::Process& process) {
-  return fmt::format("<process boot='{}' pid='{}' started='{}'/>", process.boot(), process.pid(),
-                     process.started());
+std::string Stamp::xml() const {
+  std::string text = fmt::format("<process boot='{}' pid='{}' started='{}'>", process.boot(),
+                                 process.pid(), process.started());
+  for (const auto& [name, layer] : snapshots) {
+    text += fmt::format("<snapshot name='{}' layer='{}'/>", name, layer);
+  }
+  return text + "</process>";
 }
 
 std::optional<RunningVm> find_running(const std::string& name) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,18 +26,27 @@ struct NbdDisk {
   bool is_served_at(const std::string& path) const;
 };
 
+// The layer of each, by name.
+using Snapshots = std::map<std::string, uint64_t>;
+
+// Names one run of a VM, in its live XML. A save and a migration carry it along with the memory.
+struct Stamp {
+  pb::Process process;
+  Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
+
+  // The element of kStampNamespace that parse_domain() reads.
+  std::string xml() const;
+};
+
 struct Domain {
   std::string name;
   std::string uuid;
   std::vector<NbdDisk> disks;  // with those that back another
-  // The process that last ran it. A save and a migration carry this along with the memory.
-  std::optional<pb::Process> stamp;
+  std::optional<Stamp> stamp;
 };
 
 // Throws kInvalid unless `xml` describes a VM.
 Domain parse_domain(const std::string& xml);
-// The element of kStampNamespace that parse_domain() reads as `process`.
-std::string stamp_xml(const pb::Process& process);
 
 struct RunningVm {
   Domain domain;

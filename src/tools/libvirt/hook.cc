@@ -19,13 +19,13 @@ struct Verdict {
   std::string refusal{};
 };
 
-Note way_note(const std::string& vm) { return {"way", vm}; }
+Note way_note(const std::string& vm) { return {"way", vm, 10min}; }
 Note verdict_note(const std::string& vm) { return {"verdict", vm}; }
-Note allowance_note(const std::string& vm) { return {"allowed", vm}; }
+Note allowance_note(const std::string& vm) { return {"allowed", vm, 10min}; }
 
 // With the stamp in it, few notes that are left over match a later start.
 std::string way_text(const std::string& way, const Domain& domain) {
-  return way + (domain.stamp ? stamp_xml(*domain.stamp) : "");
+  return way + (domain.stamp ? domain.stamp->xml() : "");
 }
 
 std::string with_advice(const std::string& problem, const std::string& advice,
@@ -48,13 +48,20 @@ void require_service() {
   }
 }
 
+// Returns Attached::in_use.
+std::string attach(const VmDisks& disks, const Domain& domain, const Memory& memory = {}) {
+  const Attached attached = disks.attach(memory);
+  note_snapshots(domain.name, attached.snapshots);
+  return attached.in_use;
+}
+
 Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
   if (!domain.stamp && disks.has_writable()) {
     throw Error(Code::kExists,
                 "this save has no stamp to check against its disks: it was made under Millpond "
                 "0.6.0, or while millpond-libvirt was not running");
   }
-  disks.attach({.resumes = domain.stamp});
+  attach(disks, domain, {.resumes = domain.stamp});
   return {{kRestore, kBoot}, "a restore of this VM was begun meanwhile: try again"};
 } catch (const Error& error) {
   if (error.code() != Code::kExists) throw;
@@ -64,10 +71,11 @@ Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
 
 // A VM of 0.6.0 has no stamp, and nor has one whose disks are being copied in from files.
 Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool checks) try {
-  const std::optional<std::string> next =
-      disks.attach({.migrating = true, .resumes = checks ? domain.stamp : std::nullopt});
-  if (!next) return {{kMigrate, kBoot}, "a migration of this VM was begun meanwhile: try again"};
-  return {{kMigrate}, *next + ". Stop its client there, and try again"};
+  const std::string in_use =
+      attach(disks, domain, {.migrating = true, .resumes = checks ? domain.stamp : std::nullopt});
+  if (in_use.empty())
+    return {{kMigrate, kBoot}, "a migration of this VM was begun meanwhile: try again"};
+  return {{kMigrate}, in_use + ". Stop its client there, and try again"};
 } catch (const Error& error) {
   if (error.code() != Code::kExists) throw;
   const std::string refusal =
@@ -75,7 +83,7 @@ Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool ch
   // It may be a boot after all, from XML that has kept an old stamp.
   disks.release();
   try {
-    disks.attach({});
+    attach(disks, domain);
   } catch (const Error&) {
     throw Error(Code::kExists, "{}", refusal);
   }
@@ -89,7 +97,7 @@ Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
   if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
-  disks.attach({});
+  attach(disks, domain);
   if (!checks || !disks.has_writable()) return {{kBoot, kRestore, kMigrate}};
   return {{kBoot},
           with_advice("this VM's memory was loaded with no check against its disks",
@@ -129,6 +137,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
   } else if (operation == "release") {
     way_note(domain.name).take();
     verdict_note(domain.name).take();
+    forget_snapshots(domain.name);
     disks.release();
   } else {
     way_note(domain.name).leave(way_text(operation, domain));
@@ -145,6 +154,7 @@ void require_running(const std::string& vm) {
 }
 
 void attach_to_running(const config::Config& config, const std::string& vm, const NbdDisk& disk) {
+  if (disk.name.contains('@')) return;  // a snapshot's printed name opens it
   const VmDisks disks(config, {.name = vm, .disks = {disk}});
   if (disks.empty()) throw Error(Code::kInvalid, "no host of this machine serves {}", disk.socket);
   disks.attach({});

@@ -1,27 +1,36 @@
-// What one run of the hook leaves for a later one, on this machine and until it reboots.
-// Private to src/tools/libvirt.
+// What one run of the hook leaves for a later one, or for the service, on this machine and until it
+// reboots. Private to src/tools/libvirt.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 #include <string>
 
+#include "runtime/base/units.h"
 #include "runtime/os/descriptor.h"
+#include "tools/libvirt/domain.h"
 
 namespace millpond::libvirt {
 
-// One VM's note of one kind. It lapses after ten minutes.
+// One VM's note of one kind.
 class Note {
  public:
-  Note(const std::string& kind, const std::string& vm);
+  Note(const std::string& kind, const std::string& vm, Duration life = Duration::max());
 
   void leave(const std::string& text) const;
-  // Removes it.
+  std::optional<std::string> read() const;
+  // Reads and removes it.
   std::optional<std::string> take() const;
 
  private:
   std::filesystem::path path_;
+  Duration life_;
 };
+
+// The snapshots that a VM was given by their plain names as it started.
+void note_snapshots(const std::string& vm, const Snapshots& snapshots);
+Snapshots noted_snapshots(const std::string& vm);
+void forget_snapshots(const std::string& vm);
 
 // The service holds this for as long as it runs. A second one waits here.
 [[nodiscard]] os::Descriptor take_service_lock();

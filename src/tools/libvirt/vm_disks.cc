@@ -47,15 +47,17 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
 }
 
 Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
-                  std::optional<std::string>& next) {
+                  Attached& attached) {
   const auto reply = co_await send_patiently(network, host, control::kAttachVm, order);
   // Such a host opens a disk to any VM that boots.
   if (!reply && (order.migrating() || order.has_resumes())) {
     throw Error(Code::kInvalid, "the host {} still runs Millpond 0.6.0: restart it", host.name);
   }
-  if (reply && reply->is_next()) {
-    next = fmt::format("disk {} is in use on {}", order.name(), reply->source());
+  if (!reply) co_return;
+  if (reply->is_next()) {
+    attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply->source());
   }
+  if (reply->snapshot_layer() != 0) attached.snapshots[order.name()] = reply->snapshot_layer();
 }
 
 template <class T>
@@ -94,14 +96,20 @@ bool VmDisks::has_writable() const {
   return std::ranges::any_of(disks_, [](const Disk& disk) { return !disk.order.read_only(); });
 }
 
-std::optional<std::string> VmDisks::attach(const Memory& memory) const {
-  std::optional<std::string> next;
+Attached VmDisks::attach(const Memory& memory) const {
+  Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
     disk.order.set_migrating(memory.migrating);
-    if (memory.resumes) *disk.order.mutable_resumes() = *memory.resumes;
-    return attach_one(network, *disk.host, disk.order, next);
+    if (memory.resumes) *disk.order.mutable_resumes() = memory.resumes->process;
+    return attach_one(network, *disk.host, disk.order, attached);
   });
-  return next;
+  if (!memory.resumes) return attached;
+  for (const auto& [name, layer] : memory.resumes->snapshots) {
+    const auto now = attached.snapshots.find(name);
+    if (now == attached.snapshots.end() || now->second == layer) continue;
+    throw Error(Code::kExists, "snapshot {} has been replaced since this VM opened it", name);
+  }
+  return attached;
 }
 
 void VmDisks::confirm(const pb::Process& process) const {

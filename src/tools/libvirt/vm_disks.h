@@ -16,7 +16,12 @@ namespace millpond::libvirt {
 // Whose memory a VM starts with.
 struct Memory {
   bool migrating = false;
-  std::optional<pb::Process> resumes{};  // none if it boots, or is not to be checked
+  std::optional<Stamp> resumes{};  // none if it boots, or is not to be checked
+};
+
+struct Attached {
+  std::string in_use;  // "disk a is in use on b", if one stays another's until it is confirmed
+  Snapshots snapshots;
 };
 
 class VmDisks {
@@ -29,8 +34,8 @@ class VmDisks {
   bool has_writable() const;
 
   // These two wait a little for a host that is restarting. The first throws as control::kAttachVm
-  // does. If a disk stays another's until confirm(), it returns "disk a is in use on b".
-  std::optional<std::string> attach(const Memory& memory) const;
+  // does, also for a snapshot that has been replaced.
+  Attached attach(const Memory& memory) const;
   void confirm(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;

@@ -71,7 +71,7 @@ class Duty {
  public:
   bool is_busy() const { return work_.valid() && work_.wait_for(0s) != std::future_status::ready; }
   bool is_done_for(const RunningVm& vm) const {
-    return !is_busy() && done_for_ == stamp_xml(vm.process);
+    return !is_busy() && done_for_ == Stamp{vm.process}.xml();
   }
 
   // Unless it is busy. `verb` is for the log.
@@ -80,7 +80,7 @@ class Duty {
     work_ = std::async(std::launch::async, [this, verb, vm, work = std::move(work)] {
       try {
         work();
-        done_for_ = stamp_xml(vm.process);
+        done_for_ = Stamp{vm.process}.xml();
         spdlog::debug("{} the VM {}: done", verb, vm.domain.name);
       } catch (const Error& error) {
         if (std::exchange(complaint_, error.what()) == error.what()) return;
@@ -137,9 +137,9 @@ class Watcher {
     }
     // libvirt has this wait until a start has ended, and so puts it before the user's next command.
     // During a migration it would hold one of the few threads that libvirt needs to finish that.
-    const std::string stamp = stamp_xml(vm->process);
+    const std::string stamp = Stamp{vm->process, noted_snapshots(name)}.xml();
     const bool stamps = (vm->has_run || !vm->is_migrating_in) &&
-                        (!vm->domain.stamp || stamp_xml(*vm->domain.stamp) != stamp);
+                        (!vm->domain.stamp || vm->domain.stamp->xml() != stamp);
     if (stamps) {
       duties.stamp.start("stamp", *vm, [uuid = vm->domain.uuid, stamp] {
         ask({"metadata", uuid, kStampNamespace, "--live", "--key", "millpond", "--set", stamp});
