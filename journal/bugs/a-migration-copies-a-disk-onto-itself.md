@@ -16,6 +16,7 @@ That punished the right use of the option to guard the wrong one, so it was wors
 whose XML differs in sharing. A hook could refuse an unowned, unwritten disk in another pool, but is not asked about a file. What is left is for the service to tell the host when a VM has really arrived,
 which would put it on the path of every migration.
 
-**Open.** The manual says to give `--migrate-disks`.
+**Fix, in 0.7.0.** That was built after all: see [attachments under libvirt](../libvirt-attachments.md). The destination may not write until the service confirms its arrival,
+so the mirror's first write fails after 10 s, and with it the migration. A copy to other disks still works, after `libvirt allow-resume`.
 
-**Test.** `test_a_migration_that_copies_storage_leaves_the_disks_alone`, which is expected to fail.
+**Test.** `test_a_migration_that_copies_storage_leaves_the_disks_alone`, now with a guest that runs. On 0.6.0 that guest never works again.

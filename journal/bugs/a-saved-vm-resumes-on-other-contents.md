@@ -1,6 +1,6 @@
 # A saved VM resumed on a disk that had been rolled back or reset
 
-Fixed for `virsh managedsave`. Open for `virsh save`.
+Fixed in 0.7.0 for every save, by the stamps of [attachments under libvirt](../libvirt-attachments.md). What follows is the partial fix of 0.6.0, and why no hook alone could do more.
 
 **Found by** an independent test of VMs and their clients, by a model.
 
@@ -33,4 +33,7 @@ new records in the metadata, with no event at which to drop them, and was not bu
 
 **Cost.** One question to a manager for each disk at a managed save. After a rollback to a snapshot of the saved state, the operator must remove the note.
 
-**Tests.** `tests/cluster/test_libvirt.py`: `test_a_managed_save_is_not_resumed_on_other_contents`, and `test_a_save_is_restored_with_the_snapshot_that_was_taken_of_it`. `test_a_plain_save_is_not_restored_on_other_contents` is expected to fail.
+**Found later**, by a model: the note missed `metadata restore`, and under libvirt 11.3 its refusal deleted the save. A VM's UEFI variables were on no list of its disks, which also kept it from migrating.
+
+**Tests.** `tests/cluster/test_libvirt.py`: those of saves, and `test_every_kind_of_disk_follows_its_vm`. On 0.6.0 the VM was restored after each of a write, a rollback, a reset, a replacement, an earlier
+restore and `metadata restore`.

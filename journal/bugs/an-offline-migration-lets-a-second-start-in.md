@@ -17,3 +17,5 @@ is let in, as before. `virsh restore` also uses `-incoming`: see [the sequel](an
 `tests/cluster/test_libvirt.py`: `test_an_offline_migration_lets_no_second_start_in`.
 
 **Rejected.** Withdrawing the leave in the hook's `prepare`: that is called for a start and for a migration alike.
+
+**Since 0.7.0** the hook's [`started` makes this check](../libvirt-attachments.md), and the host reads no arguments.

@@ -13,4 +13,6 @@ restored one wrote to the disk from its old memory.
 
 **Cost.** One question to a manager for each disk of a restored VM, and a second where there is a leave. An offline migration that begins between the hook and QEMU's start is not seen.
 
-**Test.** `tests/cluster/test_libvirt.py`: `test_an_offline_migration_lets_no_old_save_in`.
+**Since 0.7.0** an offline migration gives no leave, and [`started` sees how the VM really came](../libvirt-attachments.md), which closes that gap.
+
+**Tests.** `tests/cluster/test_libvirt.py`: `test_an_offline_migration_lets_no_old_save_in`, and `test_an_offline_migration_during_a_restore_lets_no_save_in`.

@@ -179,6 +179,23 @@ def test_a_migration_that_copies_storage_leaves_the_disks_alone(
     b.wait_for_work()
 
 
+def test_a_vm_is_copied_to_another_disk_once_that_is_allowed(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    shared_cluster.create(f"{vm}-copy", "4M")
+    moved = a.virsh("dumpxml", "vm", "--migratable").replace(f"{vm}-idle", f"{vm}-copy")
+    (tmp_path / "moved.xml").write_text(moved)
+    flags = ["--copy-storage-all", "--migrate-disks=vdb", f"--xml={tmp_path}/moved.xml"]
+    assert "allow-resume vm" in a.migrate(b, *flags, status=1)
+    b.millpond("libvirt", "allow-resume", "vm")
+    a.migrate(b, *flags)
+    b.wait_for_work()
+    for name in ("idle", "copy"):
+        shared_cluster.cli("disk", "export", f"{vm}-{name}", tmp_path / name)
+    assert (tmp_path / "copy").read_bytes() == (tmp_path / "idle").read_bytes()
+
+
 def test_a_guest_writes_during_post_copy(machines: Machines, vm: str, tmp_path: Path) -> None:
     a, b = machines
     slowly = ["--bandwidth", "1", "--postcopy-bandwidth", "1"]
@@ -379,14 +396,32 @@ def test_an_old_stamp_in_the_xml_does_not_hinder_a_boot(
     b.wait_for_work()
 
 
+def copy_memory(machine: Machine, image: Path) -> None:
+    unsaved = [f"--diskspec=vd{letter},snapshot=no" for letter in "abc"]
+    machine.virsh("snapshot-create-as", "vm", "--no-metadata", f"--memspec={image}", *unsaved)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it has the stamp that a later save would"
+)
+def test_a_memory_image_of_a_vm_that_ran_on_is_not_restored(
+    machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a = machines[0]
+    copy_memory(a, tmp_path / "memory")
+    a.wait_for_work()
+    a.virsh("destroy", "vm")
+    a.virsh("restore", tmp_path / "memory", "--paused", status=None)
+    if a.virsh("domstate", "vm") == "paused":
+        pytest.fail("it was restored")
+
+
 def test_an_offline_migration_during_a_restore_lets_no_save_in(
     shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     """A later hook plays the migration. The save is of the VM that runs, so its stamp fits."""
     a, b = machines
-    unsaved = [f"--diskspec=vd{letter},snapshot=no" for letter in "abc"]
-    memory = ["--no-metadata", "--memspec", f"file={tmp_path}/memory"]
-    a.virsh("snapshot-create-as", "vm", *memory, *unsaved)
+    copy_memory(a, tmp_path / "memory")
     rival = b.hook.with_name("rival")
     rival.write_text('#!/bin/sh\n[ "$2" != restore ] || millpond libvirt hook migrate\n')
     rival.chmod(0o755)
