@@ -136,6 +136,51 @@ there, since the tail nears its limit with no fault. The cause of the 143 ms is 
 | A desktop's data and the cache file, with 20 clones | Stricter |
 | Eras counted from their records; write buffers by halves; copies checked over new connections | As strict |
 
+## The check of attachments
+
+A model that had not written [attachments](attachments.md) made the check run with `open_by_name` off. Every guest now opens a name that a command printed.
+Plain names are left to the upgrade, and to guests that must be refused.
+
+| Judge | Change |
+|---|---|
+| 3a, by a plain name | A newcomer with a name of its own is no longer barred with the machine. The process that lost the disk still is |
+| 3a, by a token | Stricter: letting go no longer excuses a return after another's write, except for a token of 0.6.0. A tool's name that is opened again before that write begins anew |
+| 3a, new | No opening or printing of a name after force, reset, rollback, rename, removal, a cancelled migration, its VM's goodbye, another VM's opening, or one denial |
+| 3b | The same. What it allowed to tokens, it allows only to relayed names |
+| 3c, new | A name's first denial needs a cause that the rules list |
+| 3d, new | Only a printed name opens, and a disk's only on its host |
+| 3e, new | A VM's or a relayed name is not served on two connections at once, nor a VM's to a second process |
+| 6 | A VM or a relayed client explains another's EPERM from its opening, and not only from its first write. A name that only reads is judged as of its printing |
+| 7a | The same: `disk disconnect` and the attach of a snapshot excuse no loss of an owner |
+| 9 | A storm's snapshot may fail with "no host is up", on the same condition as with "host is down" |
+
+libnbd 1.14 gives the words of a refusal only to its debug log, so that is on during each handshake. Without them, "no attachment" and "has a connection already" look alike.
+
+**Five breaks, in one scratch build.** A run of 45 s found a second connection (3e), a second process (3e), a snapshot's plain name (3d), and a relayed
+attachment erased when its tunnel closes (3c). It missed a forced detach that leaves names idle: the run had only two that came before its end. Each lesson
+of a classroom now tries its name after the detach, and a run of 15 s then gave six violations of 3a.
+
+In the first runs, over half as many writes got EPERM as were acknowledged, since a migration's source or a reader stayed a desk's VM for as long as its reads were answered. A desk now replaces it.
+
+| Seed | Program | Run | Seconds | Faults | Writes | Reads | 3a | 3b | 3c | 3d | 3e | Violations |
+|--:|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 2e202e0 | `--empty` | 209 | 104 | 22,784 | 23,950 | 1,060 | 205 | 226 | 1,316 | 49 | 0 |
+| 3 | 2e202e0 | From 0.6.0 | 178 | 62 | 14,645 | 14,877 | 803 | 124 | 113 | 172 | 16 | 0 |
+| 4 | 2e202e0 | Storms of 20; faults of processes and the network | 268 | 107 | 15,671 | 30,307 | 1,079 | 170 | 187 | 703 | 46 | 1, of the judge |
+| 6 | 28c6868 | `--empty` | 309 | 116 | 38,577 | 40,196 | 4,144 | 323 | 373 | 983 | 102 | 0 |
+| 7 | 28c6868 | `--timed` | 70 | 10 | 25,843 | 21,371 | 98 | 0 | 0 | 0 | 0 | 0 |
+| 8 | da8470e | From 0.6.0, `--empty` | 215 | 127 | 22,117 | 22,687 | 1,623 | 222 | 242 | 131 | 42 | 0 |
+| 9 | da8470e | Storms of 20, `--empty` | 278 | 137 | 36,603 | 39,060 | 2,835 | 365 | 431 | 1,249 | 69 | 0 |
+
+Seed 4's snapshot failed with "no host is up" 17 s into a cut of both managers from every host, which promise 9 calls an outage. The judge knew only the other wording.
+In the drills, with a load average of about 30 on 32 cores, a failed host's disks took a write elsewhere after 1.5 to 1.7 s, `disk attach` included. A failed node held up no request for over 14 ms.
+
+Not checked here: libvirt's attachments, saved VMs, a second local user, and `open_by_name` on. The guests share one process with the operators, so only
+relayed guests and `qemu-io` show that an attach elsewhere spares a disconnected client. In seed 9, `write_cache` once printed "Bad file descriptor" from libfuse, for a cause that was not sought.
+
+**Changed tests, read by another.** ff3bda2 only removes excuses from four judges. 1b443ea deletes two tests of levels that no longer exist. One of them was also the
+only test that a host on record keeps the cluster's level down, on which level 3 relies. `OldReleases.KeepTheLevelDownWhileAHostIsOnRecord` now has that rule, and fails without it.
+
 ## The check of 0.4.0
 
 The checker wrote none of the product. A simulator seed costs 0.25 to 0.3 s of CPU, and its profile is flat: the checksum, the
