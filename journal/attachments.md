@@ -27,7 +27,7 @@ A disk's record lists its attachments. Each is for one host. A client gets in on
 
 1. **Opening** commits the route (TCP, or the local user) and, unless relayed, the process. Another route is refused. Another process is refused until
    the first has let go. A VM's or a relayed client's second connection is refused while the first is open. Both wait 2 s first. A known proxy
-   gets no tool attachment. A process that the host cannot see, or a remote client, needs a relayed one.
+   gets only a relayed attachment. A process that the host cannot see, or a remote client, needs a relayed one.
 2. **The writer.** A VM or a relayed client is the writer from its opening, which is refused beside another writer. The first tool is the writer
    until another writes first or a VM opens, as long as it has not written. Any other tool may become the writer by writing, if the disk has no writer that
    stays and has had no record since that tool opened it. Otherwise it gets EPERM, and is a reader until it lets go.
@@ -42,7 +42,7 @@ A disk's record lists its attachments. Each is for one host. A client gets in on
    go, makes it the writer and ends the others, in one commit. If the hook made it, only `kConfirmVm` does, and a write that waits 10 s for that gets EPERM.
    If the disk is in use nowhere else, it is an ordinary attachment.
    A second `disk migrate` first finishes a migration whose source has gone, and is refused while both ends of one are there.
-7. **Saved VMs.** The record lists the VM processes that have let go since the last write. A snapshot copies the list, a rollback restores it, and a reset,
+7. **Saved VMs.** The record lists the VM processes that have let go since the last write. A snapshot copies the list, a rollback restores it, and a reset, a rename,
    `accept-loss` and a restore of the metadata clear it. `kAttachVm` with `resumes` is refused unless that process is listed, or is the writer of a disk that is migrating.
 8. **Snapshots** open by the printed `DISK@SNAP~ID`, or by a plain name with a pin from the hook. `LIST` is empty, and `INFO` answers only what `GO` would open.
 9. **With no metadata**, a running host lets an active attachment's client back in from memory, under its lease, and nobody else.

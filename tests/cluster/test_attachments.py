@@ -87,6 +87,12 @@ def test_a_vm_that_is_started_twice_is_refused(strict: Cluster, clients: Clients
     assert clients.vm(for_vm(strict, "host1"), "host1").does("read -P 1")
 
 
+def test_qemu_gets_all_of_its_disks_or_none(strict: Cluster) -> None:
+    for command in (["attach", "--host", "host0"], ["migrate", "--to", "host1"]):
+        result = strict.cli("disk", *command, "absent", "d", "--qemu", status=3)
+        assert result.stdout == "" and "absent" in result.stderr
+
+
 def test_two_drives_of_one_process_do_not_write_in_turn(strict: Cluster, clients: Clients) -> None:
     name = for_vm(strict)
     vm = clients.vm(name)

@@ -338,6 +338,30 @@ def test_a_vm_cannot_open_its_neighbours_disk(
     a.wait_for_work()
 
 
+def test_a_disk_that_was_never_plugged_is_not_for_the_next_run(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, other = machines[0], f"{vm}-other"
+    shared_cluster.create(other, "4M")
+    a.millpond("disk", "attach", "--host", "host0", "--libvirt", "--vm", "vm", other)
+    a.virsh("destroy", "vm")
+    a.virsh("start", "vm")
+    (tmp_path / "device.xml").write_text(plain_device(other, "vdx"))
+    assert "Denied by server" in a.virsh("attach-device", "vm", tmp_path / "device.xml", status=1)
+
+
+def test_a_vm_may_have_a_name_that_libvirt_escapes(machines: Machines, vm: str) -> None:
+    a, name = machines[0], "Ann's <\"R&D\">"
+    a.virsh("destroy", "vm")
+    a.virsh("domrename", "vm", name)
+    try:
+        a.virsh("start", name)
+        a.wait_for_work(stamp=False)
+    finally:
+        a.virsh("destroy", name, status=None)
+        a.virsh("domrename", name, "vm")
+
+
 def test_any_user_can_read_the_pid_file(machines: Machines, vm: str) -> None:
     """The package's host is not root."""
     assert (machines[0].root / "qemu/vm.pid").stat().st_mode & 0o004

@@ -42,15 +42,15 @@ void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
   if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
 }
 
-// Only the source of a migration is still active by now.
-void check_fits(const pb::Disk& disk, const pb::VmOrder& order, meta::LastRecord last) {
+// Only the source of a migration is still active by now. `stopped` are the others that may resume.
+void check_fits(const pb::Disk& disk, const pb::VmOrder& order, const meta::Processes& stopped) {
   if (!order.has_resumes()) return;
   const auto is_it = std::bind_front(meta::is_same_process, std::cref(order.resumes()));
   const auto is_source = [&](const pb::Attachment& attachment) {
     return order.migrating() && meta::is_active(disk, attachment) &&
            is_it(attachment.client().process());
   };
-  if (std::ranges::any_of(meta::stopped_vms(disk, last), is_it)) return;
+  if (std::ranges::any_of(stopped, is_it)) return;
   if (std::ranges::any_of(disk.attachments(), is_source)) return;
   probe("host.unfit_memory_refused");
   throw Error(Code::kExists,
@@ -141,6 +141,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
   }
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
   attachment.set_pid_file(order.pid_file());
+  if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
   for (;;) {
     Result<pb::VmAttached> done = co_await attempt(try_attach_vm(order, attachment));
@@ -182,10 +183,15 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
     check_still_named(record, order);
     clear_the_way(record, host, false, silent, last);
     check_room_for(record, attachment, last);
-    check_fits(record, order, last);
+    check_fits(record, order, meta::stopped_vms(record, last));
+    if (order.has_running()) meta::forget_stops(record, order.running());
     erase_unused(record, host, order);
     meta::add_attachment(record, attachment);
   });
+  // A save of it will not fit what the disk held when it was last unplugged.
+  if (order.has_running()) {
+    co_await meta::forget_stops_in_snapshots(context_.meta, disk.id(), order.running());
+  }
   co_return attached;
 }
 
@@ -198,7 +204,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
     silent = co_await ask_about_clients(network_, uplink_, disk, {next->client().host()}, {});
   }
   attachment.set_unconfirmed(!order.read_only());
-  const auto begin = [=, id = meta::new_id(context_.env), this](pb::Disk& record) {
+  const auto begin = [=, id = meta::new_id(context_.env)](pb::Disk& record) {
     if (meta::find_attachment(record, attachment.client()) != nullptr) return;
     const pb::Attachment* next = meta::find_next(record);
     if (hosts_in_the_way(record, host, true).empty() ||
@@ -206,7 +212,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
       throw Error(Code::kStale, "the disk's attachments have changed");
     }
     check_still_named(record, order);
-    check_fits(record, order, disks_.last_record(record));
+    check_fits(record, order, /*stopped=*/{});
     erase_unused(record, host, order);
     meta::begin_migration(record, id, attachment);
   };

@@ -1,6 +1,7 @@
 #include "host/role/clients.h"
 
 #include "protocol/cluster/level.h"
+#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -263,7 +264,10 @@ std::optional<Error> Clients::objection_to_write(const pb::Disk& disk, const Pre
   if (presence.uses.empty() || own == nullptr || !meta::is_active(disk, *own)) {
     throw Error(Code::kStale, "the client's attachment has ended");
   }
-  const bool may_write = !presence.refused && may_become_writer(*own, last);
+  // A VM that has left its source is still the disk's writer, though it has not taken it yet.
+  const pb::Attachment* next = meta::find_next(disk);
+  const bool may_write = !presence.refused && may_become_writer(*own, last) &&
+                         (next == nullptr || meta::may_be_source(*own, *next));
   const pb::Attachment* writer = find_firm_writer(disk, last);
   if (writer != nullptr && writer != own) {
     return Error(may_write ? Code::kBusy : Code::kDenied,
@@ -322,6 +326,16 @@ Task<> Clients::commit_refusal(DiskId disk, pb::Client client) {
 void Clients::note_confirmed(DiskId disk, const pb::Client& client) {
   if (const std::shared_ptr<Presence> presence = find(disk, client)) {
     for (const Use* use : presence->uses) use->confirmed.set();
+  }
+}
+
+void Clients::note_arrived(const pb::Process& vm) {
+  for (const auto& [disk, presences] : present_) {
+    for (const auto& presence : presences) {
+      if (meta::is_same_process(presence->client.process(), vm)) {
+        note_confirmed(disk, presence->client);
+      }
+    }
   }
 }
 

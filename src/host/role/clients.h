@@ -75,6 +75,8 @@ class Clients {
   Task<> begin_writing(const Use& use, std::shared_ptr<OwnedDisk> owned);
 
   void note_confirmed(DiskId disk, const pb::Client& client);
+  // Confirms all its connections, with no need of the metadata.
+  void note_arrived(const pb::Process& vm);
   // Returns once the disk's present connections are closed.
   Task<> disconnect(DiskId disk);
   // Gives those of its clients that are connected a moment to leave.

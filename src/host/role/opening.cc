@@ -12,13 +12,14 @@ namespace {
 constexpr int kMostSockets = 4;
 
 // A tool may have many connections, and through these an old one could deliver a late write, or be
-// another client's. The kernel keeps 15 characters of a program's name.
+// another client's. A VM's attachment would end with the proxy's process. The kernel keeps 15
+// characters of a program's name.
 constexpr auto kProxies = std::to_array<std::string_view>(
-    {"socat",          "socat1",   "ssh",        "sshd",     "sshd-session",
-     "dropbear",       "dbclient", "nc",         "netcat",   "ncat",
-     "nc.openbsd",     "stunnel",  "stunnel4",   "spiped",   "haproxy",
-     "nginx",          "envoy",    "ghostunnel", "websocat", "systemd-socket-",
-     "qemu-storage-da"});
+    {"socat",   "socat1", "ssh",   "sshd",       "sshd-session", "dropbear",       "dbclient",
+     "nc",      "netcat", "ncat",  "nc.openbsd", "stunnel",      "stunnel4",       "spiped",
+     "haproxy", "nginx",  "envoy", "ghostunnel", "websocat",     "systemd-socket-"});
+// It serves many VMs, and has one connection for each drive.
+constexpr std::string_view kStorageDaemon = "qemu-storage-da";
 
 std::string route_of(const Peer& peer) {
   return peer.address.empty() ? std::to_string(peer.user) : "tcp";
@@ -89,7 +90,8 @@ void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
   const Peer& peer = caller.peer;
   const bool is_hidden = peer.program.empty() && meta::came_by_name(attachment);
   const bool is_proxy =
-      attachment.kind() == pb::Attachment::TOOL && std::ranges::count(kProxies, peer.program) != 0;
+      std::ranges::count(kProxies, peer.program) != 0 ||
+      (attachment.kind() == pb::Attachment::TOOL && peer.program == kStorageDaemon);
   // Only its import has that name, and a relayed attachment would outlive one that is killed.
   const bool is_import = disk.made_temporary() && disk.name().starts_with("importing-") &&
                          peer.address.empty() && !meta::came_by_name(attachment);

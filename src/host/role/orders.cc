@@ -108,6 +108,8 @@ Task<pb::Done> Orders::disconnect(pb::RefreshOrder order) {
 }
 
 Task<pb::Done> Orders::confirm_vm(pb::VmOrder order) {
+  // Its writes may then wait for the move as long as that takes.
+  if (order.has_arrived()) clients_.note_arrived(order.arrived());
   co_await despite_lost_races([&] { return attaching_.confirm_vm(order); });
   co_return {};
 }

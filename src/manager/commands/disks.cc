@@ -5,6 +5,7 @@
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/obstacle.h"
+#include "protocol/meta/stopped_vms.h"
 #include "protocol/pool/absent_keepers.h"
 
 namespace millpond::manager {
@@ -76,8 +77,11 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
     order.set_revision(present.revision);
     co_await give_order(context, disk.owner(), control::kForgetName, order, Effect::kPreparatory);
   }
+  // A saved VM knows its disks by name, and the new one may be another of them.
+  co_await meta::forget_stops_in_snapshots(context.meta, disk.id());
   meta::Transaction transaction(context.meta);
   meta::end_attachments(disk);
+  meta::forget_stops(disk);
   meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());

@@ -41,13 +41,15 @@ bool awaits_client_by_name(const pb::Disk& disk, int64_t now) {
 }
 
 // A writer follows the writer. Where clients come by name, that may not have shown itself yet.
+bool may_be_source(const pb::Attachment& active, const pb::Attachment& next) {
+  return next.role() == pb::Attachment::READER || active.role() == pb::Attachment::WRITER ||
+         (active.role() == pb::Attachment::CANDIDATE && active.client().id().empty());
+}
+
 bool has_source(const pb::Disk& disk, const pb::Attachment& next) {
   return std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& other) {
-    const bool may_write =
-        other.role() == pb::Attachment::WRITER ||
-        (other.role() == pb::Attachment::CANDIDATE && other.client().id().empty());
     return other.client().host() != next.client().host() && is_active(disk, other) &&
-           (may_write || next.role() == pb::Attachment::READER);
+           may_be_source(other, next);
   });
 }
 

@@ -20,6 +20,8 @@ const pb::Attachment* find_next(const pb::Disk& disk);
 bool admits(const pb::Disk& disk, uint64_t migration);
 // Whether a client may still become the destination by the disk's name, at that Unix time there.
 bool awaits_client_by_name(const pb::Disk& disk, int64_t now);
+// Whether `next` may be following that one.
+bool may_be_source(const pb::Attachment& active, const pb::Attachment& next);
 // Whether a client that `next` is to follow may still be using the disk.
 bool has_source(const pb::Disk& disk, const pb::Attachment& next);
 

@@ -2,10 +2,20 @@
 
 #include <algorithm>
 
+#include "protocol/meta/keys.h"
+
 namespace millpond::meta {
 namespace {
 
 constexpr int kMostStoppedVms = 64;
+
+// Whether that changed it.
+bool remove_from(Processes& list, const std::optional<pb::Process>& vm) {
+  const auto is_it = [&](const pb::Process& each) { return !vm || is_same_process(each, *vm); };
+  const int before = list.size();
+  list.erase(std::remove_if(list.begin(), list.end(), is_it), list.end());
+  return list.size() != before;
+}
 
 }  // namespace
 
@@ -44,6 +54,21 @@ void note_went_back(pb::Disk& disk) {
   disk.clear_stopped_vms();
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
     if (is_in_use(disk, attachment)) attachment.set_went_back(true);
+  }
+}
+
+void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm) {
+  if (disk.has_stopped_vms()) remove_from(*disk.mutable_stopped_vms()->mutable_processes(), vm);
+}
+
+Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm) {
+  Reader reader(meta, Urgency::kUrgent);
+  for (auto& [snapshot, revision] : co_await reader.list(snapshots(disk))) {
+    if (!remove_from(*snapshot.mutable_stopped_vms(), vm)) continue;
+    Transaction transaction(meta, Urgency::kUrgent);
+    transaction.expect(snapshots(disk) / snapshot.name(), revision);
+    transaction.put(snapshots(disk) / snapshot.name(), snapshot);
+    if (!co_await transaction.commit()) throw Error(Code::kStale, "a snapshot has changed");
   }
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/client.h"
 
 namespace millpond::meta {
 
@@ -14,5 +15,10 @@ void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
 // running.
 void note_went_back(pb::Disk& disk);
+
+// These take one VM off the lists, or all if none is given. The second throws kStale if a snapshot
+// changes meanwhile.
+void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm = {});
+Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm = {});
 
 }  // namespace millpond::meta

@@ -112,6 +112,8 @@ void print_directions(const Context& context, const pb::Outcomes& outcomes, bool
                       bool libvirt) {
   Json json = Json::array();
   size_t index = 0;
+  // QEMU would start with the others, since `$(...)` loses the status.
+  if (qemu && !context.json && std::ranges::any_of(outcomes.outcomes(), &pb::Outcome::code)) return;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (outcome.code() != 0 || outcome.uri().empty()) continue;
     const Attachment disk{

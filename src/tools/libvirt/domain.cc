@@ -1,5 +1,7 @@
 #include "tools/libvirt/domain.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 #include <fstream>
@@ -127,6 +129,11 @@ std::optional<RunningVm> find_running(const std::string& name) {
   return vm;
 }
 
-std::filesystem::path pid_file_of(const std::string& name) { return run_file(name, ".pid"); }
+// libvirt escapes this file's name as it would XML, though not its neighbours'.
+std::filesystem::path pid_file_of(const std::string& name) {
+  const std::string escaped = absl::StrReplaceAll(
+      name, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}, {"\"", "&quot;"}});
+  return run_file(escaped, ".pid");
+}
 
 }  // namespace millpond::libvirt

@@ -146,8 +146,8 @@ void run_hook(const config::Config& config, const std::string& operation, const 
 
 void allow_resume(const std::string& vm) { allowance_note(vm).leave(""); }
 
-void require_running(const std::string& vm) {
-  if (find_running(vm)) return;
+pb::Process require_running(const std::string& vm) {
+  if (const std::optional<RunningVm> running = find_running(vm)) return running->process;
   throw Error(Code::kNotFound,
               "libvirt runs no VM {} on this machine, as far as {} shows this user", vm,
               kRunDirectory);
@@ -157,7 +157,7 @@ void attach_to_running(const config::Config& config, const std::string& vm, cons
   if (disk.name.contains('@')) return;  // a snapshot's printed name opens it
   const VmDisks disks(config, {.name = vm, .disks = {disk}});
   if (disks.empty()) throw Error(Code::kInvalid, "no host of this machine serves {}", disk.socket);
-  disks.attach({});
+  disks.attach_to_running(require_running(vm));
 }
 
 }  // namespace millpond::libvirt

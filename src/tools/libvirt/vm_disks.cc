@@ -112,6 +112,13 @@ Attached VmDisks::attach(const Memory& memory) const {
   return attached;
 }
 
+void VmDisks::attach_to_running(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_running() = process;
+    return without_reply(send_patiently(network, *disk.host, control::kAttachVm, disk.order));
+  });
+}
+
 void VmDisks::confirm(const pb::Process& process) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_arrived() = process;

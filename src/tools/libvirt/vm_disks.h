@@ -33,9 +33,10 @@ class VmDisks {
   // Whether any is a disk, and no snapshot, that it may write.
   bool has_writable() const;
 
-  // These two wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These three wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced.
   Attached attach(const Memory& memory) const;
+  void attach_to_running(const pb::Process& process) const;
   void confirm(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;

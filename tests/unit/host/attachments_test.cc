@@ -220,6 +220,15 @@ TEST_P(Attachments, AClientThatCannotBeSeenNeedsAToken) {
   }
 }
 
+// It would end with the proxy's process, and the VM could never reconnect.
+TEST_P(Attachments, AKnownProxyGetsNoVmsName) {
+  stop_vm();
+  const std::string name = name_for(kVm, 0);
+  EXPECT_FALSE(try_open(0, name, newcomer({.program = "socat"})));
+  EXPECT_THAT(refusal, HasSubstr("--token"));
+  EXPECT_TRUE(try_open(0, name, newcomer({.program = "qemu-storage-da"})));
+}
+
 TEST_P(Attachments, AnImportNeedsNoneThoughItsProcessCannotBeSeen) {
   pb::CreateDiskRequest request;
   request.set_name("importing-1");

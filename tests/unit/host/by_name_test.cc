@@ -84,6 +84,13 @@ TEST_P(ByName, CostsNoCommitBeyondTheClaim) {
   cluster.store().on_commit = nullptr;
 }
 
+TEST_P(ByName, AProcessThatIsHiddenOrMadeToBeSharedNeedsAToken) {
+  for (const char* program : {"", "qemu-storage-da"}) {
+    EXPECT_FALSE(try_open(0, "d", newcomer({.program = program})));
+    EXPECT_THAT(refusal, HasSubstr("disk attach d --host host0 --token"));
+  }
+}
+
 TEST_P(ByName, ASecondVmOnOneHostNeverWrites) {
   const ProcessName& name = newcomer();
   auto twin = open(0, "d", name);

@@ -124,6 +124,16 @@ TEST_P(Tokens, OneThatHasLetGoReturnsUntilAnotherWrites) {
   EXPECT_FALSE(try_open(0, name, remote()));
 }
 
+TEST_P(Tokens, OneThatWasTakenIsRefusedOnEveryHost) {
+  client = open(0, name, proxy());
+  client->write(0, 3);
+  attach(1, /*force=*/true);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_FALSE(try_open(index, name, proxy()));
+    EXPECT_THAT(refusal, HasSubstr("no attachment"));
+  }
+}
+
 TEST_P(Tokens, AClientThatVanishesLetsGo) {
   client = open(0, name, remote());
   client->write(0, 3);

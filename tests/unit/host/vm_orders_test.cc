@@ -58,6 +58,12 @@ class VmOrders : public ClientsSite {
     running.disk->write(0, 3);
     return save(0, std::move(running));
   }
+  // What `disk attach --vm` orders.
+  static pb::VmOrder plugging(const Vm& running, const std::string& name = "d") {
+    pb::VmOrder order = order_for(0, name);
+    *order.mutable_running() = meta::to_record(running.process->name());
+    return order;
+  }
   void expect_unfit(const pb::Process& stamp) {
     EXPECT_FALSE(resume(1, stamp).disk);
     EXPECT_THAT(refusal, HasSubstr("since this VM last used it"));
@@ -152,6 +158,78 @@ TEST_P(VmOrders, AVmThatHasLostItsDiskDoesNotRegainItByMigrating) {
   EXPECT_FALSE(migrate_in(1, stale).disk);
   save(2, std::move(rightful));
   EXPECT_FALSE(migrate_in(1, stale).disk);
+}
+
+TEST_P(VmOrders, NorFromAVmThatHasNotWrittenYet) {
+  const Vm stale = boot(0);
+  detach(/*force=*/true);
+  const Vm rightful = boot(2);
+  restart_host(2, 10s);
+  ASSERT_NE(record().owner(), host(2).name());
+  EXPECT_FALSE(migrate_in(record().owner() == host(0).name() ? 0 : 1, stale).disk);
+}
+
+TEST_P(VmOrders, AConfirmedWriteWaitsOutAnOutageOfTheMetadata) {
+  Vm source = boot(0);
+  const Vm moved = migrate_in(1, source);
+  source = {};
+  manager().pause();
+  const Client::Ticket write = moved.disk->send_write(0, 4);
+  TaskGroup outage(stage.env);
+  outage.spawn(after(25s, [&] { manager().resume(); }));
+  pb::VmOrder order = order_for(1);
+  *order.mutable_arrived() = meta::to_record(moved.process->name());
+  tell(1, control::kConfirmVm, order);
+  EXPECT_TRUE(moved.disk->succeeds(write));
+}
+
+TEST_P(VmOrders, NoToolWritesBetweenASourceAndItsDestination) {
+  Vm source = boot(0);
+  const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  const Vm moved = migrate_in(1, source);
+  source = {};
+  EXPECT_FALSE(tool->succeeds(tool->send_write(0, 9)));
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  EXPECT_EQ(moved.disk->read(0), 2);
+}
+
+TEST_P(VmOrders, WhatARunningVmWasGivenIsNotForTheNextOfItsName) {
+  create("e");
+  Vm running = boot(0);
+  ASSERT_TRUE(tell(0, control::kAttachVm, plugging(running, "e"))) << refusal;
+  save(0, std::move(running));
+  const Vm next = boot(0);
+  EXPECT_FALSE(try_open(0, "e", next.process->name()));
+}
+
+TEST_P(VmOrders, ASaveDoesNotFitASnapshotFromWhenItsDiskWasUnplugged) {
+  Vm running = boot(0);
+  running.disk->say_goodbye();
+  world.run_for(1s);
+  snapshot("d@unplugged");
+  ASSERT_TRUE(tell(0, control::kAttachVm, plugging(running))) << refusal;
+  snapshot("d@attached");
+  running.disk = open(0, "d", running.process->name());
+  running.disk->write(0, 3);
+  const pb::Process stamp = save(0, std::move(running));
+  for (const char* name : {"d@unplugged", "d@attached"}) {
+    roll_back(name);
+    expect_unfit(stamp);
+  }
+}
+
+TEST_P(VmOrders, ASaveDoesNotFitItsOtherDiskUnderThatName) {
+  create("e");
+  Vm running = boot(0);
+  ASSERT_TRUE(tell(0, control::kAttachVm, plugging(running, "e"))) << refusal;
+  open(0, "e", running.process->name())->say_goodbye();
+  const pb::Process stamp = save(0, std::move(running));
+  snapshot("e@saved");
+  ASSERT_EQ(rename("d", "aside"), "");
+  ASSERT_EQ(rename("e", "d"), "");
+  expect_unfit(stamp);
+  roll_back("d@saved");
+  expect_unfit(stamp);
 }
 
 TEST_P(VmOrders, ASaveResumesUntilTheDiskIsWritten) {
