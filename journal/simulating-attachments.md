@@ -19,14 +19,15 @@ By a model that had not written them. The guests and the checker were written fr
 
 ## What it found
 
-Five faults, each with a staged test:
+Six faults, each with a staged test:
 [two writers](bugs/a-migration-onto-its-sources-host-makes-two-writers.md),
+[a stale save that fits](bugs/a-snapshot-fits-the-save-of-a-vm-that-came-back.md),
 [an opening that outlives its client](bugs/an-opening-outlives-its-client.md),
 [force that spares a name](bugs/force-spares-an-attachment-that-changes-process.md),
 [a destination that hangs up](bugs/a-destination-that-hangs-up-loses-its-attachment.md) and
 [a compaction](bugs/a-compaction-fails-a-vms-attachment.md).
 
-More of the first failures were the checker's own, or the guests'. The one that looked worst, a VM resumed on other contents, was a throttled read that
+More of the first failures were the checker's own, or the guests'. The first VM that seemed resumed on other contents showed a throttled read that
 the VM's own next write had overtaken. Three more show the edges of the rules. `disk attach` prints a tool's name again and forgets its route, so
 whoever had that name before may open it first. `disk migrate` prints the name of a migration under way again, even a relayed one. And `disk disconnect` passes
 over a connection whose attachment has just ended.

@@ -1,5 +1,7 @@
 // Openings that meet a command, a migration, or the end of their own client.
+#include "protocol/control/host_methods.h"
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -49,6 +51,27 @@ TEST_P(OpeningRaces, ADestinationThatHangsUpAndRunsOnComesBack) {
   open(1, next, destination->name());
   world.run_for(1s);
   open(1, next, destination->name())->write(0, 3);
+}
+
+TEST_P(OpeningRaces, ASnapshotBetweenTwoConnectionsOfAVmDoesNotFitItsSave) {
+  const std::string name = name_for(pb::Attachment::VM, 0);
+  Process running = start();
+  open(0, name, running->name())->write(0, 3);
+  world.run_for(1s);
+  snapshot("d@between");
+  open(0, name, running->name())->write(0, 4);
+  pb::VmOrder order;
+  order.set_name("d");
+  order.set_pid_file("/run/vm.pid");
+  *order.mutable_resumes() = meta::to_record(running->name());
+  running.reset();
+  pb::SnapshotRequest rollback;
+  rollback.set_snapshot("d@between");
+  command(admin::kRollback, rollback);
+  rpc::Caller& peer = stage.network.peer(sim::Cluster::address_of(host(0).name()));
+  const auto resumed =
+      world.run(stage.process, attempt(peer.call(control::kAttachVm, order, kPatience)));
+  expect_to_fail("the save is refused", !resumed && resumed.error().code() == Code::kExists);
 }
 
 // Over a range of moments, so that one falls between the command's first look and its commit.
