@@ -303,14 +303,14 @@ void Appender::advance() {
     // Data is checked whenever it is used, but a pointer is followed once.
     if (front.record.header.kind == log::Kind::kPointer && !is_sound(front)) return;
     log::Record record = std::move(front.record);
-    const MemberSet sent = front.sent;
+    const Holders holders{.sent = front.sent, .durable = front.durable};
     front.done.notify_all();
     pending_.pop_front();
     pending_bytes_ -= record.data.size();
     ++acknowledged_;
     front_refused_since_ = kNever;
     wedged_ = false;
-    events_.acknowledged(std::move(record), sent);
+    events_.acknowledged(std::move(record), holders);
   }
   if (!pending_.empty() && pending_.front().sent.count() < copies_) {
     send_until(pending_.front(), copies_);

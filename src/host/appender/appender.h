@@ -20,8 +20,8 @@ inline Error changed_in_memory() {
 class Appender : private Tenant {
  public:
   struct Events {
-    // In order, before any writer hears of it. A late member of `sent` may have yet to store it.
-    std::function<void(log::Record, MemberSet sent)> acknowledged;
+    // In order, before any writer hears of it.
+    std::function<void(log::Record, Holders)> acknowledged;
     std::function<void()> fenced;
     // A record has changed in memory, and will never be acknowledged. A takeover finds its copies.
     std::function<void(Error)> spoiled;

@@ -1,5 +1,6 @@
 #include "host/appender/links.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "host/appender/history.h"
+#include "protocol/cluster/outage.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 
@@ -19,11 +21,22 @@ constexpr Duration kAilingBelievedAfter = 4s;
 // A link that is merely full looks slow or lossy too, until a while after hosts have spared it.
 constexpr Duration kAilingLinkBelievedAfter = 15s;
 constexpr Duration kAilingRememberedFor = 30s;
+// How long the managers have to deal another log for a silent member: one that they call down, and
+// one that they still hear.
+constexpr Duration kDealAwaitedIfDown = 2s;
+constexpr Duration kDealAwaitedIfUp = 9s;
+
+std::vector<NodeId> nodes_in(const LogSet& members) {
+  std::vector<NodeId> nodes;
+  for (const pb::Member& member : members) nodes.push_back(member.node());
+  return nodes;
+}
 
 // It serves only to keep writes going, never as the spare. A log may answer though its node's pool
-// has failed, and that node is about to be stopped.
-bool is_last_resort(const pb::NodeView& view) {
-  return view.node().draining() || view.ailment() == pb::STALLED;
+// has failed, and that node is about to be stopped. One that drains is soon taken out of the hand.
+bool is_last_resort(const pb::NodeView& view, const std::vector<NodeId>& hand) {
+  return view.ailment() == pb::STALLED ||
+         (view.node().draining() && !absl::c_linear_search(hand, view.node().id()));
 }
 
 }  // namespace
@@ -115,7 +128,76 @@ Task<> Links::keep_choosing() {
   }
 }
 
-// The logs that the managers dealt to this host, and then the rest by rendezvous hashing, which
+// A manager that has no deal stored makes one up, which counts only until one has been stored.
+void Links::note_hand() {
+  const pb::ClusterView& view = directory().view();
+  if (view.hand() == 0 && hand_number_ != 0) return;
+  if (view.hand() == hand_number_ && std::ranges::equal(view.logs(), hand_)) return;
+  hand_number_ = view.hand();
+  hand_.assign(view.logs().begin(), view.logs().end());
+  is_asked_ = hand_ != nodes_in(log_set_);
+  prefer(hand_, nodes_in(log_set_));
+}
+
+void Links::prefer(std::vector<NodeId> nodes, const std::vector<NodeId>& then) {
+  nodes.insert(nodes.end(), then.begin(), then.end());
+  if (std::exchange(preferred_, std::move(nodes)) != preferred_) ranked_edition_ = 0;
+}
+
+Links::Roll Links::call_roll() const {
+  Roll roll;
+  for (const pb::Member& member : log_set_) {
+    const auto link = links_.find(member.node());
+    if (link == links_.end() || !link->second->alive()) {
+      roll.silent.push_back(member.node());
+    } else {
+      ++(link->second->boot() == member.boot() ? roll.answering : roll.restarted);
+    }
+  }
+  return roll;
+}
+
+// A silent member may answer again, and if not the managers know best what should replace it.
+bool Links::awaits_managers(const Roll& roll) {
+  const Time now = env().now();
+  silent_since_ = roll.silent.empty() ? kNever : std::min(silent_since_, now);
+  if (roll.silent.empty() || is_asked_ || roll.restarted > 0 || roll.answering < copies())
+    return false;
+  return std::ranges::all_of(roll.silent, [&](NodeId node) {
+    const pb::NodeView* view = directory().node(node);
+    return view != nullptr && view->ailment() != pb::STALLED &&
+           now < silent_since_ + (view->up() ? kDealAwaitedIfUp : kDealAwaitedIfDown);
+  });
+}
+
+std::string_view Links::reason_for(const Roll& roll, const LogSet& chosen) const {
+  if (roll.restarted > 0) return "restarted";
+  if (roll.answering < copies()) return "too_few";
+  if (is_asked_) return roll.silent.empty() ? "dealt" : "down";
+  if (!roll.silent.empty()) return "silent";
+  if (chosen.size() > log_set_.size()) return "vacancy";
+  return is_lasting_ ? "ailing" : "outage_over";
+}
+
+void Links::count_epoch_change(const LogSet& members) {
+  ++epoch_changes_[same_members(members, log_set_) ? "wedged" : reason_];
+}
+
+void Links::describe(pb::HostReport& report) const {
+  report.set_logs(log_set_.size());
+  report.set_hand(hand_number_);
+  if (const std::vector<NodeId> own = nodes_in(log_set_);
+      is_lasting_ && !is_asked_ && own != hand_) {
+    report.mutable_own_logs()->Assign(own.begin(), own.end());
+  }
+  for (const auto& [reason, count] : epoch_changes_) {
+    pb::EpochChanges& changes = *report.add_epoch_changes();
+    changes.set_reason(std::string(reason));
+    changes.set_count(count);
+  }
+}
+
+// The preferred logs, and then the rest by rendezvous hashing, which
 // scatters the hosts of a failed node. A slow node comes after all the sound ones.
 const std::vector<const pb::NodeView*>& Links::ranked_nodes() {
   std::vector<const pb::NodeView*>& nodes = ranked_;
@@ -127,23 +209,25 @@ const std::vector<const pb::NodeView*>& Links::ranked_nodes() {
   for (const pb::NodeView& view : directory().view().nodes()) nodes.push_back(&view);
   std::ranges::sort(nodes, {}, [this](const pb::NodeView* view) {
     const pb::Node& node = view->node();
-    const auto& dealt = directory().view().logs();
-    const auto place = std::ranges::find(dealt, node.id()) - dealt.begin();
-    return std::tuple(is_last_resort(*view), is_ailing(node.id()), place,
+    const auto place = std::ranges::find(preferred_, node.id()) - preferred_.begin();
+    return std::tuple(is_last_resort(*view, hand_), is_ailing(node.id()), place,
                       mix(rank_seed_, node.id()));
   });
   return nodes;
 }
 
 void Links::choose() {
+  note_hand();
+  const std::vector<const pb::NodeView*>& ranked = ranked_nodes();
+  const Roll roll = call_roll();
+  if (awaits_managers(roll)) return;
   std::vector<std::shared_ptr<NodeLink>> candidates;
   std::set<std::string_view> domains;
   LogSet chosen;
-  std::vector<std::string> names;
   bool settled = true;
-  for (const pb::NodeView* view : ranked_nodes()) {
+  for (const pb::NodeView* view : ranked) {
     const pb::Node& node = view->node();
-    if (std::ssize(domains) >= copies() + (is_last_resort(*view) ? 0 : 1)) break;
+    if (std::ssize(domains) >= copies() + (is_last_resort(*view, hand_) ? 0 : 1)) break;
     if (domains.contains(node.domain()) || (!view->up() && !links_.contains(node.id()))) continue;
     const NodeLink& link = *candidates.emplace_back(to(node.id()));
     if (link.alive()) {
@@ -151,7 +235,6 @@ void Links::choose() {
       member.set_node(node.id());
       member.set_boot(link.boot());
       member.set_log(link.log_id());
-      names.push_back(node.name());
     } else if (link.untried()) {
       settled = false;
     } else {
@@ -162,13 +245,27 @@ void Links::choose() {
   const NodeId spare = chosen.size() > copies() ? chosen.rbegin()->node() : 0;
   shared_.ailing_spare = spare != 0 && is_ailing(spare) ? spare : 0;
   candidates_ = std::move(candidates);
-  if (settled && !same_members(chosen, log_set_)) {
+  if (settled) settle_on(std::move(chosen), roll);
+}
+
+// A set that is short of members, or was all that an outage left, yields to the one before it.
+void Links::settle_on(LogSet chosen, const Roll& roll) {
+  if (!same_members(chosen, log_set_)) {
+    reason_ = reason_for(roll, chosen);
     if (!shared_.tenants.empty()) {
-      spdlog::info("its disks move to the logs of [{}]", fmt::join(names, ", "));
+      std::vector<std::string> names;
+      for (const NodeId node : nodes_in(chosen))
+        names.push_back(directory().node(node)->node().name());
+      spdlog::info("its disks move to the logs of [{}]: {}", fmt::join(names, ", "), reason_);
     }
     log_set_ = std::move(chosen);
     log_set_changed_.notify_all();
   }
+  is_asked_ = false;
+  if (log_set_.size() < copies()) outage_until_ = env().now() + cluster::kOutageLasts;
+  is_lasting_ =
+      has_log_set() && log_set_.size() >= std::ssize(hand_) && env().now() >= outage_until_;
+  if (is_lasting_) prefer(nodes_in(log_set_), hand_);
 }
 
 }  // namespace millpond::appender

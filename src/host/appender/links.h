@@ -15,6 +15,12 @@ namespace millpond::appender {
 using LogSet = google::protobuf::RepeatedPtrField<pb::Member>;
 using MemberSet = std::bitset<8>;  // by their places in a log set
 
+// Which members of its epoch have a record.
+struct Holders {
+  MemberSet sent;     // a late one may have yet to store it
+  MemberSet durable;  // they have said so, in the boots that the epoch names
+};
+
 bool same_members(const LogSet& a, const LogSet& b);
 
 class Links {
@@ -38,7 +44,9 @@ class Links {
   int copies() const { return static_cast<int>(directory().view().copies()); }
 
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of
-  // the host uses the same ones, so that their records share messages.
+  // the host uses the same ones, so that their records share messages. A change costs every disk
+  // an epoch. So it is left to the managers while enough members answer, and a member that has
+  // been replaced is not taken back unless they deal it again.
   const LogSet& log_set() const { return log_set_; }
   bool has_log_set() const { return !log_set_.empty() && log_set_.size() >= copies(); }
   // Whether a disk in an epoch of `members` should move to the log set.
@@ -49,6 +57,10 @@ class Links {
     while (!has_log_set()) co_await log_set_changed_.wait();
   }
   Condition& log_set_changed() { return log_set_changed_; }
+
+  // A disk has replaced its epoch, which had `members`.
+  void count_epoch_change(const LogSet& members);
+  void describe(pb::HostReport& report) const;
 
   // The link stays up for as long as somebody holds it.
   std::shared_ptr<NodeLink> to(NodeId node);
@@ -71,7 +83,20 @@ class Links {
   Hedging& fetching() { return fetching_; }
 
  private:
+  // Of the members of the log set.
+  struct Roll {
+    int answering = 0;
+    int restarted = 0;
+    std::vector<NodeId> silent;
+  };
+
   Task<> keep_choosing();
+  void note_hand();
+  void prefer(std::vector<NodeId> nodes, const std::vector<NodeId>& then);
+  Roll call_roll() const;
+  bool awaits_managers(const Roll& roll);
+  std::string_view reason_for(const Roll& roll, const LogSet& chosen) const;
+  void settle_on(LogSet chosen, const Roll& roll);
   const std::vector<const pb::NodeView*>& ranked_nodes();
   bool note_ailments();
   bool is_ailing(NodeId node) const;
@@ -91,6 +116,15 @@ class Links {
   };
   std::map<NodeId, Ailing> ailing_;
   Appetites appetites_;
+  std::vector<NodeId> hand_;  // as last dealt
+  uint64_t hand_number_ = 0;
+  bool is_asked_ = false;  // to move to the hand, and has yet to
+  std::vector<NodeId> preferred_;
+  Time silent_since_ = kNever;  // some member has been
+  Time outage_until_ = Time::min();
+  bool is_lasting_ = false;  // the log set is whole, and is no stopgap
+  std::string_view reason_;  // for its last change
+  std::map<std::string_view, uint64_t> epoch_changes_;
   LogSet log_set_;
   Condition log_set_changed_;
   Hedging appending_{shared_.network.extras()};

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
@@ -119,7 +120,7 @@ void Disk::check_staying(uint64_t bytes_numbered) const {
   throw Error(bytes_numbered == 0 ? Code::kDenied : Code::kFenced, "the disk is leaving this host");
 }
 
-void Disk::on_acknowledged(log::Record record, appender::MemberSet holders) {
+void Disk::on_acknowledged(log::Record record, appender::Holders holders) {
   context_.totals.written_bytes +=
       record.header.kind == log::Kind::kZero ? 0 : record.header.length;
   if (record.header.kind == log::Kind::kPointer)
@@ -277,6 +278,8 @@ Task<> Disk::replace_epoch() {
   const Tenure::Lock lock = co_await tenure_.lock();
   if (!appender_->wants_new_epoch()) co_return;
   probe("disk.epoch_replaced");
+  context_.links.count_epoch_change(appender_->epoch().members());
+  const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
   const pb::Epoch next = tenure_.draft_epoch();
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     *disk.add_epochs() = next;
@@ -286,11 +289,13 @@ Task<> Disk::replace_epoch() {
 
   appender_->use_epoch(next);
   const Seq end = appender_->acknowledged();
+  const bool is_whole = !is_wedged && keeps_copies(tail_, record(), context_.links.copies());
   const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    if (is_whole) mark_needless_members(disk);
     disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
   };
   co_await tenure_.commit(lock, meta::Urgency::kNormal, end_previous);
-  tasks_.spawn(restore_copies(end));
+  if (!is_whole) tasks_.spawn(restore_copies(end));
 }
 
 // An old epoch's records may be down to one copy, and destage is the log's only repair. If all the

@@ -98,7 +98,7 @@ class Disk {
   Task<> settle_shared_cut(const Tenure::Lock& lock);
   const pb::Cut* cut_of(LayerId layer) const;
   void on_destaged();
-  void on_acknowledged(log::Record record, appender::MemberSet holders);
+  void on_acknowledged(log::Record record, appender::Holders holders);
   void on_end();
   Task<> keep_epoch_current();
   Task<> replace_epoch();

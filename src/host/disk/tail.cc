@@ -21,7 +21,7 @@ bool Tail::has_too_many_records(size_t spare) const {
          size() * memory_.holders >= memory_.records;
 }
 
-void Tail::add(log::Record record, appender::MemberSet holders) {
+void Tail::add(log::Record record, appender::Holders holders) {
   const log::RecordHeader& header = record.header;
   CHECK(header.seq == last() + 1);
   std::shared_ptr<const map::Extents> pointed;
@@ -34,7 +34,8 @@ void Tail::add(log::Record record, appender::MemberSet holders) {
                                        .zero = header.kind == log::Kind::kZero,
                                        .checksum = header.data_checksum,
                                        .epoch = header.epoch,
-                                       .holders = holders,
+                                       .holders = holders.sent,
+                                       .durable = holders.durable,
                                        .pointed = std::move(pointed)});
   overlay_.add(added.range);
   (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;

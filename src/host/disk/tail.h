@@ -16,6 +16,7 @@ struct TailRecord {
   uint32_t checksum = 0;  // taken when the guest's bytes arrived
   log::EpochId epoch = 0;
   appender::MemberSet holders;  // those of the epoch that were sent it
+  appender::MemberSet durable;  // those that have acknowledged it
   Bytes data;
   std::shared_ptr<const map::Extents> pointed;  // a pointer has these, and no data
 
@@ -49,8 +50,9 @@ class Tail {
   Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
 
   // The next record in the sequence. A write may come without its data, unlike a pointer. Any
-  // member may hold one that a takeover has found.
-  void add(log::Record record, appender::MemberSet holders = appender::MemberSet().set());
+  // member may hold one that a takeover has found, and none is sure to.
+  void add(log::Record record,
+           appender::Holders holders = {.sent = appender::MemberSet().set(), .durable = {}});
   void drop_through(Seq seq);
   // From now on `find` gives what it would if the later records were not there.
   void hide_after(Seq seq);

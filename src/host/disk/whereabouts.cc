@@ -1,6 +1,7 @@
 #include "host/disk/whereabouts.h"
 
 #include <algorithm>
+#include <map>
 
 namespace millpond::disk {
 namespace {
@@ -23,7 +24,39 @@ void note_holders(pool::Origin& origin, uint32_t number, const Tail& tail, const
   }
 }
 
+// Those of `epoch` that `last` has too.
+appender::MemberSet remaining_in(const pb::Epoch& epoch, const pb::Epoch& last) {
+  appender::MemberSet remaining;
+  for (int i = 0; i < epoch.members_size(); ++i) {
+    remaining[i] = std::ranges::any_of(last.members(), [&](const pb::Member& member) {
+      return member.node() == epoch.members(i).node() && member.boot() == epoch.members(i).boot();
+    });
+  }
+  return remaining;
+}
+
 }  // namespace
+
+bool keeps_copies(const Tail& tail, const pb::Disk& disk, size_t copies) {
+  std::map<log::EpochId, appender::MemberSet> remaining;
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    remaining[epoch.id()] = remaining_in(epoch, *disk.epochs().rbegin());
+  }
+  for (Seq seq = tail.destaged() + 1; seq <= tail.last(); ++seq) {
+    const TailRecord& record = tail.at(seq);
+    if ((record.durable & remaining[record.epoch]).count() < copies) return false;
+  }
+  return true;
+}
+
+void mark_needless_members(pb::Disk& disk) {
+  for (pb::Epoch& epoch : *disk.mutable_epochs()) {
+    const appender::MemberSet remaining = remaining_in(epoch, *disk.epochs().rbegin());
+    for (int i = 0; i < epoch.members_size(); ++i) {
+      epoch.mutable_members(i)->set_needless(!remaining[i]);
+    }
+  }
+}
 
 // Only a clone's data stays where it was logged. Any other disk may become an image, which all
 // hosts read, and so is spread over all nodes: only the copies that happen to fall on its logs are

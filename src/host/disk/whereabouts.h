@@ -9,4 +9,10 @@ namespace millpond::disk {
 // Takes the batch's records, which must still be in `tail`.
 pool::Origin origin_of(Batch& batch, const Tail& tail, const pb::Disk& disk);
 
+// Whether every record of the tail was acknowledged by `copies` members of the disk's last epoch,
+// in the boots that it names.
+bool keeps_copies(const Tail& tail, const pb::Disk& disk, size_t copies);
+// If so, managers need not count on the earlier epochs' other members.
+void mark_needless_members(pb::Disk& disk);
+
 }  // namespace millpond::disk

@@ -93,7 +93,7 @@ class Host {
     report.set_name(options_.name);
     report.set_session(context_.session);
     report.set_disks(disks_.size());
-    report.set_logs(context_.links.log_set().size());
+    context_.links.describe(report);
     report.set_map_bytes(context_.pages.used_bytes());
     report.set_written_bytes(context_.totals.written_bytes);
     report.set_destaged_bytes(context_.totals.destaged_bytes);

@@ -4,6 +4,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/orders.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
 
 namespace millpond::manager {
@@ -255,9 +256,7 @@ Task<bool> try_disconnect(Context& context, pb::Disk seen) {
 // A takeover would wait for it, perhaps for longer than the operator does.
 Task<> require_logs_up(Context& context, const pb::Disk& disk) {
   const auto is_awaited = [&](const pb::Node& node) {
-    const auto has_it = [&](const pb::Epoch& epoch) {
-      return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) > 0;
-    };
+    const auto has_it = [&](const pb::Epoch& epoch) { return meta::needs_log(epoch, node.id()); };
     return !context.liveness.node_up(node.boot()) && std::ranges::any_of(disk.epochs(), has_it);
   };
   const Time deadline = context.env().now() + kOperatorPatience;

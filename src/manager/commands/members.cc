@@ -7,6 +7,7 @@
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/log/protocol.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
 
@@ -100,7 +101,7 @@ Task<> check_log_is_spare(meta::Reader& reader, const Witnesses& witnesses, pb::
            (witness == witnesses.end() || witness->second != member.boot());
   };
   const auto needs_it = [&](const pb::Epoch& epoch) {
-    return std::ranges::count(epoch.members(), node.id(), &pb::Member::node) != 0 &&
+    return meta::needs_log(epoch, node.id()) &&
            (up || std::ranges::any_of(epoch.members(), may_lack_records));
   };
   size_t disks = 0;

@@ -70,6 +70,7 @@ void Census::take(const pb::Entry& entry) {
   disk.logs.clear();
   for (const pb::Epoch& epoch : record_.epochs()) {
     for (const pb::Member& member : epoch.members()) {
+      if (member.needless()) continue;
       const std::pair log(member.node(), absl::HashOf(member.boot()));
       if (std::ranges::count(disk.logs, log) == 0) disk.logs.push_back(log);
     }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "manager/health/problems.h"
 #include "protocol/cluster/ailment.h"
@@ -99,6 +100,18 @@ void judge_running(pb::ClusterStatus& status, const pb::NodeStatus& node,
   }
 }
 
+void judge_absences(pb::ClusterStatus& status, const std::string& name,
+                    const Absences::Record& absences, Time now) {
+  if (!absences.flaps(now)) return;
+  std::string why = fmt::format("it has lately gone down and come back {} times", absences.count);
+  if (now < absences.trusted_at) {
+    why += fmt::format(", and is dealt no hosts for {:.0f} min more",
+                       std::ceil(in_seconds(absences.trusted_at - now) / 60));
+  }
+  add(status, pb::Problem::WARNING, fmt::format("node {} is flapping", name), std::move(why),
+      fmt::format("look at its machine and its link, or `millpond node drain {}`", name));
+}
+
 void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
                       const std::string& failure) {
   add(status, pb::Problem::WARNING, fmt::format("node {} is down: its drive has failed", name),
@@ -151,6 +164,8 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
       continue;
     }
     judge_running(status, node, diagnosis);
+    judge_absences(status, record.name(), context.overview.absences().of(record.id()),
+                   context.env().now());
     if (!record.unmet().empty()) {
       add(status, pb::Problem::WARNING, fmt::format("node {} is not as configured", record.name()),
           record.unmet(),

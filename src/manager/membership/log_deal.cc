@@ -1,10 +1,8 @@
 #include "manager/membership/log_deal.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
+#include <absl/algorithm/container.h>
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
@@ -12,183 +10,288 @@
 namespace millpond::manager {
 namespace {
 
-struct Log {
-  NodeId node;
-  uint64_t domain;
-  // A spare's load is anything from none to a first choice's, so each is evened out by itself.
-  uint64_t first_choice_of = 0;
-  uint64_t spare_of = 0;
-  absl::flat_hash_map<NodeId, size_t> stands_in_for{};  // at so many hosts
-};
+// All as parts of the mean load.
+constexpr double kMostLoad = 1.2;
+constexpr double kMostDealtLoad = 1.15;  // for the sake of an existing group
+constexpr double kGrossLoad = 1.5;
+// A move must leave the log that takes the host this far below where the other was, or the two
+// would pass it to and fro as weights waver.
+constexpr double kLeastGap = 0.1;
+// First choices that are no group have repair make one.
+constexpr double kCostOfNewGroup = 0.05;
 
-using Nodes = absl::flat_hash_set<NodeId>;
-// For each node, the members of its groups.
-using Memberships = std::map<NodeId, std::set<std::set<NodeId>>>;
+ptrdiff_t misfits(const std::vector<absl::flat_hash_set<NodeId>>& fits, NodeId spare) {
+  return std::ranges::count_if(fits, [&](const auto& fit) { return !fit.contains(spare); });
+}
 
-struct Hand {
-  std::vector<const Log*> firsts;
-  std::vector<Nodes> fits;  // for each of those, the nodes that make a group with the rest
-  Log* spare = nullptr;
+}  // namespace
 
-  ptrdiff_t misfits(const Log& log) const {
-    return std::ranges::count_if(fits, [&](const Nodes& fit) { return !fit.contains(log.node); });
+LogDeal::Slots LogDeal::Hand::all() const {
+  Slots members = firsts;
+  if (spare != nullptr) members.push_back(spare);
+  return members;
+}
+
+void LogDeal::Hand::count(int times) const {
+  for (Slot* first : firsts) first->load += times * weight;
+  if (spare == nullptr) return;
+  spare->spare_of += times;
+  for (const Slot* first : firsts) spare->stands_in_for[first->node] += times;
+}
+
+size_t LogDeal::Hand::inherited(const Slot& log) const {
+  size_t most = 0;
+  for (const Slot* first : firsts) {
+    const auto found = log.stands_in_for.find(first->node);
+    if (found != log.stands_in_for.end()) most = std::max(most, found->second);
   }
-  // The most hosts that `log` would inherit from one of these first choices.
-  size_t inherited(const Log& log) const {
-    size_t most = 0;
-    for (const Log* first : firsts) {
-      const auto found = log.stands_in_for.find(first->node);
-      if (found != log.stands_in_for.end()) most = std::max(most, found->second);
+  return most;
+}
+
+LogDeal::LogDeal(size_t copies, const std::vector<Log>& logs,
+                 const std::set<std::set<NodeId>>& groups, std::vector<Host> hosts)
+    : copies_(copies) {
+  absl::flat_hash_map<std::string, size_t> domains;
+  absl::flat_hash_map<NodeId, Slot*> by_node;
+  slots_.reserve(logs.size());
+  for (const Log& log : logs) {
+    const size_t domain = domains.try_emplace(log.domain, domains.size()).first->second;
+    by_node[log.node] = &slots_.emplace_back(log, domain);
+  }
+  for (const std::set<NodeId>& members : groups) {
+    for (const NodeId node : members) {
+      if (by_node.contains(node)) by_node[node]->groups.push_back(members);
     }
-    return most;
   }
-  void take(Log* log) {
-    spare = log;
-    if (spare == nullptr) return;
-    ++spare->spare_of;
-    for (const Log* first : firsts) ++spare->stands_in_for[first->node];
+  for (const Host& host : hosts) {
+    Hand& hand = hands_.emplace_back(checksum(bytes_in(host.name)), host.weight, host.may_move);
+    for (size_t i = 0; i < std::min(host.logs.size(), copies + 1); ++i) {
+      const auto found = by_node.find(host.logs[i]);
+      if (found == by_node.end() || !admits(hand.firsts, *found->second)) continue;
+      (i < copies ? hand.firsts.emplace_back() : hand.spare) = found->second;
+    }
+    hand.count(1);
   }
-  Log* give_up() {
-    --spare->spare_of;
-    for (const Log* first : firsts) --spare->stands_in_for[first->node];
-    return std::exchange(spare, nullptr);
-  }
-};
+}
 
-// The nodes that are in a group with all of `hand`.
-Nodes partners_of(const Memberships& memberships, const std::vector<const Log*>& hand) {
+std::vector<NodeId> LogDeal::logs_of(size_t host) const {
+  std::vector<NodeId> nodes;
+  for (const Slot* log : hands_.at(host).all()) nodes.push_back(log->node);
+  return nodes;
+}
+
+bool LogDeal::admits(const Slots& members, const Slot& log) {
+  return std::ranges::count(members, log.domain_index, &Slot::domain_index) == 0;
+}
+
+// The nodes that are in a group with all of `members`.
+LogDeal::Nodes LogDeal::partners_of(const Slots& members) {
   Nodes partners;
-  if (hand.empty()) return partners;
-  for (const std::set<NodeId>& members : memberships.at(hand.front()->node)) {
-    if (std::ranges::all_of(hand, [&](const Log* log) { return members.contains(log->node); })) {
-      partners.insert(members.begin(), members.end());
+  if (members.empty()) return partners;
+  for (const std::set<NodeId>& group : members.front()->groups) {
+    if (std::ranges::all_of(members, [&](const Slot* log) { return group.contains(log->node); })) {
+      partners.insert(group.begin(), group.end());
     }
   }
   return partners;
 }
 
-uint64_t hash_of(const std::string& name) { return checksum(bytes_in(name)); }
-
-bool admits(const std::vector<const Log*>& hand, const Log& log) {
-  return std::ranges::count(hand, log.domain, &Log::domain) == 0;
+// For each first choice, the nodes that make a group with the rest.
+std::vector<LogDeal::Nodes> LogDeal::fits_for(const Hand& hand) {
+  std::vector<Nodes> fits;
+  for (Slot* absent : hand.firsts) {
+    Slots rest = hand.firsts;
+    std::erase(rest, absent);
+    fits.push_back(partners_of(rest));
+  }
+  return fits;
 }
 
-// The log of the least rank, among those in other domains.
-Log* best_for(std::vector<Log>& logs, const std::vector<const Log*>& hand, const auto& rank) {
-  Log* best = nullptr;
-  for (Log& log : logs) {
-    if (admits(hand, log) && (best == nullptr || rank(log) < rank(*best))) best = &log;
+// The log of the least rank, and an open one if there is any.
+LogDeal::Slot* LogDeal::best_of(const auto& is_eligible, const auto& rank) {
+  Slot* best = nullptr;
+  std::pair<State, decltype(rank(*best))> least;
+  for (Slot& log : slots_) {
+    if (log.state == State::kAbsent || !is_eligible(log)) continue;
+    const std::pair own(log.state, rank(log));
+    if (best == nullptr || own < least) std::tie(best, least) = std::pair(&log, own);
   }
   return best;
 }
 
-// Rendezvous hashing with bounded loads: the host gets the log that it ranks highest among those
-// below `bound`. So when a host or a node comes or goes, most hosts keep their logs. A log reaches
-// its bound only if it is in each of the `hands_left`, this one included, once it lacks as many.
-void deal_first_choice(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
-                       uint64_t bound, uint64_t hands_left, std::vector<const Log*>& hand) {
-  const Nodes partners = partners_of(memberships, hand);
-  Log* const best = best_for(logs, hand, [&](const Log& log) {
-    const uint64_t load = log.first_choice_of;
-    return std::tuple(!partners.contains(log.node), load < bound ? 0 : load,
-                      load + hands_left > bound, mix(host, log.node));
-  });
-  if (best == nullptr) return;
-  ++best->first_choice_of;
-  hand.push_back(best);
+// One that nothing can replace keeps its place, which its host gives it again when it is back.
+void LogDeal::drop_absent(Hand& hand) {
+  for (Slot* member : hand.all()) {
+    if (member->state != State::kAbsent) continue;
+    Slots rest = hand.all();
+    std::erase(rest, member);
+    const auto can_replace = [&](const Slot& log) {
+      return log.state != State::kAbsent && admits(rest, log);
+    };
+    if (std::ranges::none_of(slots_, can_replace)) continue;
+    std::erase(hand.firsts, member);
+    if (hand.spare == member) hand.spare = nullptr;
+  }
 }
 
-// Likewise. Whichever first choice it stands in for, it should make a group with the rest. A
-// log that fails should hand its hosts to as many others as it can.
-void deal_spare(std::vector<Log>& logs, const Memberships& memberships, uint64_t host,
-                uint64_t bound, Hand& hand) {
-  for (const Log* absent : hand.firsts) {
-    std::vector<const Log*> rest = hand.firsts;
-    std::erase(rest, absent);
-    hand.fits.push_back(partners_of(memberships, rest));
+// The spare stays a member, and may become a first choice.
+void LogDeal::deal_firsts(Hand& hand, double bound) {
+  while (hand.firsts.size() < copies_) {
+    const Nodes partners = partners_of(hand.firsts);
+    const Slots members = hand.all();
+    Slot* best = best_of(
+        [&](const Slot& log) { return &log == hand.spare || admits(members, log); },
+        [&](const Slot& log) {
+          return std::tuple(log.load + hand.weight > bound ? log.load : 0,
+                            !partners.contains(log.node), log.load, mix(hand.seed, log.node));
+        });
+    if (best == nullptr) return;
+    if (best == hand.spare) hand.spare = nullptr;
+    hand.firsts.push_back(best);
   }
-  hand.take(best_for(logs, hand.firsts, [&](const Log& log) {
-    return std::tuple(log.spare_of < bound ? 0 : log.spare_of, hand.misfits(log),
-                      hand.inherited(log), mix(host, log.node));
-  }));
+}
+
+// Whichever first choice it stands in for, it should make a group with the rest. A log that fails
+// should hand its hosts to as many others as it can.
+void LogDeal::deal_spare(Hand& hand) {
+  if (hand.spare != nullptr || slots_.empty()) return;
+  const std::vector<Nodes> fits = fits_for(hand);
+  const size_t bound = ceil_div(hands_.size(), slots_.size());
+  hand.spare =
+      best_of([&](const Slot& log) { return admits(hand.firsts, log); },
+              [&](const Slot& log) {
+                return std::tuple(log.spare_of < bound ? 0 : log.spare_of, misfits(fits, log.node),
+                                  hand.inherited(log), mix(hand.seed, log.node));
+              });
 }
 
 // Only if that leaves the two fewer logs to inherit twice, and no more groups missing.
-bool swap_spares(Hand& a, Hand& b) {
-  if (b.spare == nullptr || !admits(a.firsts, *b.spare) || !admits(b.firsts, *a.spare) ||
-      a.misfits(*b.spare) + b.misfits(*a.spare) > a.misfits(*a.spare) + b.misfits(*b.spare)) {
+bool LogDeal::swap_spares(Hand& a, Hand& b) {
+  if (b.spare == nullptr || !admits(a.firsts, *b.spare) || !admits(b.firsts, *a.spare))
+    return false;
+  const std::vector<Nodes> fits_a = fits_for(a);
+  const std::vector<Nodes> fits_b = fits_for(b);
+  if (misfits(fits_a, b.spare->node) + misfits(fits_b, a.spare->node) >
+      misfits(fits_a, a.spare->node) + misfits(fits_b, b.spare->node)) {
     return false;
   }
-  Log* const of_a = a.give_up();
-  Log* const of_b = b.give_up();
-  const bool gains = std::max(a.inherited(*of_b), b.inherited(*of_a)) <
-                     std::max(a.inherited(*of_a), b.inherited(*of_b));
-  a.take(gains ? of_b : of_a);
-  b.take(gains ? of_a : of_b);
+  a.count(-1);
+  b.count(-1);
+  const bool gains = std::max(a.inherited(*b.spare), b.inherited(*a.spare)) <
+                     std::max(a.inherited(*a.spare), b.inherited(*b.spare));
+  if (gains) std::swap(a.spare, b.spare);
+  a.count(1);
+  b.count(1);
   return gains;
 }
 
 // The last hosts had little choice, so a spare may inherit two hosts of one log while others
 // inherit none. The tries are bounded, since with many hosts to a node that cannot be helped.
-void spread_heirs(std::vector<Hand>& hands) {
+void LogDeal::spread_heirs(const std::vector<Hand*>& hands) {
   constexpr size_t kMostTries = 64;
   for (size_t i = hands.size(); i-- > 0;) {
-    Hand& hand = hands[i];
+    Hand& hand = *hands[i];
     if (hand.spare == nullptr || hand.inherited(*hand.spare) < 2) continue;
     for (size_t back = 1; back < std::min(hands.size(), kMostTries); ++back) {
-      if (swap_spares(hand, hands[(i + hands.size() - back) % hands.size()])) break;
+      if (swap_spares(hand, *hands[(i + hands.size() - back) % hands.size()])) break;
     }
   }
 }
 
-}  // namespace
-
-bool LogDeal::update(const Roster::Records& records) {
-  const size_t copies = records.cluster.copies();
-  uint64_t tag = copies;
-  std::vector<Log> logs;
-  for (const pb::Node& node : records.nodes) {
-    if (node.draining()) continue;
-    logs.push_back({.node = node.id(), .domain = hash_of(node.domain())});
-    tag = mix(tag, mix(node.id(), logs.back().domain));
+void LogDeal::mend() {
+  std::vector<Hand*> wanting;
+  for (Hand& hand : hands_) {
+    const Slots members = hand.all();
+    if (members.size() <= copies_ || std::ranges::count(members, State::kAbsent, &Slot::state) > 0)
+      wanting.push_back(&hand);
   }
-  Memberships memberships;
-  for (const Log& log : logs) memberships[log.node];
-  for (const auto& [group, revision] : records.groups) {
-    const std::set<NodeId> members(group.nodes().begin(), group.nodes().end());
-    for (const NodeId node : members) {
-      if (memberships[node].insert(members).second) tag = mix(tag, node);
-    }
+  // The light ones fill the gaps that the heavy ones leave.
+  std::ranges::stable_sort(wanting, std::greater(), &Hand::weight);
+  const auto present =
+      std::ssize(slots_) - std::ranges::count(slots_, State::kAbsent, &Slot::state);
+  const double bound = kMostDealtLoad * total_weight() * static_cast<double>(copies_) /
+                       static_cast<double>(std::max<ptrdiff_t>(present, 1));
+  std::vector<Hand*> fresh;
+  for (Hand* hand : wanting) {
+    if (hand->all().empty()) fresh.push_back(hand);
+    hand->count(-1);
+    drop_absent(*hand);
+    deal_firsts(*hand, bound);
+    deal_spare(*hand);
+    hand->count(1);
   }
-  for (const auto& [name, host] : records.hosts) tag = mix(tag, hash_of(name));
-  if (std::exchange(tag_, tag) == tag) return false;
-
-  hands_.clear();
-  if (logs.empty()) return true;
-  const uint64_t first_bound = ceil_div(records.hosts.size() * copies, logs.size());
-  const uint64_t spare_bound = ceil_div(records.hosts.size(), logs.size());
-  std::vector<Hand> hands;
-  for (const auto& [name, host] : records.hosts) {
-    const uint64_t left = records.hosts.size() - hands.size();
-    Hand& hand = hands.emplace_back();
-    for (size_t i = 0; i < copies; ++i) {
-      deal_first_choice(logs, memberships, hash_of(name), first_bound, left, hand.firsts);
-    }
-    deal_spare(logs, memberships, hash_of(name), spare_bound, hand);
-  }
-  spread_heirs(hands);
-  for (const auto& [name, host] : records.hosts) {
-    const Hand& hand = hands[hands_.size()];
-    std::vector<NodeId>& nodes = hands_[name];
-    for (const Log* log : hand.firsts) nodes.push_back(log->node);
-    if (hand.spare != nullptr) nodes.push_back(hand.spare->node);
-  }
-  return true;
+  spread_heirs(fresh);
 }
 
-std::vector<NodeId> LogDeal::of(const std::string& host) const {
-  const auto found = hands_.find(host);
-  return found == hands_.end() ? std::vector<NodeId>() : found->second;
+double LogDeal::total_weight() const {
+  return absl::c_accumulate(hands_ | std::views::transform(&Hand::weight), 0.0);
+}
+
+// Over the logs that have hosts, or could take some.
+double LogDeal::mean_load() const {
+  double load = 0;
+  double logs = 0;
+  for (const Slot& log : slots_) {
+    if (log.state == State::kAbsent) continue;
+    load += log.load;
+    logs += log.state == State::kOpen || log.load > 0 ? 1 : 0;
+  }
+  return logs == 0 ? 0 : load / logs;
+}
+
+// The one that leaves the busier of the two logs least busy.
+std::optional<LogDeal::Move> LogDeal::best_move_off(Slot& log, double mean) {
+  std::optional<Move> best;
+  for (size_t i = 0; i < hands_.size(); ++i) {
+    const Hand& hand = hands_[i];
+    // One that weighs next to nothing would pay its epochs for no gain.
+    if (!hand.may_move || hand.weight < mean / 1000 || !absl::c_linear_search(hand.firsts, &log))
+      continue;
+    Slots rest = hand.firsts;
+    std::erase(rest, &log);
+    const Nodes partners = partners_of(rest);
+    for (Slot& to : slots_) {
+      const double after = to.load + hand.weight;
+      if (to.state != State::kOpen || after > log.load - kLeastGap * mean || !admits(rest, to))
+        continue;
+      const double cost = std::max(after, log.load - hand.weight) + after / 1000 +
+                          (partners.contains(to.node) ? 0 : kCostOfNewGroup * mean);
+      if (!best || cost < best->cost) best = {.hand = i, .to = &to, .cost = cost};
+    }
+  }
+  return best;
+}
+
+std::optional<size_t> LogDeal::relieve() {
+  const double mean = mean_load();
+  Slots busy;
+  for (Slot& log : slots_) {
+    if (log.state != State::kAbsent && log.load > kMostLoad * mean) busy.push_back(&log);
+  }
+  std::ranges::stable_sort(busy, std::greater(), &Slot::load);
+  for (Slot* log : busy) {
+    const std::optional<Move> move = best_move_off(*log, mean);
+    if (!move) continue;
+    Hand& hand = hands_[move->hand];
+    hand.count(-1);
+    *std::ranges::find(hand.firsts, log) = move->to;
+    // The log that is relieved has the host's tail, so as the spare it saves a destage.
+    if (hand.spare == move->to) hand.spare = log;
+    if (hand.spare != nullptr && !admits(hand.firsts, *hand.spare)) hand.spare = nullptr;
+    deal_spare(hand);
+    hand.count(1);
+    return move->hand;
+  }
+  return std::nullopt;
+}
+
+size_t LogDeal::gross_excess() const {
+  const double mean = mean_load();
+  double excess = 0;
+  const double weight = total_weight();
+  for (const Slot& log : slots_) excess += std::max(log.load - kGrossLoad * mean, 0.0);
+  return weight <= 0 ? 0
+                     : static_cast<size_t>(excess / weight * static_cast<double>(hands_.size()));
 }
 
 }  // namespace millpond::manager

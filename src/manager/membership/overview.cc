@@ -25,8 +25,6 @@ constexpr Duration kUsageInterval = 2s;
 constexpr Duration kDiagnosisPerHost = 500us;
 constexpr Duration kUpdatePerNode = 1ms;
 constexpr size_t kEditionsKept = 64;
-// A deal weighs every node for every host, so at a large site changes share one.
-constexpr Duration kDealPausePerPair = 1us;
 // When thousands of hosts lack the groups at once, answers that all came too late would only be
 // asked for again. So they take turns, at this cost for each byte.
 constexpr Duration kPausePerListByte = 20ns;
@@ -124,7 +122,10 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse, SessionId session) {
   if (!nodes_.add_changes(pulse.nodes_tag(), reply)) {
     cluster::add_to_view(reply, encoded_nodes_);
   }
-  for (const NodeId node : deal_.of(pulse.host())) view.add_logs(node);
+  if (const pb::Hand* hand = hand_in(deal_.record, pulse.host())) {
+    *view.mutable_logs() = hand->logs();
+    view.set_hand(hand->number());
+  }
   if (!lacks_groups) return reply;
   const std::string* changes = groups_since(pulse.groups_tag());
   reply.set_changed_groups_only(changes != nullptr);
@@ -211,6 +212,7 @@ void Overview::update() {
 
   const bool changed = std::exchange(informed_, informed) != informed || worth_sending(next);
   if (follow_records() || changed) publish(std::move(next));
+  absences_.note(directory_.view(), env_.now());
 }
 
 // Whether the groups or the deal have changed.
@@ -224,14 +226,12 @@ bool Overview::follow_records() {
     const uint64_t tag = tag_of(groups_, true);
     changed = std::exchange(groups_tag_, tag) != tag;
     if (changed) note_edition();
-    const ptrdiff_t pairs = std::ssize(records.hosts) * std::ssize(records.nodes);
-    const Duration pause = kDealPausePerPair * pairs;
-    deal_due_ = dealt_ + (pause < kTick ? 0s : pause);
+    if (records.deal.revision != deal_.revision) {
+      deal_ = records.deal;
+      changed = true;
+    }
   }
-  if (env_.now() < deal_due_) return changed;
-  deal_due_ = kNever;
-  dealt_ = env_.now();
-  return deal_.update(records) || changed;
+  return changed;
 }
 
 void Overview::publish(pb::ClusterView next) {
@@ -253,7 +253,7 @@ void Overview::publish(pb::ClusterView next) {
 }
 
 uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
-  return mix(deal_.tag(), tag_of(part, informed_));
+  return mix(deal_.revision, tag_of(part, informed_));
 }
 
 bool Overview::worth_sending(const pb::ClusterView& next) const {

@@ -6,9 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "manager/membership/absences.h"
 #include "manager/membership/diagnosis.h"
 #include "manager/membership/liveness.h"
-#include "manager/membership/log_deal.h"
 #include "manager/membership/peers.h"
 #include "manager/membership/roster.h"
 #include "protocol/cluster/directory.h"
@@ -30,6 +30,7 @@ class Overview {
   // Whether it hears enough nodes to be believed about those that it does not hear.
   bool informed() const { return informed_; }
   uint32_t nodes_heard() const { return nodes_heard_; }
+  const Absences& absences() const { return absences_; }
   // See pb::HelloReply.
   uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
@@ -93,9 +94,8 @@ class Overview {
   std::string encoded_nodes_;
   std::string encoded_groups_;
   std::deque<Edition> editions_;  // the newest first
-  LogDeal deal_;
-  Time deal_due_ = kNever;
-  Time dealt_ = Time::min();
+  meta::Versioned<pb::Deal> deal_;
+  Absences absences_;
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;
   uint64_t own_groups_tag_ = 0;  // of those in the directory

@@ -36,6 +36,11 @@ std::vector<meta::Versioned<Record>> decode_all(const pb::RangeResult& result) {
 
 }  // namespace
 
+const pb::Hand* hand_in(const pb::Deal& deal, const std::string& host) {
+  const auto found = std::ranges::lower_bound(deal.hands(), host, {}, &pb::Hand::host);
+  return found == deal.hands().end() || found->host() != host ? nullptr : &*found;
+}
+
 Roster::Roster(Env& env, WatchedStore& store) : env_(env), store_(store), tasks_(env) {
   tasks_.spawn(inspect_store());
   tasks_.spawn(follow());
@@ -118,6 +123,7 @@ Task<> Roster::read_all(meta::Reader& reader, pb::Cluster cluster) {
   for (auto& host : co_await reader.list(meta::hosts()))
     next.hosts[host.record.name()] = host.record;
   next.groups = co_await reader.list(meta::groups());
+  if (auto deal = co_await reader.get(meta::deal_key())) next.deal = std::move(*deal);
   records_ = std::move(next);
 }
 
@@ -125,13 +131,15 @@ Task<> Roster::read_all(meta::Reader& reader, pb::Cluster cluster) {
 Task<bool> Roster::read_changes(meta::Reader& reader) {
   if (reader.revision() == records_.revision) co_return true;
   pb::ReadRequest request;
-  for (const std::string& prefix : {meta::nodes().text, meta::hosts().text, meta::groups().text}) {
+  for (const std::string& prefix :
+       {meta::nodes().text, meta::hosts().text, meta::groups().text, meta::deal_key().text}) {
     (*request.add_ranges() = meta::prefix_range(prefix)).set_changed_after(records_.revision);
   }
   const pb::ReadReply reply = co_await reader.read(std::move(request));
   auto nodes = decode_all<pb::Node>(reply.results(0));
   auto hosts = decode_all<pb::Host>(reply.results(1));
   auto groups = decode_all<pb::Group>(reply.results(2));
+  auto deals = decode_all<pb::Deal>(reply.results(3));
   const auto fits = [&](int result, size_t known, ptrdiff_t added) {
     return known + added == reply.results(result).count();
   };
@@ -145,7 +153,8 @@ Task<bool> Roster::read_changes(meta::Reader& reader) {
       !fits(2, records_.groups.size(), 0)) {
     co_return false;
   }
-  if (nodes.size() + hosts.size() + groups.size() != 0) ++records_.edition;
+  if (nodes.size() + hosts.size() + groups.size() + deals.size() != 0) ++records_.edition;
+  if (!deals.empty()) records_.deal = std::move(deals.front());
   for (auto& node : nodes) put_in_order(records_.nodes, std::move(node.record));
   for (auto& each : hosts) records_.hosts[each.record.name()] = each.record;
   for (auto& group : groups) put_in_order(records_.groups, std::move(group));

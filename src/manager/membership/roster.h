@@ -1,4 +1,5 @@
-// A manager's copy of the records that describe the cluster itself: its nodes, hosts and groups.
+// A manager's copy of the records that describe the cluster itself: its nodes, hosts and groups,
+// and the deal of logs.
 #pragma once
 
 #include <map>
@@ -10,6 +11,9 @@
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
+
+// Null if the host has been dealt none.
+const pb::Hand* hand_in(const pb::Deal& deal, const std::string& host);
 
 // Their changes are read when some manager commits one, and every few seconds in case word of one
 // was lost. While etcd is down the last copy stays.
@@ -23,6 +27,7 @@ class Roster {
     std::vector<pb::Node> nodes;  // by name
     std::map<std::string, pb::Host> hosts;
     std::vector<meta::Versioned<pb::Group>> groups;
+    meta::Versioned<pb::Deal> deal;
   };
 
   Roster(Env& env, WatchedStore& store);

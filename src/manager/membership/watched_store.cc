@@ -18,8 +18,9 @@ constexpr Duration kLedgerPause = 25ms;
 constexpr Duration kLedgerPatience = 3 * kLedgerPause;
 
 bool in_roster(std::string_view key) {
-  return key == meta::cluster_key().text || key.starts_with(meta::nodes().text) ||
-         key.starts_with(meta::hosts().text) || key.starts_with(meta::groups().text);
+  return key == meta::cluster_key().text || key == meta::deal_key().text ||
+         key.starts_with(meta::nodes().text) || key.starts_with(meta::hosts().text) ||
+         key.starts_with(meta::groups().text);
 }
 
 }  // namespace

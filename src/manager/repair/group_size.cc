@@ -74,11 +74,19 @@ std::string groups_to_pass_over(const Picture& picture) {
 std::vector<std::vector<NodeId>> wanted_siblings(const Picture& picture) {
   std::vector<std::vector<NodeId>> wanted;
   bool is_due = false;
-  for (const auto& [members, siblings] : siblings_in(picture)) {
+  const auto all = siblings_in(picture);
+  for (const auto& [members, siblings] : all) {
     is_due |= siblings.count_below(siblings.limit / 4 * 3) == 0;
     if (siblings.count_below(siblings.limit / 2) == 0) wanted.push_back(members);
   }
   if (!is_due) wanted.clear();
+  for (const std::set<NodeId>& pair : picture.pairs_in_use) {
+    const std::vector<NodeId> members(pair.begin(), pair.end());
+    const auto can_join = [&](NodeId id) {
+      return picture.node(id).takes_groups() && !picture.shares_domain(id, without(members, id));
+    };
+    if (!all.contains(members) && std::ranges::all_of(members, can_join)) wanted.push_back(members);
+  }
   return wanted;
 }
 

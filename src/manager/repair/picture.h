@@ -56,6 +56,9 @@ struct GroupState {
 // When a node last could not copy from another, by their ids, the lower first.
 using FailedLinks = std::map<std::pair<NodeId, NodeId>, Time>;
 
+// Sets of `copies` nodes.
+using Pairs = std::set<std::set<NodeId>>;
+
 class Picture {
  public:
   // `overdue` has the nodes that have been down for longer than the repair delay.
@@ -96,6 +99,7 @@ class Picture {
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;
   FailedLinks failed_links;
+  Pairs pairs_in_use;  // as hosts' first choices of logs
 
  private:
   void expect_copy(GroupState& group, NodeId joining, uint64_t copied);

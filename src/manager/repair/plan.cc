@@ -116,6 +116,11 @@ bool is_much_fuller(const NodeState& from, const NodeState& to, bool is_urgent) 
 bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan) {
   GroupState* best = nullptr;
   const NodeState* best_from = nullptr;
+  // A pair that hosts use would need a new group in place of this one.
+  const auto merit = [&](const NodeState& from, const GroupState& group) {
+    const std::set<NodeId> pair(group.record.nodes().begin(), group.record.nodes().end());
+    return std::tuple(from.fill(), !picture.pairs_in_use.contains(pair), group.bytes);
+  };
   for (GroupState& group : picture.groups) {
     if (group.is_moving() || group.bytes == 0 || group.bytes > to.room) continue;
     if (!picture.is_whole(group)) continue;
@@ -129,8 +134,7 @@ bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan)
           picture.failed_to_reach(to.id, group.final_nodes()) != Time::min()) {
         continue;
       }
-      if (best == nullptr ||
-          std::pair(from.fill(), group.bytes) > std::pair(best_from->fill(), best->bytes)) {
+      if (best == nullptr || merit(from, group) > merit(*best_from, *best)) {
         best = &group;
         best_from = &from;
       }

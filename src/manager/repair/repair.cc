@@ -99,6 +99,7 @@ class Maintainer {
     std::erase_if(failed_links_,
                   [&](const auto& each) { return each.second + kFailureCounts < env_.now(); });
     picture.failed_links = failed_links_;
+    picture.pairs_in_use = options_.pairs_in_use();
     for (const GroupState& group : picture.groups) {
       if (group.is_moving()) copied_[group.record.id()] = group.copied;
     }

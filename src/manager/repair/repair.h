@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "manager/repair/assessment.h"
+#include "manager/repair/picture.h"
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
 #include "runtime/rpc/network.h"
@@ -16,6 +17,8 @@ struct Options {
   Duration delay = 75s;              // how long a node may be away before its copies are rebuilt
   std::function<Reports()> reports;  // called a few times a second at most
   std::function<bool()> leads;       // a hint: whether this manager should do the work now
+  // The sets of logs that hosts write to first. Each is to have a group.
+  std::function<Pairs()> pairs_in_use = [] { return Pairs(); };
   // Told how much of each pool a rebuild is going to take, which writers should count as used.
   std::function<void(Promised)> promise = [](const Promised&) {};
   // Told what views should have in `passed_over`.

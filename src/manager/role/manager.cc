@@ -13,6 +13,7 @@
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
 #include "manager/membership/checksums.h"
+#include "manager/membership/dealer.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
 #include "manager/membership/strays.h"
@@ -155,6 +156,7 @@ class Manager {
   OldPrograms old_programs_;
   Hosts hosts_;
   Failover failover_;
+  Dealer dealer_;
   cleaner::Cleaner cleaner_;
   Context context_;
   Askers askers_{context_.meta};
@@ -184,6 +186,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       old_programs_(network, roster_, overview_),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
+      dealer_(meta_, roster_, liveness_, overview_,
+              [this] { return leads(kRepairWork) && !store_.went_back_unasked(); }),
       cleaner_(network, overview_.directory(), meta_,
                {.is_mine = [this](LayerId layer) { return leads(layer); }}),
       context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
@@ -227,6 +231,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        .reports = [this] { return liveness_.last_pool_reports(); },
        // Pools would keep its groups' versions, which the newest store does not reach.
        .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
+       .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
        .promise = std::bind_front(&Overview::promise, &overview_),
        .pass_over = std::bind_front(&Overview::pass_over, &overview_),
        .split = std::bind_front(&cleaner::Cleaner::set_surplus, &cleaner_),

@@ -197,4 +197,10 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   return next;
 }
 
+bool needs_log(const pb::Epoch& epoch, NodeId node) {
+  return std::ranges::any_of(epoch.members(), [&](const pb::Member& member) {
+    return member.node() == node && !member.needless();
+  });
+}
+
 }  // namespace millpond::meta

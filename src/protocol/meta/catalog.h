@@ -89,4 +89,7 @@ inline uint64_t identity_of(const pb::Snapshot& snapshot) {
   return snapshot.identity() != 0 ? snapshot.identity() : snapshot.layer();
 }
 
+// Whether the epoch's records may need that node's log for their copies.
+bool needs_log(const pb::Epoch& epoch, NodeId node);
+
 }  // namespace millpond::meta

@@ -68,6 +68,9 @@ TEST_P(Appending, ADestageThatIsNotCommittedReleasesNothing) {
 
 class Epochs : public Site {
  protected:
+  // With no other node to take its place, a host leaves a dead member after this.
+  static constexpr Duration kSilenceAwaited = 3s;
+
   uint64_t newest_epoch() { return record().epochs().rbegin()->id(); }
   bool epoch_has_ended() { return record().epochs(0).has_end(); }
 
@@ -119,7 +122,7 @@ TEST_P(Epochs, TheEndCoversWhatWasAcknowledgedMeanwhile) {
 TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {
   const uint64_t old = newest_epoch();
   spare->process.kill();
-  world.run_for(600ms);
+  world.run_for(kSilenceAwaited - 400ms);
   delay_writes(first->log(), 1s);
   delay_writes(second->log(), 1s);
   const Client::Ticket write = client->send_write(0, 1);
@@ -131,7 +134,7 @@ TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {
 TEST_P(Epochs, CopiesInTwoEpochsAreNotAPair) {
   const uint64_t old = newest_epoch();
   spare->process.kill();
-  world.run_for(600ms);
+  world.run_for(kSilenceAwaited - 400ms);
   delay_writes(second->log(), 1s);
   const Client::Ticket write = client->send_write(0, 1);
   world.run_for(10ms);
