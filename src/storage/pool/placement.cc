@@ -16,6 +16,9 @@ constexpr size_t kMaxCandidates = 128;
 constexpr double kQueueAversion = 4;
 // Differences in nodes' times well below this say nothing about their speed.
 constexpr Duration kNoticeableWait = 200ms;
+// Nor do times within this multiple of the shortest. They tell of queues that have since changed,
+// and hosts that heeded them would all leave the same pool at once, until it stood idle.
+constexpr int kNoticeableMultiple = 2;
 // In an overload no pool is usually this quick, though any may be for one segment.
 constexpr Duration kQuickWait = 50ms;
 constexpr Duration kLongestWaitIfPreferred = 2s;
@@ -80,7 +83,7 @@ double odds_of(double share, int copies) {
 // has more of our segments to write than the others is drawn less often, so that a few large
 // batches keep all of them busy. A queue is measured against its node's room: equal queues would
 // mean equal shares, and some nodes would be full while others had room. Likewise a node that
-// has been taking longer than the quickest, so each is given about as much as it can write.
+// has been taking far longer than the quickest, so each is given about as much as it can write.
 const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>& candidates,
                           Purpose purpose) {
   absl::flat_hash_map<NodeId, double> memberships;
@@ -105,8 +108,10 @@ const pb::GroupView& draw(Peers& peers, const std::vector<const pb::GroupView*>&
       const auto room = static_cast<double>(room_on(*peers.directory().node(node), purpose));
       const double queue =
           static_cast<double>(peers.health(node).writing.blocks()) / kMaxSegmentBlocks;
-      const double delay = in_seconds(peers.health(node).writing.expected(now) - shortest) /
-                           in_seconds(shortest + kNoticeableWait);
+      const Duration excess =
+          peers.health(node).writing.expected(now) - kNoticeableMultiple * shortest;
+      const double delay =
+          std::max(in_seconds(excess), 0.0) / in_seconds(shortest + kNoticeableWait);
       weight *= odds_of(room / static_cast<double>(all_room), view->group().nodes_size()) /
                 memberships[node] / std::pow(1 + delay + queue * usual_room / room, kQueueAversion);
     }
