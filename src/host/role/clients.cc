@@ -238,6 +238,14 @@ Task<> Clients::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) 
     co_await backoff.wait(context_.env);
   }
   forget(disk, presence);
+  // A VM that exits hangs up first.
+  if (presence->outcome != Outcome::kIdle || !presence->client.has_process()) co_return;
+  for (const Duration pause : {100ms, 1000ms, 10'000ms}) {
+    co_await context_.env.sleep(pause);
+    if (!has_exited(presence->client)) continue;
+    co_await attempt(disks_.edit(disk, edit));
+    break;
+  }
 }
 
 bool Clients::try_begin_writing(const Use& use, const OwnedDisk& owned) {

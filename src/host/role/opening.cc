@@ -174,7 +174,8 @@ void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
   if (!may_write) return attachment.set_role(pb::Attachment::READER);
   attachment.set_unwritten_at(last);
   if (opens_as_writer(attachment)) {
-    const pb::Client client = attachment.client();
+    // Ending others moves it.
+    const pb::Client client = attachment.client();  // NOLINT(performance-unnecessary-copy-*)
     meta::cancel_migration(disk);
     displace_others(disk, client, last);
   } else if (is_first) {

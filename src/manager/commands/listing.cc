@@ -137,7 +137,10 @@ Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool a
   for (pb::DiskInfo* disk : disks) {
     for (pb::ClientInfo client : std::exchange(*disk->mutable_clients(), {})) {
       const Sighting sighting = *next++;
-      if (sighting == pb::Whereabouts::GONE) continue;
+      if (sighting == pb::Whereabouts::GONE) {
+        if (client.attachment().state() == pb::Attachment::NEXT) disk->clear_migrating_to();
+        continue;
+      }
       if (sighting) client.set_connected(sighting == pb::Whereabouts::CONNECTED);
       *disk->add_clients() = std::move(client);
     }

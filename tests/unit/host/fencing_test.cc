@@ -149,7 +149,7 @@ TEST_P(FormerClients, OutlastsAnAttachThatWasOrderedBeforeIt) {
   wires.rejoin(host(0));
   world.run_for(5s);
   rpc::Caller& old_owner = stage.network.peer(host(0).name() + ":1");
-  world.run(stage.process, attempt(old_owner.call(control::kAttach, late, kPatience)));
+  world.run(stage.process, old_owner.call(control::kAttach, late, kPatience));
   EXPECT_FALSE(try_open(0));
 }
 

@@ -128,6 +128,22 @@ TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   EXPECT_THAT(refusal, HasSubstr("in use on host1"));
 }
 
+class MigratingVm : public ClientsSite {
+ protected:
+  MigratingVm() : ClientsSite(/*open_by_name=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MigratingVm, kSeeds);
+
+// A process that exits closes its sockets first.
+TEST_P(MigratingVm, IsOverOnceItsDestinationHasExited) {
+  Process destination = start();
+  open(1, name_of_next(1), destination->name());
+  world.run_for(100ms);
+  destination.reset();
+  EXPECT_EQ(info().migrating_to(), "");
+  EXPECT_TRUE(eventually([&] { return record().migration().to().empty(); }));
+}
+
 // A QEMU that has not written is migrating to host1, and a script on host0 reads its disk.
 class MigratingBesideAReader : public ClientsSite {
  protected:
