@@ -16,6 +16,8 @@ reports any I/O error or wrong read. Nothing here ran under a newer libvirt. A d
 | A VM's name behind `socat`, and a restart of the host | [The disk was lost to it](bugs/a-vms-name-works-behind-a-proxy-until-it-breaks.md) |
 | A VM called `a'x` or `a&b` | [It could not start](bugs/a-vm-with-an-apostrophe-gets-no-disk.md) |
 | `disk attach a b --qemu`, with one refused | [Arguments for the other](bugs/a-vm-starts-with-some-of-its-disks.md) |
+| `disk attach NAME --libvirt` when the VM's host has been down for 6 s | [The VM lost its disk for good](bugs/printing-xml-takes-a-disk.md) |
+| `disk rm` of a VM's disk as its host restarts | [Refused, with status 3](bugs/a-refusal-is-left-open-by-a-question.md) |
 
 ## Not mended
 
@@ -23,7 +25,6 @@ reports any I/O error or wrong read. Nothing here ran under a newer libvirt. A d
 |---|---|---|
 | `snapshot-create-as --disk-only`, a stop and a start, then `blockcommit --active --pivot` | "Block node is read-only". The VM runs on, in its overlay | The hook attaches a backing disk to read. As a writer it would keep out other VMs with that base, and cut them off by migrating. It needs a VM attachment that writes only on demand, as a tool's does |
 | Two VMs share a read-only disk, and both migrate | The second is refused, and runs on | A disk has one destination at a time. Snapshots can be shared |
-| `disk attach NAME --libvirt`, with no `--host`, when the VM's host has been down for 6 s | The paused VM loses its disk for good, though only XML was wanted | It is the documented rule for an attach elsewhere. Since the hook attaches at a start, this command need not move a disk at all |
 | A VM that has no stamp, and has lost a disk, migrates | Nothing of ours checks it. All three tries failed in QEMU, presumably at the flush of its broken connection | No way through was found. Refusing would stop VMs of 0.6.0 from migrating |
 | A paused VM migrates twice with no resume | The source's QEMU aborts, in `bdrv_inactivate_recurse` | That is an assertion of QEMU's own |
 
@@ -41,6 +42,7 @@ reports any I/O error or wrong read. Nothing here ran under a newer libvirt. A d
 | `domrename` to names with a space, a dot or an accent | They started, and the first two were saved and resumed |
 | A transient VM, restored on the other machine; `migrate --dname`, then a save and a restore | Worked |
 | `save --paused`, a restore and a migration | Worked |
+| Plain QEMU as documented, with `-daemonize` and a renamed process, through a restart of its host and a failover | No error, and its disk was free once it was killed. With `-runas` to a user who may not open the socket, it never went on |
 | A second VM with one free disk and one in use | Refused. The free one could be removed at once, and the first VM migrated |
 | While the VM's host is down: `disk export`, `resize`, `migrate`, `migrate --cancel`, `disconnect`, `detach`, `snapshot create`, and an attach of that snapshot | The VM went on when its host was back |
 

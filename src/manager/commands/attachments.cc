@@ -121,6 +121,15 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
       return stays || each.client().host() == host;
     };
     if (!co_await check_unused(context, reader, disk, question, is_there)) co_return std::nullopt;
+    // It only prints XML. A VM whose host is silent keeps the disk until another starts.
+    const bool only_prints = request.for_libvirt() && !request.token() && !request.force() &&
+                             target.level() >= cluster::kAttachmentsLevel;
+    const auto is_elsewhere = [&](const pb::Attachment& each) {
+      return meta::is_in_use(disk, each) && !is_there(each);
+    };
+    if (only_prints && std::ranges::any_of(disk.attachments(), is_elsewhere)) {
+      co_return pb::Attached();
+    }
   }
   order.set_forced(request.force());
   order.set_seen_term(seen.term());

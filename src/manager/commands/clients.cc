@@ -12,6 +12,7 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kSightingPatience = 1s;
+constexpr Duration kRestartPatience = 2s;
 constexpr Duration kForgetInterval = 1min;
 constexpr size_t kParallelHosts = 64;
 
@@ -28,6 +29,22 @@ Task<> ask_host(Context& context, std::string host, const pb::ClientsQuery& all,
   const Result<pb::Whereabouts> found = co_await ask_briefly(context, host, query);
   if (!found || found->answers_size() != query.entries_size()) co_return;
   for (int i = 0; i < found->answers_size(); ++i) sightings[places[i]] = found->answers(i);
+}
+
+// A command that met a host out of reach can no longer say that it did nothing. So this question is
+// repeated here while the host restarts. It also returns once the host is silent.
+Task<> require_unused(Context& context, std::string host, SessionId session,
+                      pb::UnusedOrder order) {
+  const Time deadline = context.env().now() + kRestartPatience;
+  while (!context.hosts.is_silent(session)) {
+    const Result<> done =
+        co_await attempt(context.hosts.order(host, control::kRequireUnused, order));
+    if (done) co_return;
+    if (done.error().code() != Code::kUnavailable || context.env().now() >= deadline) {
+      throw Error(done.error());
+    }
+    co_await context.env().sleep(50ms);
+  }
 }
 
 Task<> forget_once(Context& context) {
@@ -71,7 +88,7 @@ Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk,
     // The roster may not know yet that the host has restarted.
     const auto registered = co_await reader.get(meta::hosts() / host);
     if (!registered || context.hosts.is_silent(registered->record.session())) continue;
-    co_await context.hosts.order(host, control::kRequireUnused, order);
+    co_await require_unused(context, host, registered->record.session(), order);
     co_return false;
   }
   co_return true;

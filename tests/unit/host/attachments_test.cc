@@ -124,6 +124,25 @@ TEST_P(Attachments, AnAttachElsewhereEndsThoseOfASilentHost) {
   expect_ended(vms_name, vm->name());
 }
 
+TEST_P(Attachments, PrintingXmlForLibvirtEndsNone) {
+  pb::AttachRequest request;
+  request.set_host(host(1).name());
+  request.set_for_libvirt(true);
+  restart(*cluster.members(sim::Role::kHost)[0], [&] {
+    world.run_for(10s);
+    EXPECT_EQ(printed(admin::kAttach, request, "d"), "d");
+  });
+  world.run_for(3s);
+  expect_in_use();
+}
+
+TEST_P(Attachments, ARefusalIsPlainThoughTheHostWasRestarting) {
+  host(0).kill();
+  TaskGroup starting(stage.env);
+  starting.spawn(after(300ms, [&] { cluster.start(*cluster.members(sim::Role::kHost)[0]); }));
+  EXPECT_THAT(reset(), testing::EndsWith("`millpond disk detach d --force`"));
+}
+
 TEST_P(Attachments, AResetARenameAndARemovalEndIdleOnes) {
   stop_vm();
   const std::array<std::function<void()>, 3> changes{[&] { ASSERT_EQ(reset(), ""); },
