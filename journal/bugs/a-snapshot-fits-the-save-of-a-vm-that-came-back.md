@@ -7,8 +7,8 @@ snapshot its save was resumed, on contents older than its memory.
 
 **Cause.** A VM that becomes idle is listed as stopped, since that is also how one looks that is being killed. The snapshot copied the list.
 
-**Open.** The fix is that a snapshot leaves out the VMs whose attachment is still live. The hook's release erases that, so a snapshot after a save still fits it.
+**Fix.** A snapshot leaves out the VMs whose attachment is still live. The hook's release erases that, so a snapshot after a save still fits it.
 
 **Rejected.** Listing a VM only when its attachment is erased. An idle one would then have to note every later loss of writes, as active ones do.
 
-**Test.** `OpeningRaces.ASnapshotBetweenTwoConnectionsOfAVmDoesNotFitItsSave`, which is expected to fail.
+**Test.** `OpeningRaces.ASnapshotBetweenTwoConnectionsOfAVmDoesNotFitItsSave`, which fails without the fix.

@@ -143,10 +143,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
-  for (;;) {
-    Result<pb::VmAttached> done = co_await attempt(try_attach_vm(order, attachment));
-    if (done || !is_lost_race(done.error())) co_return unwrap(std::move(done));
-  }
+  co_return co_await try_attach_vm(order, attachment);
 }
 
 Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
@@ -223,20 +220,15 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
 
 Task<> Attaching::confirm_vm(pb::VmOrder order) {
   check_order(order);
-  while (!order.name().contains('@')) {
-    const pb::Disk disk = co_await read_disk(context_.meta, order.name());
-    const pb::Attachment* own = find_in_use(disk, context_.host, order);
-    if (own == nullptr) co_return;
-    if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
-      co_return;
-    }
-    if (own->unconfirmed()) {
-      const auto done = co_await attempt(disks_.take_by_migration(disk.id(), own->migration()));
-      if (!done && is_lost_race(done.error())) continue;
-      if (!done) throw Error(done.error());
-    }
-    co_return clients_.note_confirmed(disk.id(), own->client());
+  if (order.name().contains('@')) co_return;
+  const pb::Disk disk = co_await read_disk(context_.meta, order.name());
+  const pb::Attachment* own = find_in_use(disk, context_.host, order);
+  if (own == nullptr) co_return;
+  if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
+    co_return;
   }
+  if (own->unconfirmed()) co_await disks_.take_by_migration(disk.id(), own->migration());
+  clients_.note_confirmed(disk.id(), own->client());
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {

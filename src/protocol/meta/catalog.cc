@@ -186,7 +186,13 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   origin.set_path(disk.origin());
   origin.set_layer(disk.origin_layer());
   origin.set_disk(disk.origin_disk());
-  *snapshot.mutable_stopped_vms() = stopped_vms(disk, std::nullopt);
+  // A VM that has only hung up may come back and write on.
+  for (const pb::Process& vm : stopped_vms(disk, std::nullopt)) {
+    const auto may_return = [&](const pb::Attachment& attachment) {
+      return is_live(disk, attachment) && is_same_process(attachment.client().process(), vm);
+    };
+    if (std::ranges::none_of(disk.attachments(), may_return)) *snapshot.add_stopped_vms() = vm;
+  }
   if (intent != 0) transaction.put(receipt(intent), {});
   transaction.expect(snapshots(disk.id()) / name, 0);
   transaction.put(snapshots(disk.id()) / name, snapshot);

@@ -1,7 +1,6 @@
 // Openings that meet a command, a migration, or the end of their own client.
 #include "protocol/control/host_methods.h"
 #include "unit/host/clients_site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -71,7 +70,8 @@ TEST_P(OpeningRaces, ASnapshotBetweenTwoConnectionsOfAVmDoesNotFitItsSave) {
   rpc::Caller& peer = stage.network.peer(sim::Cluster::address_of(host(0).name()));
   const auto resumed =
       world.run(stage.process, attempt(peer.call(control::kAttachVm, order, kPatience)));
-  expect_to_fail("the save is refused", !resumed && resumed.error().code() == Code::kExists);
+  ASSERT_FALSE(resumed);
+  EXPECT_EQ(resumed.error().code(), Code::kExists);
 }
 
 // Over a range of moments, so that one falls between the command's first look and its commit.
