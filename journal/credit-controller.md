@@ -140,6 +140,8 @@ Running 32 at once on a host, instead of 8, took the pools from 80% of their cap
 held up the removal of attached disks, each of which is destaged first: `bench/cleaning.py removal
 --clones 2830` went from 9.3 s to 5.0 s, in one run each.
 
+Later, hosts' care for slow pools [left sound ones idle](idle-pools.md).
+
 ## Rising by degrees
 
 Destage by reference made the waves worse, since pinned chunks leave the log and come back by the dozen. The `crowd` drill
