@@ -1,4 +1,4 @@
-# The tests that changed for 0.5.0 and 0.6.0, checked
+# The tests that changed since 0.4.0, checked
 
 A reviewer, a model that wrote none of the changes, read every change since 0.4.0 to a test, a judge or a drill that already existed.
 "Run" marks what was run as well.
@@ -131,3 +131,37 @@ That reviewer wrote none of these changes either, and read every one to an exist
 - A removed snapshot's image is kept in memory only, so it no longer outlasts a host's restart.
 - A command of which only some names take effect exits 3.
 - After a remote or proxied client is killed, a local tool needs `disk detach --force` to write.
+
+## Since 0.6.0
+
+A model that wrote none of these changes read them. The simulator's checker and the tests of etcd were only read.
+
+### Looser, and mended
+
+| Judge | Change | What was done |
+|---|---|---|
+| 3a for tokens, in `tests/promises/tokens.py` | A tool's name that is opened again begins anew | That is the rule, but it also excused a tool that reconnected, saw another client write, and wrote on that same connection. No tool may, whether it has written or not, and the judge now says so. Run: both cases of `test_tool_writes_though_another_has_since_it_opened` failed before. Real runs of 186 s and, from 0.6.0, 160 s have no violation |
+
+### Looser, with cause
+
+| Test | Change | Verdict |
+|---|---|---|
+| 3a, in both checkers | A client that lost a disk no longer bars newcomers on its machine | The promise has lost that sentence, and the changelog lists the break. The client itself is still judged to stay out |
+| 6, in both checkers | A VM explains another's EPERM from its opening. The simulator also lets a reader be denied reads once a migration's destination has opened | The first is the manual's rule. Real runs gain a bound: a VM that has hung up is an excuse only until that is recorded. A denied VM gains no excuse from a rival in the simulator |
+| `BothCopies.LogsThatArePutBack...`, `ALogThatIsPutBack...` | They were expected failures with a fault at once, and are plain with one after 0.3 s | Stricter otherwise: the metadata is away, and only a report passes. The fault at once is now an assumption, and its test accepts the older write |
+| `KnownFaults.AHostWhoseClock...`, `ABitThatFlips...` | Moved to `assumptions_test.cc` | The first holds only with `confirm_reads`, and the default is held to one lease. The second now asserts the flipped bit. Both are assumptions, and neither is a fix of the default |
+| `test_health_is_not_ok_with_too_few_members...[1]` | It needs three machines | One member on one or two machines is still `ok`, and no expected failure says so any more |
+
+### As strict, or stricter
+
+| Test | Note |
+|---|---|
+| 9, in `storm_verdict.py` | The second wording has the first's condition, over the same time |
+| The rest of `tests/sim/checker` | It gains rules for openings, refusals, saved VMs and writes before a confirmation. Two VMs on one host now overtake each other |
+| `BothCopies.RotInALastWrite...`, `NodesWaitForALateMount...` | Made plain. The first must be named through a second crash. The loss under a hidden log is still staged, after an operator's word. Run: all of `BothCopies` and `Assumptions` pass |
+| `WedgedBehindAnother` | Only the way to the wedge changed. Both checks that it was reached stand, and the four tests are untouched. Run: they pass. Not run against the bug that they were written for |
+| `Failover.ManagersThatRestartGoOnHoldingBackSuchADisk` | It waits for that disk's strike, and not any disk's. Every count and time is the same |
+| `test_a_member_that_missed_a_second_restore...` | Its expected failure is a plain case, and it goes on to `ok`. The cases of days went with `--attempt` |
+| `test_damage_that_most_members_share...` | Four cases for two. It needs the alarm, a refused backup and a restore |
+| `test_a_folder_that_lacks_only_the_last_moment...[3]` | It needs exit 3, so no success is claimed. It no longer puts the folder back |
+| `test_a_log_that_was_put_back_does_not_vouch...` | Both cases are plain, and the host is frozen for the backup |

@@ -152,6 +152,20 @@ def test_idle_tool_comes_back_after_another_has_written(planted: bool) -> None:
 
 
 @both
+@pytest.mark.parametrize("has_written", [False, True])
+def test_tool_writes_though_another_has_since_it_opened(planted: bool, has_written: bool) -> None:
+    story = Attached(TOOL)
+    if has_written:
+        story.write(story.vm, 1)
+    story.close(story.vm, dropped=True)
+    again = story.come(FIRST)
+    story.attach(SECOND, TOOL)
+    story.write(story.come(SECOND), 2)
+    story.write(again, 3, DONE if planted else "EPERM")
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
 def test_destination_comes_after_the_cancel(planted: bool) -> None:
     story = Attached()
     story.attach(SECOND, host="host1", line="disk migrate a --to host1")

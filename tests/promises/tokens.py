@@ -30,6 +30,21 @@ def check_tokens(lives: list[Life], findings: Findings) -> None:
             if sent.start > replaced[token]:
                 findings.broken(Promise.ONE_WRITER, "another client had written since", token,
                                 "had, and yet it wrote", sent)
+    for link in links.values():
+        if link.has_id and link.kind == TOOL and link.opened is not None:
+            _check_tool_yields(link, links, written, findings)
+
+
+def _check_tool_yields(link: Connection, links: dict[int, Connection], written: list[Request],
+                       findings: Findings) -> None:
+    """It writes no more on a connection once another client has written since that opened."""
+    assert link.opened is not None
+    overtaken = next((sent.end for sent in written if sent.start > link.opened
+                      and links[sent.connection].token != link.token), math.inf)
+    for sent in written if overtaken < link.end else []:
+        if sent.connection == link.id and sent.start > overtaken:
+            findings.broken(Promise.ONE_WRITER, "another client had written since", link,
+                            "opened, and yet it wrote", sent)
 
 
 def _replaced_at(token: str, links: dict[int, Connection], written: list[Request]) -> float:
