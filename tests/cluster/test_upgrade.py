@@ -141,6 +141,11 @@ def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str
     old.wait_for_health("ok")
 
 
+def test_a_new_command_says_that_the_managers_are_old(old: Cluster) -> None:
+    old.program = MILLPOND
+    assert "upgrade the managers" in old.refused("node", "replace-log", "node0")
+
+
 def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:
     """On host0: parts of an image's blocks, which are destaged, and a stream, whose end is not."""
     cluster.cli("clone", "base@s", "patched")

@@ -55,6 +55,12 @@ Error error_of(const pb::Outcome& outcome) {
   return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
 }
 
+Error explained(const Error& refusal) {
+  if (!std::string_view(refusal.what()).ends_with(rpc::kNotServed)) return refusal;
+  return {refusal.code(), "a manager is too old for this command, so upgrade the managers: {}",
+          refusal.what()};
+}
+
 }  // namespace
 
 Task<Client::Answer> Client::send(uint16_t method, bool changes,
@@ -98,7 +104,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       }
       const bool refused =
           code != Code::kUnavailable && code != Code::kFenced && code != Code::kStale;
-      if (refused && !abandoned) throw begun ? left_open(error) : error;
+      if (refused && !abandoned) throw begun ? left_open(explained(error)) : explained(error);
       begun = begun || (sent && code != Code::kStale);
       abandoned = abandoned || (sent && code == Code::kUnavailable);
       // An attempt that was only cut short by another client shows that the managers work.

@@ -5,6 +5,7 @@
 
 #include "runtime/base/probe.h"
 #include "runtime/rpc/inquiry.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::rpc {
 
@@ -221,7 +222,7 @@ void Channel::start_handler(const FrameHeader& header, Bytes request) {
       return send(Kind::kReply, 0, header.call, testify(env_, request));
     }
     if (router_ == nullptr || !router_->calls.contains(header.subject)) {
-      throw Error(Code::kInvalid, "method {:#06x} is not served here", header.subject);
+      throw Error(Code::kInvalid, "method {:#06x} {}", header.subject, kNotServed);
     }
     const size_t cost = std::max(request.size(), kLeastHandlerCost);
     Task<Rope> handler = router_->calls.at(header.subject)(std::move(request));
