@@ -136,6 +136,9 @@ def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Clust
         with subprocess.Popen([cluster.program, "dev", "start", cluster.dir, "node0"]) as starter:
             wait_until(lambda: "replace-log node0" in str(cluster.status()), "the advice")
             starter.kill()
+        # Its pool is whole, and its log may be.
+        wait_until(lambda: not node(cluster.status(), "node0")["up"], "the node being down")
+        assert "replace the drive" not in str(cluster.status()["problems"])
 
     log, hidden = cluster.dir / "node0" / "log", cluster.dir / "hidden"
     start_without_its_log()

@@ -7,6 +7,7 @@
 
 #include "manager/health/problems.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/blank_log.h"
 #include "runtime/base/timing.h"
 
 namespace millpond::manager {
@@ -159,6 +160,12 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
       node.set_log_disks(found == count->log_disks.end() ? 0 : found->second);
     }
     const auto drive = stopped.extract(record.name());
+    if (!each.up() && drive && drive.mapped().failure().contains(cluster::kBlankLogWords)) {
+      add(status, pb::Problem::WARNING,
+          fmt::format("node {} is down: it waits for its log", record.name()),
+          drive.mapped().failure(), "");
+      continue;
+    }
     if (!each.up()) {
       judge_stopped(status, node, drive ? failure_text(drive.mapped()) : diagnosis.evidence, now);
       continue;

@@ -9,6 +9,7 @@
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
 #include "node/role/witness.h"
+#include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
 #include "runtime/base/probe.h"
@@ -206,9 +207,9 @@ Task<> Drive::await_log() {
     if (obstacle_.empty()) {
       probe("node.waited_for_log");
       obstacle_ = fmt::format(
-          "its log {} is blank, and its pool has been in use: mount the log or put it back, or if "
-          "it is gone for good run `millpond node replace-log {}`",
-          options_.log_path, options_.name);
+          "its log {} {}: mount the log or put it back, or if it is gone for good run "
+          "`millpond node replace-log {}`",
+          options_.log_path, cluster::kBlankLogWords, options_.name);
       spdlog::warn("drive {} waits, since {}", options_.name, obstacle_);
     }
     co_await env_.sleep(kBlankLogPause);
