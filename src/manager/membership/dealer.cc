@@ -111,7 +111,7 @@ void Dealer::read_meters() {
   std::map<SessionId, Meter> next;
   for (const auto& [name, host] : roster_.records().hosts) {
     const pb::HostReport* report = report_of(name);
-    if (report == nullptr) continue;
+    if (!liveness_.host_up(host.session())) continue;
     const Meter now{report->clock_ns(), report->written_bytes() - report->straight_bytes()};
     Meter& meter = next[host.session()] = meters_.try_emplace(host.session(), now).first->second;
     const Duration time(now.clock_ns - meter.clock_ns);
