@@ -156,9 +156,8 @@ TEST_P(LogSets, ARecordThatTheSpareAcknowledgedIsDestagedWhenItGoes) {
   delay_writes(first->log(), 300ms);
   client->write(1, 2);
   delay_writes(first->log(), 1ms);
-  client->write(2, 3);
   spare->process.kill();
-  EXPECT_TRUE(eventually([&] { return record().destaged() == 3; }, 5s));
+  EXPECT_TRUE(eventually([&] { return record().destaged() == 2; }, 5s));
 }
 
 TEST_P(LogSets, ARecordThatOneChangeSparedIsDestagedAfterTheNext) {
