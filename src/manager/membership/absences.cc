@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/membership/liveness.h"
 #include "protocol/cluster/outage.h"
 
 namespace millpond::manager {
@@ -15,10 +16,16 @@ constexpr uint32_t kFlapsFrom = 3;
 // A slow node looks sound now and then, because hosts spare it.
 constexpr Duration kAilmentLasts = 2min;
 
+bool is_absent(const pb::NodeView& node) { return !node.up() || node.ailment() == pb::UNREACHABLE; }
+
 }  // namespace
 
 bool Absences::Record::flaps(Time now) const {
   return count >= kFlapsFrom && now < trusted_at + kMemory;
+}
+
+bool Absences::Record::is_to_be_left(Time now) const {
+  return (is_absent && now >= starting_until) || (flaps(now) && now < trusted_at);
 }
 
 void Absences::note(const pb::ClusterView& view, Time now) {
@@ -29,11 +36,13 @@ void Absences::note(const pb::ClusterView& view, Time now) {
     const bool is_new = !records_.contains(node.node().id());
     Record& record = next[node.node().id()] = of(node.node().id());
     const bool was_absent = std::exchange(record.is_absent, is_absent(node));
-    if (record.is_absent && !was_absent) {
+    const bool restarted = std::exchange(record.boot, node.node().boot()) != record.boot && !is_new;
+    if (restarted && !was_absent) record.starting_until = now + kSilence;
+    if ((record.is_absent || restarted) && !was_absent) {
       if (now >= record.trusted_at + kMemory) record.count = 0;
       if (!is_new && !in_outage(now)) ++record.count;
     }
-    if (was_absent && record.count > 0) {
+    if ((was_absent || restarted) && record.count > 0) {
       record.trusted_at = now + kFirstWait * (1 << std::min(record.count - 1, kMostDoublings));
     } else if (node.up() && node.ailment() != pb::SOUND) {
       record.trusted_at = std::max(record.trusted_at, now + kAilmentLasts);

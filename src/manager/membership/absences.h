@@ -16,8 +16,12 @@ class Absences {
     uint32_t count = 0;  // with no long stay in between
     bool is_absent = false;
     Time trusted_at = Time::min();
+    BootId boot;
+    Time starting_until = Time::min();  // a new boot shows as down until its first heartbeat
 
     bool flaps(Time now) const;
+    // Whether its hosts should be dealt other logs.
+    bool is_to_be_left(Time now) const;
   };
 
   // To be given each view, and one every second or so.
@@ -32,10 +36,5 @@ class Absences {
   std::map<NodeId, Record> records_;
   Time outage_until_ = Time::min();
 };
-
-// Hosts get no answer from it.
-inline bool is_absent(const pb::NodeView& node) {
-  return !node.up() || node.ailment() == pb::UNREACHABLE;
-}
 
 }  // namespace millpond::manager

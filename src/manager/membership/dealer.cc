@@ -132,10 +132,11 @@ std::vector<LogDeal::Log> Dealer::logs() const {
   for (const pb::Node& node : roster_.records().nodes) {
     if (node.draining()) continue;
     const pb::NodeView* view = overview_.directory().node(node.id());
-    const bool is_away = view == nullptr || is_absent(*view);
+    const Absences::Record record = absences.of(node.id());
     State state = State::kOpen;
-    if (is_away || now < absences.of(node.id()).trusted_at) state = State::kClosed;
-    if (is_away && view != nullptr && view->ailment() != pb::STALLED && !absences.in_outage(now)) {
+    if (view == nullptr || record.is_absent || now < record.trusted_at) state = State::kClosed;
+    if (view != nullptr && record.is_to_be_left(now) && view->ailment() != pb::STALLED &&
+        !absences.in_outage(now)) {
       state = State::kAbsent;
     }
     logs.push_back({.node = node.id(), .domain = node.domain(), .state = state});

@@ -89,6 +89,14 @@ TEST_P(LogSets, ASilenceThatNoManagerNoticesCostsNone) {
   EXPECT_THAT(reasons(), IsEmpty());
 }
 
+TEST_P(LogSets, AQuickRestartCostsOneEpochAndKeepsTheMember) {
+  const std::vector<NodeId> usual = members();
+  restart(*first);
+  world.run_for(20s);
+  EXPECT_THAT(reasons(), ElementsAre("restarted"));
+  EXPECT_EQ(members(), usual);
+}
+
 TEST_P(LogSets, ANodeThatFlapsCostsOneEpochAndIsNamed) {
   for (int i = 0; i < 8; ++i) {
     freeze(first, 2500ms);
@@ -99,6 +107,12 @@ TEST_P(LogSets, ANodeThatFlapsCostsOneEpochAndIsNamed) {
   world.run_for(1min);
   EXPECT_THAT(reasons(), ElementsAre("down"));
   EXPECT_THAT(problems(), HasSubstr(fmt::format("node {} is flapping", first->name())));
+}
+
+TEST_P(LogSets, ANodeThatKeepsRestartingIsLeft) {
+  for (int i = 0; i < 8; ++i, world.run_for(2s)) restart(*first);
+  EXPECT_THAT(reasons(), testing::SizeIs(testing::Le(4)));
+  EXPECT_THAT(members(), Not(Contains(id_of(first))));
 }
 
 TEST_P(LogSets, AHostThatAloneMissesAMemberChoosesAnotherAndKeepsIt) {
