@@ -13,8 +13,11 @@
 namespace millpond::cluster {
 namespace {
 
-// A frozen manager is given up within this plus one interval, which a takeover can afford.
+// A manager whose answer takes longer gets no new calls.
 constexpr Duration kPulseTimeout = 500ms;
+// It keeps those that it has until it has given no reply at all for this long, which a takeover can
+// afford. To send them again elsewhere is to double the work of managers that are already behind.
+constexpr Duration kSilenceToAbandon = 1s;
 constexpr Duration kCatchUpInterval = 50ms;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kShunTime = 30s;
@@ -206,6 +209,14 @@ void Managers::shun(Manager& manager, const Error& error) {
   spdlog::warn("a call to the manager at {} failed: {}", manager.address, error.what());
 }
 
+Time Managers::time_to_abandon(const Manager& manager, Time waiting_since) const {
+  if (chosen_->usefulness() <= manager.usefulness()) return kNever;
+  // By its own word it can do nothing.
+  if (!manager.standing.reaches_store() && chosen_->standing.reaches_store()) return Time::min();
+  const Time heard = network_.peer(manager.address, kUrgentLane).last_answered();
+  return std::max(waiting_since, heard) + kSilenceToAbandon;
+}
+
 Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   Manager& manager = urgent ? *chosen_ : choose_for_normal_call();
   rpc::Caller& peer = network_.peer(manager.address, urgent ? kUrgentLane : kNormalLane);
@@ -213,8 +224,13 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   const auto changed = calls_.emplace(calls_.end());
   const absl::Cleanup leave = [&] { calls_.erase(changed); };
   TaskGroup call(network_.env());
+  const Time asked = network_.env().now();
   call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
-  while (!answer && chosen_->usefulness() <= manager.usefulness()) co_await changed->wait();
+  while (!answer) {
+    const Time limit = time_to_abandon(manager, std::max(asked, peer.last_answered()));
+    if (network_.env().now() >= limit) break;
+    co_await changed->wait_until(limit);
+  }
   if (has_wrong_key()) {
     const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
     const bool is_old = rpc::is_of_old_release(refuser.refusal);

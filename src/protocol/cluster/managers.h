@@ -37,8 +37,9 @@ class Managers : public meta::Store {
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
 
-  // One attempt, which ends with kUnavailable as soon as another manager is a better bet. It throws
-  // kDenied only if no manager has ever taken this process's key, and most refuse it.
+  // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
+  // another serves. It throws kDenied only if no manager has ever taken this process's key, and
+  // most refuse it.
   template <class Request, class Reply>
   Task<Reply> call(rpc::Method<Request, Reply> method, Request request, bool urgent) {
     co_return rpc::decode<Reply>(co_await call_bytes(method.id, rpc::encode(request), urgent));
@@ -72,6 +73,7 @@ class Managers : public meta::Store {
   void choose();
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
+  Time time_to_abandon(const Manager& manager, Time waiting_since) const;
   Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent);
 
   rpc::Network& network_;
