@@ -7,30 +7,15 @@
 #include "runtime/io/lobby.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/channel.h"
+#include "runtime/rpc/dialler.h"
 
 namespace millpond::rpc {
 
 namespace {
 
-constexpr Duration kConnectTimeout = 2s;
-constexpr int kHandshakeTries = 3;
-
 // Until it has proved itself, a stranger gets a place for a short time only.
-constexpr Duration kHandshakeTimeout = 5s;
 constexpr uint64_t kMaxHandshakes = 512;
 constexpr Duration kWarningInterval = 10s;
-
-// A greeting that is damaged on its way fails just as a wrong key does, but not each time.
-Task<std::unique_ptr<Stream>> dial(Network& network, std::string address) {
-  for (int tries = 1;; ++tries) {
-    std::unique_ptr<Stream> wire = co_await network.env().connect(address);
-    Result<std::unique_ptr<Stream>> stream =
-        co_await attempt(network.handshake().as_client(std::move(wire)));
-    if (stream || stream.error().code() != Code::kDenied || tries == kHandshakeTries) {
-      co_return unwrap(std::move(stream));
-    }
-  }
-}
 
 // Calls share one attempt to connect. After it has failed they fail at once with its reason, until
 // the next attempt is due.
@@ -95,23 +80,23 @@ class Peer final : public Caller {
 }  // namespace
 
 struct Network::State {
-  explicit State(Env& env) : tasks(env) {}
+  State(Env& env, const Handshake& handshake) : dialler(env, handshake), tasks(env) {}
 
+  Dialler dialler;
   TaskGroup tasks;
   std::map<std::string, std::map<int, Peer>> peers;
   std::vector<std::string> addresses{""};  // all that it has connected to
 };
 
 Network::Network(Env& env, const Handshake& handshake)
-    : env_(env), handshake_(handshake), state_(std::make_unique<State>(env)) {}
+    : env_(env), handshake_(handshake), state_(std::make_unique<State>(env, handshake)) {}
 
 // A handler may be in the middle of a call to a peer.
 Network::~Network() { state_->tasks.cancel(); }
 
 Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router,
                                                    Traffic traffic) {
-  Result<std::unique_ptr<Stream>> stream =
-      co_await attempt(with_timeout(env_, kConnectTimeout, dial(*this, address)));
+  Result<std::unique_ptr<Stream>> stream = co_await attempt(state_->dialler.dial(address));
   if (!stream) {
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }

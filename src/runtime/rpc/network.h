@@ -35,7 +35,7 @@ class Network {
   Extras& extras() { return extras_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
-  // `router` handles what the other end sends. Gives up after a second or two.
+  // `router` handles what the other end sends. Gives up after a few seconds.
   Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr,
                                             Traffic traffic = Traffic::kPrompt);
 
