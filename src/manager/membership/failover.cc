@@ -35,6 +35,7 @@ Failover::Failover(meta::Client meta, const Roster& roster, const Liveness& live
       liveness_(liveness),
       hosts_(hosts),
       peers_(peers),
+      nodes_lacked_at_(meta.env.now()),
       slots_(kConcurrentMoves),
       tasks_(meta.env) {
   tasks_.spawn(watch());
@@ -63,11 +64,32 @@ Task<> Failover::watch() {
 void Failover::sift_hosts() {
   sift_at_ = meta_.env.now() + kSiftInterval;
   quiet_.clear();
-  for (const auto& [name, host] : roster_.records().hosts) {
-    if (!liveness_.is_loud(host.session(), roster_.records().cluster.copies(), kSiftInterval)) {
+  const Roster::Records& records = roster_.records();
+  const uint32_t copies = records.cluster.copies();
+  const auto is_up = [&](const pb::Node& node) { return liveness_.node_up(node.boot()); };
+  if (std::ranges::count_if(records.nodes, is_up) < std::max(copies, 1U)) {
+    nodes_lacked_at_ = meta_.env.now();
+    served_.clear();
+  }
+  for (const auto& [name, host] : records.hosts) {
+    if (liveness_.is_loud(host.session(), copies, kSiftInterval)) {
+      served_.insert(name);
+    } else {
       quiet_.push_back(name);
     }
   }
+}
+
+// Nodes and hosts send heartbeats while they wait for etcd, but no host can have logs until both
+// are registered. So the grace runs from then, for every host that has not had its logs yet.
+bool Failover::is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const {
+  if (voice == Liveness::Voice::kHeard) return false;
+  if (voice == Liveness::Voice::kSilent) return true;
+  const bool grace_over = std::min(witnessed, meta_.env.now() - nodes_lacked_at_) >= kStartGrace;
+  if (voice == Liveness::Voice::kUnheard) return grace_over && !liveness_.host_up(host.session());
+  // The logs' word covers the time before this manager began to listen.
+  return grace_over || served_.contains(host.name()) ||
+         liveness_.is_loud(host.session(), roster_.records().cluster.copies(), -kStartGrace);
 }
 
 void Failover::review_hosts() {
@@ -81,12 +103,8 @@ void Failover::review_hosts() {
     if (roster_.host(name) == nullptr) continue;
     const pb::Host& host = *roster_.host(name);
     const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
-    if (voice == Liveness::Voice::kHeard) {
-      any_heard = true;
-    } else if (voice != Liveness::Voice::kUnheard ||
-               (witnessed >= kStartGrace && !liveness_.host_up(host.session()))) {
-      lost.insert(name);
-    }
+    any_heard |= voice == Liveness::Voice::kHeard;
+    if (is_lost(host, voice, witnessed)) lost.insert(name);
   }
   // If no host is heard, the fault is not theirs, and there is nowhere to go.
   if (!any_heard) lost.clear();

@@ -42,6 +42,7 @@ class Failover {
 
   Task<> watch();
   void sift_hosts();
+  bool is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const;
   void review_hosts();
   Task<> look_at(std::string host);
   Task<bool> evacuate(std::string host);
@@ -58,6 +59,8 @@ class Failover {
   const Peers& peers_;
   std::vector<std::string> quiet_;  // the hosts that could be lost before the next sifting
   Time sift_at_ = Time::min();
+  Time nodes_lacked_at_;          // when too few were last registered and up for a host to serve
+  std::set<std::string> served_;  // the hosts that enough logs have heard since
   std::map<std::string, Loss> losses_;
   std::map<DiskId, Move> moves_;
   Semaphore slots_;
