@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kDriveTrialTimeout = 3s;
 constexpr Duration kHostTrialTimeout = 4s;
+// Hosts begin in turn, so that each node gets their calls one by one.
+constexpr Duration kTimePerLink = 50us;
+constexpr Duration kLongestRound = 2s;
+constexpr Duration kLeastDelay = 1ms;  // that is worth a timer
 
 Task<> try_drive(rpc::Network& network, std::string node, std::string address,
                  pb::ClusterStatus& found) {
@@ -20,8 +24,9 @@ Task<> try_drive(rpc::Network& network, std::string node, std::string address,
 }
 
 // One that gives no answer is judged by its heartbeats alone.
-Task<> try_links(rpc::Network& network, pb::Host host, const pb::NodeIds& excused,
+Task<> try_links(rpc::Network& network, pb::Host host, Duration delay, const pb::NodeIds& excused,
                  std::map<NodeId, std::vector<std::string>>& cut_hosts) {
+  if (delay >= kLeastDelay) co_await network.env().sleep(delay);
   const Result<pb::NodeIds> silent =
       co_await attempt(network.peer(host.address(), cluster::kQuietLane)
                            .call(cluster::kTryLinks, excused, kHostTrialTimeout));
@@ -46,9 +51,14 @@ Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
     trials.push_back(try_drive(context.network, node.name(), node.log_address(), found));
     trials.push_back(try_drive(context.network, node.name(), node.pool_address(), found));
   }
-  for (const auto& [name, host] : context.roster.records().hosts) {
+  const auto& hosts = context.roster.records().hosts;
+  const Duration step = std::min(view.nodes_size() * kTimePerLink,
+                                 kLongestRound / std::max<int64_t>(std::ssize(hosts), 1));
+  Duration delay{};
+  for (const auto& [name, host] : hosts) {
     if (!context.liveness.host_up(host.session())) continue;
-    trials.push_back(try_links(context.network, host, excused, cut_hosts));
+    trials.push_back(try_links(context.network, host, delay, excused, cut_hosts));
+    delay += step;
   }
   co_await run_all(context.env(), std::move(trials));
   for (const pb::NodeView& each : view.nodes()) {

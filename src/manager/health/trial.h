@@ -6,7 +6,7 @@
 
 namespace millpond::manager {
 
-// Has every usable log and pool write to its drive, and every host call the nodes that it watches.
+// Has every usable log and pool write to its drive, and every host in turn call every node.
 // Says what has failed, which takes a few seconds to be sure of.
 Task<std::vector<pb::Problem>> hold_trial(const Context& context);
 

@@ -8,6 +8,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/median.h"
 #include "runtime/base/mix.h"
+#include "runtime/base/probe.h"
 #include "runtime/base/timing.h"
 
 namespace millpond::cluster {
@@ -28,8 +29,10 @@ constexpr Duration kLookBack = 10s;
 constexpr size_t kAnswersNeeded = 5;
 constexpr Duration kLeastSlow = 10ms;
 constexpr int kSlowFactor = 8;
-// TCP sends a lost packet again after 200 ms. After one such answer the node is called more often,
-// since a loss of one packet in a hundred would otherwise take minutes to tell from chance.
+// TCP sends a lost packet again after 200 ms. A node that has more such answers than the others is
+// called more often, since a loss of one packet in a hundred would otherwise take minutes to tell
+// from chance. All such nodes share that one pace. If all are late, more calls only make them
+// later.
 constexpr Duration kLateAnswer = 150ms;
 constexpr Duration kHurriedInterval = 20ms;
 constexpr uint32_t kLateAnswersNeeded = 4;
@@ -68,6 +71,11 @@ pb::Ailment ailment_of(const Tally& own, const std::vector<Tally>& all, bool was
   return own.late >= std::max(needed, kLateFactor * usually_late) ? pb::LOSSY : pb::SOUND;
 }
 
+bool is_later_than_others(const Tally& own, const std::vector<Tally>& all) {
+  return all.size() >= 2 &&
+         own.late > kLateFactor * usual_among_others(all, own.node, &Tally::late);
+}
+
 Task<pb::Echo> echo(pb::Echo message) { co_return message; }
 
 }  // namespace
@@ -79,6 +87,7 @@ Lookout::Lookout(rpc::Network& network, Directory& directory, const std::string&
       env_(network.env()),
       directory_(directory),
       rank_seed_(checksum(bytes_in(host))),
+      meeting_(env_),
       tasks_(env_) {
   tasks_.spawn(run());
 }
@@ -88,6 +97,7 @@ Task<> Lookout::run() {
     if (std::exchange(edition_, directory_.edition()) != directory_.edition()) choose();
     note_suspects();
     judge();
+    meet_next_node();
   }
 }
 
@@ -137,6 +147,7 @@ void Lookout::judge() {
   std::map<NodeId, pb::Sighting> sightings;
   std::vector<Tally> tallies;
   for (auto& [node, watch] : watches_) {
+    watch.hurried = false;
     std::erase_if(watch.answers, [&](const Answer& each) { return each.time + kLookBack < now; });
     if (watch.failures >= 2 && now - watch.failing_since >= kOutOfReachAfter) {
       sightings[node].set_ailment(pb::UNREACHABLE);
@@ -151,8 +162,12 @@ void Lookout::judge() {
       tallies.push_back({node, median(std::move(times)), static_cast<uint32_t>(late)});
     }
   }
+  hurried_ = 0;
   for (const Tally& tally : tallies) {
-    const size_t answers = watches_.at(tally.node).answers.size();
+    Watch& watch = watches_.at(tally.node);
+    watch.hurried = is_later_than_others(tally, tallies);
+    hurried_ += watch.hurried ? 1 : 0;
+    const size_t answers = watch.answers.size();
     const pb::Sighting* last = directory_.sighting(tally.node);
     pb::Sighting& sighting = sightings[tally.node];
     sighting.set_round_trip_microseconds(in_microseconds(tally.round_trip));
@@ -160,7 +175,7 @@ void Lookout::judge() {
     if (answers < kAnswersNeeded) continue;
     sighting.set_ailment(
         ailment_of(tally, tallies, last != nullptr && last->ailment() == pb::LOSSY));
-    sighting.set_narrow_bytes_per_second(watches_.at(tally.node).narrow_bytes_per_second);
+    sighting.set_narrow_bytes_per_second(watch.narrow_bytes_per_second);
   }
   for (auto& [node, sighting] : sightings) sighting.set_node(node);
   directory_.set_sightings(std::move(sightings));
@@ -177,12 +192,38 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
     watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
     if (answered && padding != 0) full_frame_due = now + kFullFrameInterval;
     if (answered) watch.answers.push_back({now, now - asked});
-    if (answered && now - asked >= kLateAnswer) watch.hurried_until = now + kLookBack;
-    co_await env_.sleep_until(
-        next_multiple(now, now < watch.hurried_until ? kHurriedInterval : kLookInterval));
+    if (watch.hurried) probe("cluster.probe_hurried");
+    const Duration hurried = std::min(hurried_ * kHurriedInterval, kLookInterval);
+    co_await env_.sleep_until(next_multiple(now, watch.hurried ? hurried : kLookInterval));
   }
   // The node may come back to the directory before this watch is dropped.
   watch.boot.clear();
+}
+
+bool Lookout::is_calm() const {
+  const auto is_prompt = [&](const auto& each) {
+    const std::deque<Answer>& answers = each.second.answers;
+    return !answers.empty() && answers.back().took < kLateAnswer &&
+           env_.now() - answers.back().time <= kOverdueAfter;
+  };
+  return 2 * std::ranges::count_if(watches_, is_prompt) > std::ssize(watches_);
+}
+
+// Each host begins at another node, so that one which has just started meets them in turn. Nothing
+// waits for this, so it stops while the host or the nodes are busy.
+void Lookout::meet_next_node() {
+  const auto& nodes = directory_.view().nodes();
+  if (nodes.empty() || !meeting_.empty() || !is_calm()) return;
+  const pb::NodeView& next = nodes[static_cast<int>((rank_seed_ + turns_++) % nodes.size())];
+  if (!next.up() || watches_.contains(next.node().id())) return;
+  if (has_met(next.node().log_address()) && has_met(next.node().pool_address())) return;
+  meeting_.spawn(meet(next.node()));
+}
+
+Task<> Lookout::meet(pb::Node node) { co_await call_both(node, 0); }
+
+bool Lookout::has_met(const std::string& address) {
+  return network_.peer(address, kQuietLane).last_answered() != Time::min();
 }
 
 Task<Result<>> Lookout::call_both(const pb::Node& node, size_t padding) {

@@ -20,6 +20,7 @@ void answer_echoes(rpc::Router& router);
 // own logs and a few more, so that each node has several hosts on it at a cost that does not grow.
 // A node is slow only by comparison with the others, so that a slow host blames nobody.
 // Small calls pass a narrow link quickly once hosts spare it, so a suspect gets long ones too.
+// It also connects to the other nodes, one by one, so that a trial of all links needs no handshake.
 class Lookout {
  public:
   Lookout(rpc::Network& network, Directory& directory, const std::string& host);
@@ -39,7 +40,7 @@ class Lookout {
     std::deque<Answer> answers;  // the recent ones, oldest first
     Time failing_since = kNever;
     uint32_t failures = 0;  // in a row
-    Time hurried_until = Time::min();
+    bool hurried = false;
     uint32_t suspicions = 0;
     Time suspected_until = Time::min();
     Condition suspected;
@@ -50,6 +51,11 @@ class Lookout {
   Task<> run();
   void choose();
   void judge();
+  // Most of the nodes that it watches have just answered promptly.
+  bool is_calm() const;
+  void meet_next_node();
+  Task<> meet(pb::Node node);
+  bool has_met(const std::string& address);
   Task<> keep_calling(NodeId id, Watch& watch);
   Task<> try_link(pb::Node node, size_t padding, pb::NodeIds& silent);
   Task<Result<>> call_both(const pb::Node& node, size_t padding);
@@ -64,6 +70,9 @@ class Lookout {
   uint64_t rank_seed_;
   uint64_t edition_ = 0;  // of the directory, when the nodes were chosen
   std::map<NodeId, Watch> watches_;
+  uint32_t hurried_ = 0;  // of those
+  uint64_t turns_ = 0;
+  TaskGroup meeting_;
   TaskGroup tasks_;
 };
 

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kEraseBatch = 512;
 constexpr int kMostNodesGreeted = 32;
+// Of a host and a node, in the whole cluster. Each takes up to a dozen connections.
+constexpr uint64_t kMostPairsGreeted = 400;
 
 Task<> list_copies(Peers& peers, NodeId node, GroupId group, std::set<StoredSegment>& all) {
   for (SegmentId from;;) {
@@ -111,8 +113,10 @@ ReadCounts& Client::counts() { return state_->counts; }
 void Client::set_local_copies(LocalCopies* local) { state_->local = local; }
 
 void Client::connect_ahead() {
-  if (state_->peers.directory().view().nodes_size() > kMostNodesGreeted) return;
-  for (const pb::NodeView& view : state_->peers.directory().view().nodes()) {
+  const pb::ClusterView& cluster = state_->peers.directory().view();
+  const uint64_t pairs = uint64_t{cluster.hosts()} * cluster.nodes_size();
+  if (cluster.nodes_size() > kMostNodesGreeted || pairs > kMostPairsGreeted) return;
+  for (const pb::NodeView& view : cluster.nodes()) {
     if (!view.up()) continue;
     state_->peers.connect_to_shards(view.node());
     if (!state_->greeted.insert(view.node().id()).second) continue;

@@ -86,8 +86,8 @@ class Client : public BlockSource {
   // It ignores `blocks`, and throws nothing.
   Task<> erase(std::vector<StoredSegment> segments);
 
-  // Connects to the nodes that it has not tried yet, so that a guest's first reads need not. In a
-  // large cluster it does nothing, since every host would keep a connection to every pool.
+  // Connects to the nodes that it has not tried yet, so that a guest's first reads need not. With
+  // many nodes or hosts it does nothing, since every host would connect to every pool at once.
   void connect_ahead();
 
   // Offers the cache a block that was just written, and has its checksum. It keeps a copy.

@@ -9,8 +9,10 @@ class OpenHandshake final : public rpc::Handshake {
  public:
   // So many of the next greetings fail, as if they were damaged.
   mutable int failures = 0;
+  mutable uint64_t greetings = 0;  // that clients have begun
 
   Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+    ++greetings;
     if (failures > 0) {
       --failures;
       throw Error(Code::kDenied, "the two ends do not have the same key");
