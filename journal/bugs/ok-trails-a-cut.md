@@ -23,3 +23,5 @@ A node whose ports the manager cannot reach makes health `degraded`.
 Only the watched ones get a full frame, so a wrong MTU on another path can still go unseen. The test is `IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch`.
 
 **Tried.** On paper: putting the age of the last call and write into heartbeats. An idle drive is tried once a second, so every `status` would have taken that long.
+
+**At scale** that trial made 26,291 connections at once. [bursts.md](../bursts.md#status) says how it was spread out, with the same meaning.
