@@ -7,8 +7,8 @@ bursts that made more of themselves. [rpc.md](../docs/formats/rpc.md#limits-of-a
 ## Measured
 
 Real processes with TLS, on 16 cores of a machine whose load was 35 to 150. Each figure is of one run. 0.6.0 was an optimised
-build and the new one was at `-O1`, so trust the counts and not the times. The real runs have all the changes at once. The
-figures in the sections below are from the simulated world, where each test stages one cause.
+build and the new one was at `-O1`, so trust the counts and not the times. The real runs have all the changes at once, with
+the two that [were then taken out](#handshakes). The figures in the sections below are from the simulated world, where each test stages one cause.
 
 | | 0.6.0 | Now |
 |---|---|---|
@@ -61,13 +61,14 @@ longer than their patience for good. In `Handshakes.AllFinishWithinSecondsOfAnOv
 unmade 5 s after the overload had ended, though all of them take 3.5 s. Now none is.
 
 `Dialler` allows one attempt at a time at an address whose last handshake did not finish, and 16 such attempts for a thread. Their
-patience grows to the server's 5 s, less a random part. A host also dials at most eight shards at once, since no read waits for those.
-I did not measure these parts one by one, nor the recovery on real processes.
+patience grows to the server's 5 s, less a random part. I did not measure these parts one by one, nor the recovery on real processes.
 
 - **One limit on all of a host's dials** was rejected on paper. Frozen nodes would hold its places, and a read from a sound node would wait.
 - **A longer wait for TCP** was too: it tries again ever more seldom, so a healed cut would be found later.
 - **Jitter in the pause of 10 to 200 ms** was built and taken out. It spreads nobody who is not already spread over those 200 ms, and it
   changed the order of events at every start. Two `OwingLogs` tests then missed the state that they stage.
+- **At most eight dials to shards at once** was built and taken out, since I had no test in which it gained. With it `overload-packed` missed
+  its p99 on one seed of eight, at 51 ms, and without it on none of five. That drill misses on about one seed in eight anyway.
 - **Left:** while more than 16 addresses stay frozen, one that was late and has recovered waits its turn among them.
 
 Those tests depend on their seed. `ATrimFreesRoomThoughTheWritesBeforeItDoNotFit` failed on 1 seed of 160 before any change, 5 with the

@@ -29,7 +29,6 @@ rpc::Caller* ShardLinks::find(const std::string& address, size_t lane) {
 }
 
 Task<> ShardLinks::dial(std::string address, Link& link) {
-  const Semaphore::Permit turn = co_await turns_.acquire();
   auto connection = co_await attempt(network_.connect(address));
   if (connection) {
     link = {.connection = std::move(*connection)};

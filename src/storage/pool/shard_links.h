@@ -8,7 +8,6 @@
 #include <map>
 
 #include "runtime/io/backoff.h"
-#include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
@@ -22,9 +21,6 @@ class ShardLinks {
   rpc::Caller* find(const std::string& address, size_t lane);
 
  private:
-  // At once. A host's first reads want hundreds of connections, and can do without.
-  static constexpr uint64_t kMostDials = 8;
-
   struct Link {
     std::shared_ptr<rpc::Connection> connection;
     Time next_dial = Time::min();  // kNever during one
@@ -37,7 +33,6 @@ class ShardLinks {
 
   rpc::Network& network_;
   std::map<std::string, std::array<Link, 3>> links_;
-  Semaphore turns_{kMostDials};
   TaskGroup dials_;
 };
 
