@@ -51,6 +51,7 @@ struct Tally {
   NodeId node = 0;
   Duration round_trip{};
   uint32_t late = 0;
+  uint32_t late_permille = 0;
 };
 
 template <class T>
@@ -62,18 +63,18 @@ T usual_among_others(const std::vector<Tally>& all, NodeId node, T Tally::* figu
   return median(std::move(others));
 }
 
+// By shares, since a node that is called more often gives more late answers for that alone.
+bool is_later_than_others(const Tally& own, const std::vector<Tally>& all) {
+  const uint32_t usual = usual_among_others(all, own.node, &Tally::late_permille);
+  return all.size() >= 2 && own.late_permille > kLateFactor * usual;
+}
+
 pb::Ailment ailment_of(const Tally& own, const std::vector<Tally>& all, bool was_lossy) {
   if (all.size() < 2) return pb::SOUND;
   const Duration usual = usual_among_others(all, own.node, &Tally::round_trip);
   if (own.round_trip >= std::max(kLeastSlow, kSlowFactor * usual)) return pb::SLOW_LINK;
-  const uint32_t usually_late = usual_among_others(all, own.node, &Tally::late);
   const uint32_t needed = was_lossy ? kLateAnswersNeeded / 2 : kLateAnswersNeeded;
-  return own.late >= std::max(needed, kLateFactor * usually_late) ? pb::LOSSY : pb::SOUND;
-}
-
-bool is_later_than_others(const Tally& own, const std::vector<Tally>& all) {
-  return all.size() >= 2 &&
-         own.late > kLateFactor * usual_among_others(all, own.node, &Tally::late);
+  return own.late >= needed && is_later_than_others(own, all) ? pb::LOSSY : pb::SOUND;
 }
 
 Task<pb::Echo> echo(pb::Echo message) { co_return message; }
@@ -159,7 +160,9 @@ void Lookout::judge() {
       for (const Answer& answer : watch.answers) times.push_back(answer.took);
       const auto late =
           std::ranges::count_if(times, [](Duration took) { return took >= kLateAnswer; });
-      tallies.push_back({node, median(std::move(times)), static_cast<uint32_t>(late)});
+      const uint64_t permille = ceil_div(uint64_t{1000} * late, watch.answers.size());
+      tallies.push_back({node, median(std::move(times)), static_cast<uint32_t>(late),
+                         static_cast<uint32_t>(permille)});
     }
   }
   hurried_ = 0;
@@ -171,7 +174,7 @@ void Lookout::judge() {
     const pb::Sighting* last = directory_.sighting(tally.node);
     pb::Sighting& sighting = sightings[tally.node];
     sighting.set_round_trip_microseconds(in_microseconds(tally.round_trip));
-    sighting.set_late_permille(ceil_div(uint64_t{1000} * tally.late, answers));
+    sighting.set_late_permille(tally.late_permille);
     if (answers < kAnswersNeeded) continue;
     sighting.set_ailment(
         ailment_of(tally, tallies, last != nullptr && last->ailment() == pb::LOSSY));
