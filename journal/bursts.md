@@ -86,7 +86,7 @@ At a larger site a first read from a node pays for a handshake, as it always did
 
 One late answer had a host call that node 50 times a second for 10 s, and a busy host gets late answers from all. It now hurries only
 to a node whose share of late answers is over four times the median other's, and all such nodes share the one pace. I first compared counts,
-as the verdict `lossy` did, but a hurried node gives twenty times the answers. That build moved 57 disks in `narrow-nodes-killed`, where 56 may move.
+as the verdict `lossy` did, but a hurried node gives twenty times the answers. In `narrow-nodes-killed` that build called sound nodes lossy, and moved 57 disks where 56 may move.
 Both now compare shares. After all nodes have paused
 for 0.6 s, no probe is hurried.
 
