@@ -66,7 +66,7 @@ Rebalancing only prefers the other groups.
 
 | Tried | Result |
 |---|---|
-| Going on to 1.15 once moves have begun | Measured 1.21 against 1.23, for 25 moves against 14, from 1.78 and 2.28. With exact weights: 19 to 39 moves against 10 to 23, and 110 against 80 for a rack. A death then left 1.26 to 1.33, and 1.33 measured, probably because no log has room for a busy host. Dropped |
+| Going on to 1.15 once moves have begun | Measured 1.20 against 1.23, for 25 moves against 14, from 1.78 and 2.28. With exact weights: 19 to 39 moves against 10 to 23, and 110 against 80 for a rack. A death then left 1.26 to 1.33, and 1.33 measured, probably because no log has room for a busy host. Dropped |
 | Always preferring a pair that is a group, as 0.6.0 did | With four hosts to a log, one log got five. That is a quarter over the mean, so a host moved in the first seconds of `narrow-nodes-3`. Evenness now comes first above 1.15 |
 | Skipping the destage and telling nobody | Health stayed `degraded` until the next destage, because an epoch named a dead node. The simulator found it on one seed of 400. The commit that ends the epoch now marks such members `needless` |
 | Replacing a node whenever the view calls it down | A new boot shows as down until its first heartbeat, for 70 ms in one run. So a quick restart cost two epochs and the node its hosts, on one seed of three. It showed because a broken rule was caught on only one seed |

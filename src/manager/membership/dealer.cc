@@ -196,7 +196,7 @@ LogDeal Dealer::table_of(const pb::Deal& deal, std::span<const double> weights) 
                      .may_move = is_up && !moved_.contains(hand.host())});
   }
   const Roster::Records& records = roster_.records();
-  return {records.cluster.copies(), logs(), groups_in(records), std::move(hosts)};
+  return {records.cluster.copies(), logs(), groups_in(records), hosts};
 }
 
 // Hosts that have no disks lose nothing by a change. They are dealt afresh when the logs or the

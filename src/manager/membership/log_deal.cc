@@ -49,7 +49,7 @@ size_t LogDeal::Hand::inherited(const Slot& log) const {
 }
 
 LogDeal::LogDeal(size_t copies, const std::vector<Log>& logs,
-                 const std::set<std::set<NodeId>>& groups, std::vector<Host> hosts)
+                 const std::set<std::set<NodeId>>& groups, const std::vector<Host>& hosts)
     : copies_(copies) {
   absl::flat_hash_map<std::string, size_t> domains;
   absl::flat_hash_map<NodeId, Slot*> by_node;

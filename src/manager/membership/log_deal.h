@@ -40,7 +40,7 @@ class LogDeal {
   };
 
   LogDeal(size_t copies, const std::vector<Log>& logs, const std::set<std::set<NodeId>>& groups,
-          std::vector<Host> hosts);
+          const std::vector<Host>& hosts);
 
   // Gives each host the logs that it lacks, and others for those that are absent or not listed.
   void mend();

@@ -33,6 +33,7 @@ std::vector<double> weights_of(const pb::Deal& deal, std::span<const Traffic> tr
   }
   const double usual = std::max(disks == 0 ? 0 : peaks / disks, kIdleDisk);
   std::vector<double> weights;
+  weights.reserve(traffic.size());
   for (int i = 0; i < deal.hands_size(); ++i) {
     weights.push_back(has_peak(deal.hands(i)) ? peak_of(deal.hands(i)) : usual * traffic[i].disks);
   }

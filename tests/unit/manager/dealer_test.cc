@@ -39,7 +39,8 @@ class Dealing : public Site {
     for (; time > 0s; time -= 1s) {
       world.run_for(1s);
       for (auto& [name, host] : hosts) {
-        host.report.set_written_bytes(host.report.written_bytes() + rates[name] * 1'000'000);
+        host.report.set_written_bytes(host.report.written_bytes() +
+                                      rates[name] * uint64_t{1'000'000});
         host.report.set_clock_ns(world.now().count());
       }
     }
