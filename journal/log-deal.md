@@ -16,6 +16,9 @@ are given, each of one run. The events follow each other in one cluster. No read
 | The rebuilt node returns: epochs | 610 | 0 |
 | A node freezes eight times for 2 s: epochs | 2,480, and no warning | 155, and `status` names it |
 
+A second run gave 150, 0, 0 and 160, and the hosts' metric gave `down` for each of those epochs. One timed run of `tests/promises` had waits of at most
+55 ms when a node failed, and 1.8 s when a host did.
+
 For uneven hosts there were 800 disks. A third of the hosts were idle, and 12 were ten times as busy as the rest. The figure is the bytes into
 the busiest node's link over the mean, in 10 s.
 
