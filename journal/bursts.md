@@ -21,6 +21,10 @@ the two that [were then taken out](#handshakes). The figures in the sections bel
 | The first `status` at 40 nodes and 400 hosts, 20 s after their start: new connections | 26,291 | 64 |
 | CPU seconds of hosts and nodes in the 8 s around it; without a `status` | 90; 13 | 16; 12 |
 
+The final build took no disk and served all after 11 s, and its first `status` made 40 connections. When the disks were opened 4 s after the
+start and not 20, it made 8,625 in that time, since hosts were still [connecting for `status`](#status). Disks do not serve sooner after a power cut, as far as
+these runs show. I did not run one at 400 hosts.
+
 ## After a power cut
 
 Nodes and hosts send heartbeats while they wait for etcd. A host's 5 s without logs ran from its first heartbeat, so it was faint the
