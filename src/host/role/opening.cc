@@ -231,8 +231,14 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
   // Only a disk that leaves its host cuts off the clients whom a migration ends.
   const pb::Attachment* rival =
       attachment.migration() != 0 ? find_active_on(disk, host) : meta::find_next(disk);
-  if ((rival == nullptr || rival->client().host() != host) && opens_as_writer(attachment)) {
-    rival = find_firm_writer(disk, last);
+  const pb::Attachment* writer = find_firm_writer(disk, last);
+  // A token of 0.6.0 may be for the restart of a relayed writer whose last writes are still to
+  // come.
+  const bool may_replace_it = attachment.client().token() != 0 && writer != nullptr &&
+                              meta::kind_of(*writer) == pb::Attachment::RELAYED;
+  if ((rival == nullptr || rival->client().host() != host) &&
+      (opens_as_writer(attachment) || may_replace_it)) {
+    rival = writer;
   }
   if (rival == nullptr || rival->client().host() != host) return;
   probe("host.second_vm_refused");

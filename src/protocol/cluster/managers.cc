@@ -36,6 +36,7 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
   for (const pb::Sighting& sighting : host.sightings()) {
     if (sighting.ailment() != pb::SOUND) gist = mix(gist, sighting.node() + sighting.ailment());
   }
+  for (const NodeId node : host.own_logs()) gist = mix(gist, node);
   return gist | 1;
 }
 

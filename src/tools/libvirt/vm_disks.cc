@@ -6,6 +6,7 @@
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
+#include "runtime/rpc/old_release.h"
 
 namespace millpond::libvirt {
 namespace {
@@ -37,7 +38,7 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
         co_await attempt(network.peer(host.address).call(method, order, kOrderTimeout));
     if (reply) co_return *reply;
     const Error& error = reply.error();
-    if (std::string_view(error.what()).ends_with("is not served here")) co_return std::nullopt;
+    if (std::string_view(error.what()).ends_with(rpc::kNotServed)) co_return std::nullopt;
     if (error.code() != Code::kUnavailable) throw Error(error);
     if (env.now() > deadline) {
       throw Error(error.code(), "{} is not available on the host {}: {}. See `millpond status`",

@@ -207,6 +207,22 @@ TEST_P(Tokens, OneOfTheLastReleaseServesItsRunningVm) {
   for (const size_t index : {0, 1}) EXPECT_FALSE(try_open(index, old, remote()));
 }
 
+// A TCP client that has closed its connection seems to be there until its queued writes are read.
+TEST_P(Tokens, OneOfTheLastReleaseWaitsForARelayedWriterToLetGo) {
+  client = open(0, name, remote());
+  client->write(0, 3);
+  pb::Disk disk = record();
+  pb::Attachment& old = *disk.add_attachments();
+  old.mutable_client()->set_host(host(0).name());
+  old.mutable_client()->set_token(meta::make_token(disk, 7));
+  old.set_state(pb::Attachment::IDLE);
+  old.set_incarnation(disk.intent());
+  plant(disk);
+  EXPECT_FALSE(try_open(0, meta::export_name(disk, old), remote()));
+  client->say_goodbye();
+  open(0, meta::export_name(disk, old), remote())->write(0, 4);
+}
+
 TEST_P(Tokens, OneOfTheLastReleaseThatIsNotRecordedOpensNothing) {
   EXPECT_FALSE(try_open(0, meta::with_token("d", meta::make_token(record(), 7)), remote()));
 }
