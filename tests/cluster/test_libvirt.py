@@ -206,8 +206,11 @@ def test_a_guest_writes_during_post_copy(machines: Machines, vm: str, tmp_path: 
     extra += f"<arg value='-device'/><arg value='{loader}'/></commandline></domain>"
     xml = (tmp_path / "vm.xml").read_text().replace(">16<", ">96<").replace("</domain>", extra)
     boot(machines, xml, tmp_path)
-    words = a.migration(b, "--postcopy", "--timeout", "1", "--timeout-postcopy", *slowly)
+    words = a.migration(b, "--postcopy", *slowly)
     with subprocess.Popen(["virsh", *words], env=a.env) as migration:
+        # QEMU refuses the switch until it is copying, however long the destination takes to start.
+        wait_until(lambda: "Memory processed" in a.virsh("domjobinfo", "vm", status=None), "a copy")
+        a.virsh("migrate-postcopy", "vm")
         b.wait_for_work(stamp=False)
         state = a.virsh("domstate", "--reason", "vm")
         a.virsh("migrate-setspeed", "vm", "1000", "--postcopy")
