@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from .link import Link
 from .pond import Name, Pond
-from .record import DONE, TOOL, Sighting
+from .record import DONE, RELAYED, TOOL, Sighting
 
 DISK_SECTORS = 8192  # Of a new disk.
 MOST_SECTORS = 10240
@@ -78,13 +78,17 @@ class Guest(threading.Thread):
         self._large_left = 0  # Writes of the present stream.
         self._recent = [0]
         self._patience = 0.0
+        self._returns_until = 0.0
+        self._may_hold = False  # Whether its last connection ended without a goodbye.
         self._killed = threading.Event()
         self._held = False
         self._opening = threading.Lock()
 
     def kill(self, patience: float = 0.0) -> None:
-        """For that long, it tries to close its disk in order."""
+        """For that long, it tries to close its disk in order. With LEAVING it may reconnect."""
         self._patience = patience
+        if patience >= LEAVING and self.export_name.kind == RELAYED:
+            self._returns_until = time.monotonic() + patience
         self._killed.set()
         self.join()
 
@@ -96,7 +100,7 @@ class Guest(threading.Thread):
 
     def run(self) -> None:
         backlog: list[Plan] = []
-        while not self._killed.is_set():
+        while not self._is_over():
             if link := self._open():
                 self.connected = True
                 if self._rng.random() < 0.7:
@@ -104,15 +108,21 @@ class Guest(threading.Thread):
                 self._work(link, backlog)
                 self.connected = False
                 link.leave(self._patience)
+                self._may_hold = link.may_hold()
                 backlog[:0] = [(sent.kind, sent.first, sent.last) for sent in link.pending.values()]
-            self._killed.wait(self._rng.uniform(0, 0.4))
+            if self._killed.wait(self._rng.uniform(0, 0.4)) and not self._is_over():
+                time.sleep(0.1)
+
+    def _is_over(self) -> bool:
+        returns = self._may_hold and time.monotonic() < self._returns_until
+        return self._killed.is_set() and not returns
 
     def _open(self) -> Link | None:
         with self._opening:
             if self._held:
                 return None
             link = Link(self._pond, self.disk, self.host, self.export_name)
-            if link.open(lambda: self._held or self._killed.is_set()):
+            if link.open(lambda: self._held or self._is_over()):
                 return link
             link.close()
             return None
