@@ -5,7 +5,7 @@
 `.ci/run` took 30 minutes on 32 cores. No test, seed or limit might be weakened, and no test made flaky.
 
 A model measured each step on a machine that others kept at a load of 25 to 110, so CPU seconds are the figures to trust.
-**The whole of the new `.ci/run` has not been timed**, nor was the old one timed step by step.
+The old `.ci/run` was not timed step by step.
 
 | Step | CPU seconds | Wall time under that load |
 |---|---|---|
@@ -18,7 +18,11 @@ A model measured each step on a machine that others kept at a load of 25 to 110,
 | Sanitized tests | Not known | Stopped after 420 s on 14 shared cores, with 22 of 47 ended and none failed |
 
 The first five come to 13,750 s, or 7.2 minutes of 32 cores. With the old release's build, the promises and a guess of
-3 or 4 minutes for the sanitized tests, the estimate is 13 to 15 minutes.
+3 or 4 minutes for the sanitized tests, the estimate was 13 to 15 minutes.
+
+From a fresh checkout of 33f17b8, on a quiet machine, **the whole took 979 s**: the build 86, the unit tests 59, the cluster tests 439,
+the promises 191 and the sanitized tests 199. Lint (354) and the sanitized build (131) ran beside the tests. The promises lost 120 s
+to the failure below, without which the whole would be a little over 14 minutes.
 
 ## What each change gained
 
@@ -62,3 +66,9 @@ now takes 85 s. The old unit's own time, and the CPU that smaller units add, wer
 - **A stopped import lost its temporary disk.** That looked like a fault of the reaper. In fact the shell that had started the
   suite in the background ended just then, and the stopped commands were interrupted. Ending the shell at that moment
   failed 2 runs of 2, and 12 of 12 passed otherwise. So `.ci/run` keeps every test in the foreground.
+
+## What a quiet run found
+
+The promises waited two minutes in vain to detach a disk. Its guest, which had a token, was shut down for the final check while its tunnel was
+broken, so it never said goodbye. The host rightly kept the disk for it. A forced detach would have hidden a host that ignores a goodbye,
+so the guest now reconnects to close its disk.

@@ -52,3 +52,35 @@ The method is the same. The first commit is the release before all these fixes, 
 
 Every byte was right in all six. Guests' requests are no slower. Snapshots and clones take about a third longer, which was not traced to one fix.
 This cluster has one member of etcd, so it does not pay for [reading from two](bugs/one-bit-in-a-member-of-etcd-erases-a-disk.md).
+
+## 0.7.0
+
+The storm now opens each disk by an attachment, and renewals carry marks. This time it had 1,200 desktops, with files in memory:
+`TMPDIR=/dev/shm scripts/storm build/millpond --desktops 1200`. The rest of the method is the same.
+
+| | Before, 32ef1da | After, 33f17b8 |
+|---|---|---|
+| Write p99, ms | 17.4, 3.9, 4.0 | 5.1, 4.9, 5.0 |
+| Write p99.9, ms | 42.5, 10.5, 10.6 | 14.6, 9.9, 14.2 |
+| Read p99, ms | 6.8, 1.7, 2.0 | 2.0, 1.8, 2.0 |
+| Hosts' CPU for a request, µs | 71.6, 68.2, 70.0 | 70.6, 68.9, 70.9 |
+| Nodes' | 46.0, 41.5, 41.8 | 42.5, 41.7, 42.1 |
+| A snapshot's median, ms | 11.1, 10.1, 11.1 | 11.0, 10.4, 10.9 |
+| 2,000 clones, s | 0.36, 0.44, 0.39 | 0.41, 0.38, 0.35 |
+
+Every byte was right in all six. The first run on a fresh machine is slow, and was the old commit's both here and below.
+**The writes' p99 rose by about 1 ms, or a quarter.** The suspects were the marks, the stored deal, the new placement and the
+bounded groups. A second series ran four programs in turn, without `--settle`. That machine was noisier, so each write p99 has
+the p99 of the client's own lag beside it, in ms:
+
+| Program | First | Second | Third |
+|---|---|---|---|
+| 32ef1da | 52.2 (4.5) | 3.9 (0.4) | 5.5 (1.7) |
+| 4820ea8: marks, but the old deal and placement | 6.4 (1.6) | 4.7 (0.4) | 4.9 (0.9) |
+| 33f17b8 | 5.5 (1.2) | 7.6 (2.7) | 4.8 (0.4) |
+| 33f17b8, less the line of `NodeLink::renew` that adds marks | 4.1 (0.7) | 3.9 (0.4) | 3.9 (0.4) |
+
+So the marks cost all of it, and attachments, the deal and placement nothing that shows. The marks stay, since they are what
+lets the third log tell that both others have lost a write. Neither the median nor the nodes' CPU moved, so a few batches are slow, not all.
+Which ones has not been profiled. To try first: `Marks::any_due` writes every mark of a reclaimed chunk again, up to 512 in a batch for
+which guests wait; and `Index::shows` walks a disk's records on the log's thread at each renewal.
