@@ -72,3 +72,7 @@ now takes 85 s. The old unit's own time, and the CPU that smaller units add, wer
 The promises waited two minutes in vain to detach a disk. Its guest, which had a token, was shut down for the final check while its tunnel was
 broken, so it never said goodbye. The host rightly kept the disk for it. A forced detach would have hidden a host that ignores a goodbye,
 so the guest now reconnects to close its disk.
+
+In the next run a host whose cache file had been cut to nothing could not get warm after its restart, though 36 repeats then passed. The likely
+cause was read from the code: the host had erased a chunk in the cut file, which left it short and all zeros, and a start resized only an empty file or one
+that it knew for a cache. A short file of zeros gave the same failure. A start now grows that too.

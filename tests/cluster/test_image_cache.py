@@ -124,6 +124,14 @@ def test_blocks_that_a_newer_image_shares_outlast_the_older(learnt: Cluster) -> 
     wait_until(lambda: shared in file.read_bytes(), "the shared blocks")
 
 
+def test_a_short_blank_file_regains_its_size(learnt: Cluster) -> None:
+    learnt.kill("host0")
+    (learnt.dir / "host0" / "cache").write_bytes(bytes(12 * MIB))
+    learnt.start("host0")
+    (host,) = learnt.json("image", "warm", "golden@v1", "--host", "host0")
+    assert host["warm"] and host["lasting"], host
+
+
 def test_harm_to_the_file_in_the_middle_of_a_boot_changes_no_answer(learnt: Cluster) -> None:
     file, old = learnt.dir / "host0" / "cache", learnt.dir / "old-cache"
 

@@ -46,7 +46,8 @@ void fit_cache_file(const fs::path& path, uint64_t size) {
   if (fchmod(fd.get(), S_IRUSR | S_IWUSR) != 0) {
     spdlog::warn("{}", os::failure(errno, "keep other users out of", path.native()).what());
   }
-  if (is_ours && present != size) fs::resize_file(path, size);
+  // A cache that was cut under its host is short and blank once the host has erased chunks in it.
+  if (present < size || (is_ours && present > size)) fs::resize_file(path, size);
 }
 
 }  // namespace
