@@ -12,7 +12,9 @@ namespace millpond::cluster {
 inline constexpr uint32_t kOldestLevel = 2;
 // Attachments, and every other form that 0.6.0 cannot read.
 inline constexpr uint32_t kAttachmentsLevel = 3;
+// Recovery in batches, and every other form that 0.7.0 cannot read, apart from packed blocks.
+inline constexpr uint32_t kRacksLevel = 4;
 
-inline constexpr uint32_t kOwnLevel = kAttachmentsLevel;
+inline constexpr uint32_t kOwnLevel = kRacksLevel;
 
 }  // namespace millpond::cluster
