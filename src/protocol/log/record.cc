@@ -12,7 +12,28 @@ uint32_t checksum_of(const RecordHeader& header) {
   return checksum(bytes_of(header).first(offsetof(RecordHeader, header_checksum)));
 }
 
+bool fits_its_kind(const RecordHeader& header) {
+  switch (header.kind) {
+    case Kind::kWrite:
+      return header.length <= kMaxRecordBytes;
+    case Kind::kZero:
+      return true;
+    case Kind::kPointer:
+      return header.length <= kMaxPointedBytes &&
+             (header.offset | header.length) % kBlockBytes == 0;
+    case Kind::kPieces:
+      return header.length <= kMaxRecordBytes && header.packed_bytes > 0 &&
+             header.packed_bytes <= most_packed_bytes(blocks_touched(header.offset, header.length));
+  }
+  return false;
+}
+
 }  // namespace
+
+uint32_t data_checksum_of(ByteSpan data) {
+  const size_t padding = -data.size() % kSectorBytes;
+  return padding == 0 ? checksum(data) : checksum_zeros(padding, checksum(data));
+}
 
 void seal(RecordHeader& header) { header.header_checksum = checksum_of(header); }
 
@@ -24,12 +45,8 @@ RecordHeader parse_header(ByteSpan bytes) {
   if (header.version != RecordHeader::kVersion) {
     throw Error(Code::kDamaged, "a log record has the unknown version {}", header.version);
   }
-  const bool is_pointer = header.kind == Kind::kPointer && header.length <= kMaxPointedBytes &&
-                          (header.offset | header.length) % kBlockBytes == 0;
-  const bool known_kind = header.kind == Kind::kWrite || header.kind == Kind::kZero || is_pointer;
   const bool whole_sectors = (header.offset | header.length) % kSectorBytes == 0;
-  if (!known_kind || !whole_sectors || header.length == 0 ||
-      header.data_bytes() > kMaxRecordBytes) {
+  if (!fits_its_kind(header) || !whole_sectors || header.length == 0) {
     throw Error(Code::kDamaged, "a log record has an impossible kind or range");
   }
   return header;
@@ -41,7 +58,7 @@ Record take_record(Bytes& bytes) {
     throw Error(Code::kDamaged, "a log record's data is cut short");
   }
   Bytes data = bytes.slice(sizeof header, header.data_bytes());
-  if (checksum(data) != header.data_checksum) {
+  if (data_checksum_of(data) != header.data_checksum) {
     throw Error(Code::kDamaged, "a log record's data fails its checksum");
   }
   bytes = bytes.slice(sizeof header + data.size());
@@ -51,7 +68,8 @@ Record take_record(Bytes& bytes) {
 Record packed_record(const Bytes& bytes) {
   const RecordHeader header = parse_header(bytes);
   Bytes data = bytes.slice(sizeof header);
-  if (data.size() >= header.data_bytes() || data.size() % kSectorBytes != 0 ||
+  if (header.kind != Kind::kWrite || data.size() >= header.length ||
+      data.size() % kSectorBytes != 0 ||
       unpack_checked(data, header.length, header.data_checksum).empty()) {
     throw Error(Code::kDamaged, "a log record's packed data fails its checksum");
   }

@@ -9,6 +9,16 @@ namespace millpond::log {
 
 // Longer writes are split. A zeroing is one record at any length.
 inline constexpr uint64_t kMaxRecordBytes = 256 * kKiB;
+// A piece is what a write has of one block, packed.
+inline constexpr uint64_t kMostPieceBytes = 4140;
+constexpr uint64_t blocks_touched(uint64_t offset, uint64_t length) {
+  return ceil_div(offset % kBlockBytes + length, kBlockBytes);
+}
+constexpr uint64_t most_packed_bytes(uint64_t pieces) {
+  return round_up(pieces * kMostPieceBytes, kSectorBytes);
+}
+// The most data that a record of any kind can have.
+inline constexpr uint64_t kMaxDataBytes = most_packed_bytes(kMaxRecordBytes / kBlockBytes + 1);
 // A pointer stands for a write of whole blocks that are in the pool. Only hosts know what it holds.
 inline constexpr uint64_t kPointerBytes = kSectorBytes;
 inline constexpr uint64_t kMaxPointedBytes = 4 * kMiB;
@@ -19,9 +29,11 @@ constexpr EpochId epoch_id(uint32_t term, uint32_t counter) {
 }
 constexpr uint32_t term_of(EpochId epoch) { return static_cast<uint32_t>(epoch >> 32); }
 
-enum class Kind : uint8_t { kWrite = 1, kZero = 2, kPointer = 3 };
+enum class Kind : uint8_t { kWrite = 1, kZero = 2, kPointer = 3, kPieces = 4 };
 
-// Followed by `length` bytes of data for a write, and by kPointerBytes for a pointer.
+// Followed by `length` bytes of data for a write, and by kPointerBytes for a pointer. kPieces is a
+// write too, with a piece for each block that it touches, end to end. A log pads those with zeros
+// to whole sectors, and gives them back so.
 struct RecordHeader {
   static constexpr uint8_t kVersion = 1;
 
@@ -33,12 +45,13 @@ struct RecordHeader {
   uint64_t length = 0;
   uint8_t version = kVersion;
   Kind kind = Kind::kWrite;
-  uint16_t recovery = 0;  // 1 if a takeover appends it, so that it may use the log's reserve
-  uint32_t unused = 0;
-  uint32_t data_checksum = 0;
+  uint16_t recovery = 0;         // 1 if a takeover appends it, so that it may use the log's reserve
+  uint32_t packed_bytes = 0;     // the size of the data, for kPieces
+  uint32_t data_checksum = 0;    // see data_checksum_of
   uint32_t header_checksum = 0;  // of the fields above
 
   uint64_t data_bytes() const {
+    if (kind == Kind::kPieces) return packed_bytes;
     return kind == Kind::kWrite ? length : kind == Kind::kPointer ? kPointerBytes : 0;
   }
 };
@@ -48,6 +61,9 @@ struct Record {
   RecordHeader header;
   Bytes data;
 };
+
+// Of a record's data, padded with zeros to whole sectors.
+uint32_t data_checksum_of(ByteSpan data);
 
 // Sets the header's own checksum.
 void seal(RecordHeader& header);

@@ -14,6 +14,12 @@ namespace millpond::pool {
 
 inline constexpr uint32_t kMaxSegmentBlocks = 1024;
 
+// A block of exactly kBlockBytes is plain. One of any other size is packed, and only who has its
+// key can look inside.
+inline constexpr uint64_t kMostStoredBytes = 4224;
+constexpr bool is_stored_size(uint64_t bytes) { return bytes > 0 && bytes <= kMostStoredBytes; }
+inline bool is_packed(ByteSpan block) { return block.size() != kBlockBytes; }
+
 // Marks the term of a segment that only a pointer in the log may name: see host/disk/straight.h.
 // A program that does not know of those takes it for a term to come, and deletes nothing.
 inline constexpr uint32_t kStraight = uint32_t{1} << 31;
@@ -58,14 +64,15 @@ inline constexpr uint64_t kPageTag = uint64_t{1} << 63;
 // Which of a batch's log records hold a block: see protocol/pool/reference.h.
 struct Source {
   uint32_t record = 0;
-  // The record has only a part of the block. The rest is the second record's part, and zeros.
+  // Only for records that are not of pieces: the record has only a part of the block. The rest is
+  // the second record's part, and zeros.
   bool is_pieced = false;
   std::optional<uint32_t> second = std::nullopt;
 };
 
 struct Block {
   uint64_t tag = 0;
-  Bytes data;  // kBlockBytes
+  Bytes data;  // as it is stored: plain or packed
   // If it is known from before the data lay in memory. The seal is then made from it.
   std::optional<uint32_t> checksum = std::nullopt;
   std::optional<Source> source = std::nullopt;

@@ -1,6 +1,7 @@
 #include "protocol/pool/protocol.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "runtime/base/checksum.h"
 
@@ -15,6 +16,16 @@ uint32_t checksum_of(const Transfer& transfer) {
 template <Fixed T>
 std::string encode_list(std::span<const T> items) {
   return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
+}
+
+using Sizes = absl::InlinedVector<uint16_t, 64>;
+
+Bytes encode_sizes(const Sizes& sizes) {
+  const size_t padding = 1 - std::accumulate(sizes.begin(), sizes.end(), size_t{0}) % 2;
+  Bytes bytes = Bytes::allocate(padding + sizes.size() * sizeof(uint16_t));
+  bytes.mutable_data()[0] = 0;
+  std::memcpy(bytes.mutable_data() + padding, sizes.data(), bytes.size() - padding);
+  return bytes;
 }
 
 }  // namespace
@@ -36,34 +47,51 @@ Transfer decode_transfer(const Bytes& message) {
 void append_blocks(Rope& message, const SealedBlocks& blocks) {
   Bytes seals = Bytes::allocate(blocks.size() * sizeof(Seal));
   uint8_t* at = seals.mutable_data();
-  message.reserve(message.size() + 1 + blocks.size());
+  message.reserve(message.size() + 2 + blocks.size());
   message.push_back(std::move(seals));
+  Sizes sizes;
   for (const SealedBlock& block : blocks) {
     at = std::ranges::copy(bytes_of(block.seal), at).out;
-    message.push_back(block.data.empty() ? Bytes::zeros(kBlockBytes) : block.data);
+    sizes.push_back(message.emplace_back(block.data_or_zeros()).size());
   }
+  if (std::cmp_less(std::ranges::count(sizes, kBlockBytes), sizes.size())) {
+    message.push_back(encode_sizes(sizes));
+  }
+}
+
+void append_runs(Rope& message, std::span<const SealedRun> runs) {
+  for (const SealedRun& run : runs) message.push_back(run.seals);
+  for (const SealedRun& run : runs) message.push_back(run.data);
+  if (std::ranges::all_of(runs, &SealedRun::is_plain)) return;
+  Sizes sizes;
+  for (const SealedRun& run : runs) {
+    for (uint32_t i = 0; i < run.count(); ++i) sizes.push_back(run.size(i));
+  }
+  message.push_back(encode_sizes(sizes));
 }
 
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count) {
-  const SealedRun run = decode_run(bytes, count);
-  SealedBlocks blocks(count);
-  for (uint32_t i = 0; i < count; ++i) {
-    blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
-  }
-  return blocks;
+  return split_run(decode_run(bytes, count));
 }
 
 SealedRun decode_run(const Bytes& bytes, uint32_t count) {
-  if (bytes.size() != count * (sizeof(Seal) + kBlockBytes)) {
+  const size_t seals = count * sizeof(Seal);
+  if (bytes.size() == seals + count * kBlockBytes)
+    return {bytes.slice(0, seals), bytes.slice(seals)};
+  const size_t sizes = count * sizeof(uint16_t);
+  const auto size_of = [&](uint32_t i) {
+    return load<uint16_t>(bytes, bytes.size() - sizes + i * sizeof(uint16_t));
+  };
+  size_t data = 0;
+  bool fits = bytes.size() > seals + sizes;
+  for (uint32_t i = 0; fits && i < count; ++i) {
+    fits = is_stored_size(size_of(i));
+    data += size_of(i);
+  }
+  if (!fits || bytes.size() != seals + (data | 1) + sizes) {
     throw Error(Code::kDamaged, "{} bytes are not {} sealed blocks", bytes.size(), count);
   }
-  return {bytes.slice(0, count * sizeof(Seal)), bytes.slice(count * sizeof(Seal))};
-}
-
-SealedRun join_blocks(const SealedBlocks& blocks) {
-  Rope message;
-  append_blocks(message, blocks);
-  return decode_run(flatten(message), static_cast<uint32_t>(blocks.size()));
+  return {bytes.slice(0, seals), bytes.slice(seals, data), bounds_of(count, size_of)};
 }
 
 std::string encode_segments(std::span<const StoredSegment> segments) {

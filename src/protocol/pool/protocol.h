@@ -73,11 +73,14 @@ inline constexpr rpc::Method<rpc::Raw, pb::PoolDone> kWriteStraight{0x0450};
 Bytes encode_transfer(Transfer transfer);
 Transfer decode_transfer(const Bytes& message);
 
-// Blocks travel as all their seals, then all their data. Decoding does not check the seals.
+// Plain blocks travel as all their seals, then all their data. If any is packed, the data is padded
+// to an odd length, which tells the two forms apart, and a uint16_t for each block's size follows.
+// None of these copies the data, and decoding does not check the seals.
 void append_blocks(Rope& message, const SealedBlocks& blocks);
+void append_runs(Rope& message, std::span<const SealedRun> runs);  // as one run
+inline void append_run(Rope& message, const SealedRun& run) { append_runs(message, {&run, 1}); }
 SealedBlocks decode_blocks(const Bytes& bytes, uint32_t count);
 SealedRun decode_run(const Bytes& bytes, uint32_t count);
-SealedRun join_blocks(const SealedBlocks& blocks);
 
 std::string encode_segments(std::span<const StoredSegment> segments);
 std::vector<StoredSegment> decode_segments(const std::string& bytes);

@@ -21,6 +21,8 @@ bool adds_up(const pb::References& message, uint32_t count) {
   return message.seqs_size() == records && message.parts_size() == records &&
          std::accumulate(message.parts().begin(), message.parts().end(), int64_t{0}) ==
              message.checksums_size() &&
+         (message.sizes().empty() || message.sizes_size() == message.checksums_size()) &&
+         std::ranges::all_of(message.sizes(), is_stored_size) &&
          std::cmp_equal(message.sources_size(), count) &&
          std::ranges::all_of(message.sources(), is_record) &&
          std::ranges::count(message.sources(), 0U) + message.tags_size() == count &&
@@ -55,6 +57,17 @@ std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartC
   return whole;
 }
 
+std::optional<uint32_t> join_pieces(const PartChecksums& parts, const PieceSizes& sizes) {
+  if (parts.size() != sizes.size() || !std::ranges::all_of(sizes, is_stored_size)) return {};
+  uint32_t whole = 0;
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    whole = i == 0 ? parts[i] : join_checksums(whole, parts[i], sizes[i]);
+    bytes += sizes[i];
+  }
+  return checksum_zeros(-bytes % kSectorBytes, whole);
+}
+
 // | size of the References | References | the attached blocks |
 Rope encode_references(const ByReference& segment) {
   pb::References message;
@@ -64,6 +77,7 @@ Rope encode_references(const ByReference& segment) {
     message.add_seqs(record.seq);
     message.add_parts(static_cast<uint32_t>(record.parts.size()));
     message.mutable_checksums()->Add(record.parts.begin(), record.parts.end());
+    message.mutable_sizes()->Add(record.sizes.begin(), record.sizes.end());
   }
   SealedBlocks attached;
   for (const auto& [source, block] : segment.slots) {
@@ -97,6 +111,10 @@ ByReference decode_references(const Bytes& bytes, uint32_t count) {
   for (int i = 0; i < message.epochs_size(); ++i) {
     segment.records.push_back(
         {message.epochs(i), message.seqs(i), {checksums, checksums + message.parts(i)}});
+    if (!message.sizes().empty()) {
+      const uint32_t* sizes = message.sizes().data() + (checksums - message.checksums().data());
+      segment.records.back().sizes.assign(sizes, sizes + message.parts(i));
+    }
     checksums += message.parts(i);
   }
   SealedBlocks attached =

@@ -22,10 +22,17 @@ PartChecksums part_checksums(uint64_t offset, ByteSpan data);
 // The checksum of all the bytes. Nothing if they have another number of parts.
 std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartChecksums& parts);
 
+using PieceSizes = absl::InlinedVector<uint16_t, 8>;
+
+// The data_checksum of a log record of pieces with these checksums and sizes. Nothing if their
+// numbers differ, or no piece can have such a size.
+std::optional<uint32_t> join_pieces(const PartChecksums& parts, const PieceSizes& sizes);
+
 struct LoggedRecord {
   uint64_t epoch = 0;
   Seq seq = 0;
-  PartChecksums parts;
+  PartChecksums parts;    // or the checksum of each piece, with `sizes`
+  PieceSizes sizes = {};  // only of a record of pieces
 };
 
 // What follows the Transfer of a kWriteByReference.

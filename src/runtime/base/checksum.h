@@ -12,14 +12,14 @@ inline uint32_t checksum(ByteSpan bytes, uint32_t seed = 0) {
   return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~seed);
 }
 
-// The checksum of up to a block of zeros.
+// The checksum of up to two blocks of zeros.
 inline uint32_t checksum_zeros(size_t bytes, uint32_t seed = 0) {
-  static constexpr uint8_t kZeros[kBlockBytes]{};
+  static constexpr uint8_t kZeros[2 * kBlockBytes]{};
   return checksum(ByteSpan(kZeros).first(bytes), seed);
 }
 
-// The checksum of two pieces together, from that of each. The second is a block at most. A CRC is
-// linear, so the first only has to be moved past as many zeros.
+// The checksum of two pieces together, from that of each. The second is two blocks at most. A CRC
+// is linear, so the first only has to be moved past as many zeros.
 inline uint32_t join_checksums(uint32_t first, uint32_t second, size_t second_bytes) {
   return ~checksum_zeros(second_bytes, ~first) ^ second;
 }

@@ -12,7 +12,7 @@ constexpr uint32_t kScanBlocks = 64;
 SealedRun detached_part(const SealedRun& run, uint32_t first, uint32_t count) {
   if (count == run.count()) return run;
   const SealedRun part = part_of(run, first, count);
-  return {Bytes::copy(part.seals), Bytes::copy(part.data)};
+  return {Bytes::copy(part.seals), Bytes::copy(part.data), Bytes::copy(part.bounds)};
 }
 
 }  // namespace
@@ -108,11 +108,6 @@ Task<> CachedReader::load_ahead(absl::FunctionRef<Task<SealedRun>(Address, uint3
   const SealedRun run = co_await loader(address, until.slot - address.slot);
   if (load.promise()) load.promise()->set(run);
   cache_.insert(address, run);
-}
-
-void append_runs(Rope& message, const SealedRuns& runs) {
-  for (const SealedRun& run : runs) message.push_back(run.seals);
-  for (const SealedRun& run : runs) message.push_back(run.data);
 }
 
 }  // namespace millpond::pool

@@ -8,6 +8,7 @@
 
 #include <functional>
 
+#include "protocol/pool/protocol.h"
 #include "runtime/io/sync.h"
 #include "storage/pool/extent_cache.h"
 
@@ -48,8 +49,5 @@ class CachedReader {
   size_t remembered_reads_;
   std::vector<uint32_t> long_reads_;  // fingerprints of about a cacheful of the latest
 };
-
-// As append_blocks does, with no copy.
-void append_runs(Rope& message, const SealedRuns& runs);
 
 }  // namespace millpond::pool

@@ -13,14 +13,6 @@
 
 namespace millpond::pool {
 
-// Consecutive slots of one segment, in as many pieces as they were found in.
-using SealedRuns = absl::InlinedVector<SealedRun, 2>;
-
-inline SealedRun part_of(const SealedRun& run, uint32_t first, uint32_t count) {
-  return {run.seals.slice(first * sizeof(Seal), count * sizeof(Seal)),
-          run.data.slice(first * kBlockBytes, count * kBlockBytes)};
-}
-
 // Favoured blocks displace any others, and only favoured ones displace them.
 enum class Favour : bool { kNo, kYes };
 
