@@ -26,6 +26,7 @@ enum class Code : uint8_t {
   kNoSpace = 10,
   kDamaged = 11,  // a checksum or a format is wrong
   kIo = 12,       // the operating system reported a failure
+  kNoKey = 13,    // a key to encrypted blocks is missing or wrong. The blocks are not damaged
 };
 
 class Error : public std::runtime_error {

@@ -1,0 +1,58 @@
+// The keys that guests' blocks are encrypted with. They are plain values, and may cross threads.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+#include <compare>
+#include <string>
+
+#include "runtime/base/error.h"
+
+namespace millpond::packing {
+
+inline constexpr uint32_t kDefaultTenant = 0;
+
+struct KeyName {
+  uint64_t owner = 0;  // the disk that wrote the block, or the layer in which it was converted
+  uint32_t tenant = kDefaultTenant;
+
+  auto operator<=>(const KeyName&) const = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, KeyName name) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), name.owner, name.tenant);
+  }
+};
+
+inline std::string describe(KeyName name) {
+  return fmt::format("key {:016x} of tenant {}", name.owner,
+                     name.tenant == kDefaultTenant ? "default" : std::to_string(name.tenant));
+}
+
+using Secret = std::array<uint8_t, 32>;
+
+struct Key {
+  KeyName name;
+  Secret secret{};
+};
+
+class Keys {
+ public:
+  Keys() = default;
+  explicit Keys(const Key& key) : keys_{key} {}
+
+  // Null if it is not among them.
+  const Key* find(KeyName name) const {
+    const auto* found = std::ranges::find(keys_, name, &Key::name);
+    return found == keys_.end() ? nullptr : found;
+  }
+  void add(const Key& key) {
+    if (find(key.name) == nullptr) keys_.push_back(key);
+  }
+
+ private:
+  absl::InlinedVector<Key, 2> keys_;
+};
+
+}  // namespace millpond::packing
