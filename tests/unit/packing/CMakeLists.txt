@@ -1,1 +1,1 @@
-millpond_test(packing protocol_packing absl::strings)
+millpond_test(packing protocol_packing)

@@ -1,6 +1,6 @@
 #include "protocol/packing/piece.h"
 
-#include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -130,7 +130,7 @@ TEST(Cipher, IsTheStandardOne) {
   const std::array<uint8_t, 8> text{1};
   std::array<uint8_t, 8> hidden{};
   const Mac mac = encrypt({1}, {3}, {}, text, hidden.data());
-  EXPECT_EQ(absl::BytesToHexString(flatten({Bytes::copy(hidden), Bytes::copy(mac)}).text()),
+  EXPECT_EQ(fmt::format("{:02x}{:02x}", fmt::join(hidden, ""), fmt::join(mac, "")),
             "c2ef328e5c71c83b843122130f7364b761e0b97427e3df28");
 }
 
