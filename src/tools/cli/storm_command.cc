@@ -72,6 +72,8 @@ void add_extent_options(CLI::App& command, bench::Options& options) {
           std::vector<std::string>(bench::kWorkloadNames.begin(), bench::kWorkloadNames.end())));
   command.add_option("--desktops", options.desktops, "How many, in all shards; else by the cores")
       ->check(CLI::Range(1U, kMaxDesktops));
+  command.add_option("--desktops-per-host", options.desktops_per_host, "If hosts suffice; else 30")
+      ->check(CLI::Range(1U, 1000000U));
   command.add_option("--seconds", options.seconds, "How long they boot; else 30")
       ->check(CLI::Range(0.1, 86400.0));
   command
@@ -114,8 +116,6 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
           "Run part I of N, counting from 0")
       ->type_name("I/N")
       ->needs(start);
-  command.add_option("--desktops-per-host", options.desktops_per_host, "If hosts suffice; else 30")
-      ->check(CLI::Range(1U, 1000000U));
   command.add_option("--threads", options.threads, "The client's; else one for 150 desktops")
       ->check(CLI::Range(1U, 1024U));
   command

@@ -20,8 +20,8 @@ uint64_t host_memory_for(const Options& options) {
   uint64_t blocks = images * kRecordedBootBytes;
   if (!options.recorded()) {
     const Mix& mix = options.mix();
-    const double read =
-        kDesktopsPerHost * options.seconds * mix.reads_per_second * mean_bytes(mix.read_sizes);
+    const double read = options.desktops_per_host * options.seconds * mix.reads_per_second *
+                        mean_bytes(mix.read_sizes);
     blocks = 2 * std::min(images * image_data_bytes(options), static_cast<uint64_t>(read));
   }
   uint64_t memory = kGiB;

@@ -43,7 +43,7 @@ ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wrap
   const uint64_t stored = written + desktops * options.aged_bytes +
                           image_count(options, desktops) * image_data_bytes(options);
   ClusterSize size;
-  size.hosts = ceil_div(desktops, kDesktopsPerHost) + 1;
+  size.hosts = ceil_div(desktops, options.desktops_per_host) + 1;
   const uint64_t logged = written * kCopies / size.nodes;
   const auto room = log_wraps ? logged / *log_wraps : logged * kLogRoomPercent / 100;
   size.log_bytes = std::max(round_up(room, 64 * kMiB), 128 * kMiB);

@@ -59,8 +59,8 @@ struct Options {
 // A storm that a machine of that size carries, cluster and all.
 uint32_t default_desktops(uint32_t cores, Workload workload = Workload::kSynthetic);
 
-// The cluster on one machine for a storm: 30 desktops a host, a spare host to write the images so
-// that the others stay cold, and logs that hold the storm, or else wrap that many times.
+// The cluster on one machine for a storm: hosts for the desktops, a spare one to write the images
+// so that the others stay cold, and logs that hold the storm, or else wrap that many times.
 struct ClusterSize {
   uint32_t nodes = 3;
   uint32_t hosts = 0;

@@ -96,7 +96,8 @@ uint32_t Plan::count_desktops(size_t given_disks) const {
   if (given_disks != 0) return given_disks;
   const uint32_t for_machine = default_desktops(os::usable_cores(), options.workload);
   if (hosts.empty()) return for_machine;
-  return std::min<size_t>(for_machine, std::max<size_t>(hosts.size() - 1, 1) * kDesktopsPerHost);
+  return std::min<size_t>(for_machine,
+                          std::max<size_t>(hosts.size() - 1, 1) * options.desktops_per_host);
 }
 
 // Images and busy desktops fall on hosts by chance, as on a site that does not plan for a storm.

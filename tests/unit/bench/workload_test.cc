@@ -158,6 +158,12 @@ TEST(Plan, TheSuggestedClusterLeavesEveryBusyHostCold) {
   EXPECT_EQ(plan.warm_hosts(), 0);
 }
 
+TEST(Plan, PutsAnyNumberOfDesktopsOnAHost) {
+  const Options options{.desktops = 240, .desktops_per_host = 240};
+  EXPECT_EQ(cluster_for(options).hosts, 2);
+  EXPECT_EQ(Plan(options, 1, Site::Names(9, "host"), 0).busy_hosts, 1);
+}
+
 TEST(Histogram, QuantilesAreNeverLowAndNearlyExact) {
   Histogram histogram;
   for (int i = 1; i <= 100000; ++i) histogram.record(i * 10us);
