@@ -63,6 +63,7 @@ struct Context {
         marks(links, meta, host),
         pool_guard(env, directory),
         pool(network, directory, meta, budget.blocks),
+        keys(pool.keys()),
         pages(env, pool, budget.pages),
         chains(pages),
         cache(network, directory, meta, pool, chains),
@@ -83,6 +84,7 @@ struct Context {
   appender::MarkKeeper marks;
   admission::PoolGuard pool_guard;
   pool::Client pool;
+  keys::Ring& keys;
   map::PageCache pages;
   map::Chains chains;
   std::set<LayerId> destaged;          // some layers whose whole chains are known to be in the pool

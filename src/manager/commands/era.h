@@ -21,6 +21,9 @@ class EraStore : public meta::Store {
   Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
     return store_.changed_keys(std::move(query));
   }
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
+    return store_.derive_keys(std::move(names));
+  }
 
  private:
   meta::Store& store_;

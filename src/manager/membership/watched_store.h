@@ -29,6 +29,9 @@ class WatchedStore : public meta::Store {
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
   Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
   Task<std::vector<Member>> members() override { return store_.members(); }
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
+    return ask_for_keys(std::move(names));
+  }
 
   // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
   // other request is served before the first that succeeds.
@@ -56,6 +59,7 @@ class WatchedStore : public meta::Store {
       ask_other_ledgers;
   // How much longer than usual a ledger is worth waiting for.
   std::function<Duration()> ledger_grace;
+  std::function<Task<pb::DerivedKeys>(pb::KeyNames)> ask_for_keys;
 
  private:
   // What an inspection reads.

@@ -22,6 +22,7 @@
 #include "protocol/admin/methods.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/keys/secret.h"
 #include "protocol/meta/receipts.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/pieces.h"
@@ -210,6 +211,11 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   store_.ledger_grace = [this] {
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
+  store_.ask_for_keys = [](pb::KeyNames names) -> Task<pb::DerivedKeys> {
+    pb::DerivedKeys reply;
+    for (const pb::KeyName& name : names.names()) *reply.add_keys() = keys::derive_key({}, name);
+    co_return reply;
+  };
   add_routes();
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
   tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
@@ -246,6 +252,7 @@ void Manager::add_routes() {
   context_.count_clones = std::bind_front(&Librarian::count_clones, &librarian_);
   router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
   on(cluster::kCommit, &Manager::commit);
+  router_.on(cluster::kDeriveKeys, std::bind_front(&WatchedStore::derive_keys, &store_));
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);

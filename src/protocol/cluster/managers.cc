@@ -74,6 +74,10 @@ Task<pb::CommitReply> Managers::commit(pb::CommitRequest request) {
   return call(kCommit, std::move(request), urgent);
 }
 
+Task<pb::DerivedKeys> Managers::derive_keys(pb::KeyNames names) {
+  return call(kDeriveKeys, std::move(names), true);
+}
+
 Task<> Managers::beat() {
   for (;;) {
     const pb::Heartbeat heartbeat = co_await report_();

@@ -36,6 +36,7 @@ class Managers : public meta::Store {
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
 
   // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
   // another serves. It throws kDenied only if no manager has ever taken this process's key, and

@@ -12,9 +12,10 @@ namespace millpond::cluster {
 
 inline constexpr Duration kPulseInterval = 250ms;
 
-// The two calls of meta::Store.
+// The calls of meta::Store.
 inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kRead{0x0101};
 inline constexpr rpc::Method<pb::CommitRequest, pb::CommitReply> kCommit{0x0102};
+inline constexpr rpc::Method<pb::KeyNames, pb::DerivedKeys> kDeriveKeys{0x0188};
 
 inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201};
 inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202};

@@ -33,6 +33,12 @@ class Store {
     co_return std::nullopt;
   }
 
+  // The keys that records name, for keys::Ring. A manager derives them: etcd never sees one.
+  virtual Task<pb::DerivedKeys> derive_keys(pb::KeyNames /*names*/) {
+    throw Error(Code::kNoKey, "only hosts and managers are given keys");
+    co_return {};
+  }
+
   struct Member {
     std::string address;
     bool up = false;                          // it votes, in a quorum

@@ -80,7 +80,8 @@ void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
 
 Client::State::State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
                      uint64_t cache_bytes)
-    : peers(network, directory),
+    : keys(meta),
+      peers(network, directory),
       groups(directory, meta),
       copies(peers, groups),
       reach(peers, groups),
@@ -105,6 +106,8 @@ Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Clien
 Client::~Client() = default;
 
 ExtentCache& Client::cache() { return state_->cached.cache(); }
+
+keys::Ring& Client::keys() { return state_->keys; }
 
 Reach& Client::reach() { return state_->reach; }
 

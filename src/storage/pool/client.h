@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/cluster/directory.h"
+#include "protocol/keys/ring.h"
 #include "protocol/meta/client.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/rpc/network.h"
@@ -55,6 +56,7 @@ class Client : public BlockSource {
   Task<std::vector<SealedRun>> fetch(std::vector<Step> steps, Purpose purpose);
 
   ExtentCache& cache();
+  keys::Ring& keys();
   // It knows of the reads that go past the cache.
   Reach& reach();
   ReadCounts& counts();

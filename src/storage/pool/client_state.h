@@ -17,6 +17,7 @@ struct Client::State {
 
   Task<SealedRun> load(Address address, uint32_t count);
 
+  keys::Ring keys;
   Peers peers;
   GroupRecords groups;
   CopyReader copies;

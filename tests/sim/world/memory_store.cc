@@ -4,6 +4,8 @@
 
 #include "runtime/io/sync.h"
 
+#include "protocol/keys/secret.h"
+
 namespace millpond::sim {
 
 namespace {
@@ -39,6 +41,18 @@ Task<pb::ReadReply> MemoryStore::read(pb::ReadRequest request) {
   if (stale_at && request.revision() == 0) request.set_revision(*stale_at);
   pb::ReadReply reply = read_now(request);
   co_await travel(lost_reply_rate);
+  co_return reply;
+}
+
+Task<pb::DerivedKeys> MemoryStore::derive_keys(pb::KeyNames names) {
+  ++key_calls;
+  co_await travel(lost_request_rate);
+  pb::DerivedKeys reply;
+  for (const pb::KeyName& name : names.names()) {
+    pb::DerivedKey& key = *reply.add_keys();
+    key.set_refusal("there is no such tenant");
+    if (name.tenant() == 0) key = keys::derive_key(keys::Secret{1}, name);
+  }
   co_return reply;
 }
 

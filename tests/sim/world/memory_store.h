@@ -20,6 +20,8 @@ class MemoryStore final : public meta::Store {
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  // As managers do, for tests that have none. Only the tenant `default` has a key.
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
   Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
 
   // The same, at once and without faults. Both throw kInvalid for what etcd would refuse.
@@ -72,6 +74,7 @@ class MemoryStore final : public meta::Store {
   Duration lateness = 5s;
   // While set, reads of the latest revision are answered from this one, as by a paused member.
   std::optional<Revision> stale_at;
+  int key_calls = 0;
   // Called after each commit that changed something.
   std::function<void(const pb::CommitRequest&)> on_commit;
 

@@ -1,0 +1,2 @@
+find_package(OpenSSL 3 REQUIRED)
+millpond_library(protocol_keys protocol_meta protocol_packing OpenSSL::Crypto absl::node_hash_map)

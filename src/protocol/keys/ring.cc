@@ -1,0 +1,74 @@
+#include "protocol/keys/ring.h"
+
+#include "protocol/keys/names.h"
+#include "protocol/meta/retry.h"
+
+namespace millpond::keys {
+namespace {
+
+constexpr Duration kPatience = 5s;
+constexpr int kMostInOneCall = 2048;
+
+}  // namespace
+
+Ring::Ring(meta::Client meta) : meta_{meta.env, meta.store, kPatience}, fetching_(meta.env) {}
+
+const packing::Key* Ring::find(packing::KeyName name) const {
+  const auto found = keys_.find(name);
+  return found == keys_.end() ? nullptr : &found->second;
+}
+
+Task<packing::Keys> Ring::get(std::vector<packing::KeyName> names) {
+  std::vector<Promise<>> awaited;
+  for (const packing::KeyName name : names) {
+    if (find(name) != nullptr) continue;
+    if (wanted_.empty()) fetching_.spawn(fetch_wanted());
+    awaited.push_back(wanted_[name]);
+  }
+  for (const Promise<>& arrival : awaited) co_await arrival.get();
+  packing::Keys keys;
+  for (const packing::KeyName name : names) keys.add(*find(name));
+  co_return keys;
+}
+
+Task<> Ring::fetch_wanted() {
+  while (!wanted_.empty()) {
+    pb::KeyNames batch;
+    for (const auto& [name, arrival] : wanted_) {
+      *batch.add_names() = stored(name);
+      if (batch.names_size() == kMostInOneCall) break;
+    }
+    const Result<pb::DerivedKeys> reply = co_await attempt(ask(batch));
+    for (int i = 0; i < batch.names_size(); ++i) {
+      const Promise<> arrival = wanted_.extract(name_of(batch.names(i))).mapped();
+      const Result<> kept =
+          reply ? keep(batch.names(i), reply->keys(i)) : Result<>(std::unexpected(reply.error()));
+      kept ? arrival.set() : arrival.fail(kept.error());
+    }
+  }
+}
+
+Task<pb::DerivedKeys> Ring::ask(pb::KeyNames names) {
+  for (meta::Retry retry(meta_, meta::Urgency::kUrgent);;) {
+    Result<pb::DerivedKeys> reply = co_await attempt(meta_.store.derive_keys(names));
+    if (reply && reply->keys_size() != names.names_size()) {
+      throw Error(Code::kInvalid, "a manager gave {} keys for {} names", reply->keys_size(),
+                  names.names_size());
+    }
+    if (reply) co_return std::move(*reply);
+    co_await retry.after(reply.error());
+  }
+}
+
+Result<> Ring::keep(const pb::KeyName& asked, const pb::DerivedKey& given) {
+  packing::Key key{.name = name_of(asked)};
+  if (name_of(given.name()) != key.name || given.secret().size() != key.secret.size()) {
+    return std::unexpected(
+        Error(Code::kNoKey, "{} cannot be had: {}", describe(key.name), given.refusal()));
+  }
+  std::ranges::copy(given.secret(), key.secret.begin());
+  keys_.emplace(key.name, key);
+  return {};
+}
+
+}  // namespace millpond::keys

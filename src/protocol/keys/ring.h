@@ -1,0 +1,40 @@
+// The keys that one thread has been given.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "protocol/meta/client.h"
+#include "protocol/packing/key.h"
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+
+namespace millpond::keys {
+
+// It keeps them in memory and never drops one, so that open disks outlast the managers.
+class Ring {
+ public:
+  explicit Ring(meta::Client meta);
+
+  // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
+  const packing::Key* find(packing::KeyName name) const;
+
+  // Fetches those that it lacks, in one call with all that others are waiting for. A name may be
+  // repeated. Throws kUnavailable if no manager can answer for some seconds, and kNoKey if one of
+  // the keys is missing or wrong.
+  Task<packing::Keys> get(std::vector<packing::KeyName> names);
+
+ private:
+  Task<> fetch_wanted();
+  Task<pb::DerivedKeys> ask(pb::KeyNames names);
+  Result<> keep(const pb::KeyName& asked, const pb::DerivedKey& given);
+
+  meta::Client meta_;
+  absl::node_hash_map<packing::KeyName, packing::Key> keys_;
+  std::map<packing::KeyName, Promise<>> wanted_;
+  TaskGroup fetching_;
+};
+
+}  // namespace millpond::keys

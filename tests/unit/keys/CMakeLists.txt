@@ -1,0 +1,1 @@
+millpond_test(keys protocol_keys sim_world)

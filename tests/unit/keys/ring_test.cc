@@ -1,0 +1,66 @@
+#include "protocol/keys/ring.h"
+
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include "protocol/keys/names.h"
+#include "protocol/keys/secret.h"
+#include "sim/world/memory_store.h"
+
+namespace millpond::keys {
+namespace {
+
+class RingTest : public testing::Test {
+ protected:
+  using Outcomes = std::vector<Result<packing::Keys>>;
+
+  Outcomes get_side_by_side(const std::vector<packing::KeyName>& names) {
+    std::vector<Task<Result<packing::Keys>>> asks;
+    asks.reserve(names.size());
+    for (const packing::KeyName name : names) asks.push_back(attempt(ring.get({name, name})));
+    return world.run(process, gather(process.env(), std::move(asks)));
+  }
+
+  sim::World world;
+  sim::Process& process = world.process("p");
+  sim::MemoryStore store{world};
+  Ring ring{{process.env(), store}};
+};
+
+TEST_F(RingTest, HundredsOfAsksShareOneCall) {
+  std::vector<packing::KeyName> names;
+  for (uint64_t owner = 1; owner <= 500; ++owner) names.push_back({.owner = owner});
+  const Outcomes outcomes = get_side_by_side(names);
+  EXPECT_EQ(store.key_calls, 1);
+  std::set<Secret> secrets;
+  for (size_t i = 0; i < names.size(); ++i) secrets.insert(outcomes[i]->find(names[i])->secret);
+  EXPECT_EQ(secrets.size(), names.size());
+}
+
+TEST_F(RingTest, KeysOutlastTheManagers) {
+  ASSERT_TRUE(get_side_by_side({{.owner = 1}})[0]);
+  store.available = false;
+  const Outcomes outcomes = get_side_by_side({{.owner = 1}, {.owner = 2}});
+  EXPECT_TRUE(outcomes[0]);
+  EXPECT_EQ(outcomes[1].error().code(), Code::kUnavailable);
+  EXPECT_EQ(ring.find({.owner = 2}), nullptr);
+  store.available = true;
+  EXPECT_TRUE(get_side_by_side({{.owner = 2}})[0]);
+}
+
+TEST_F(RingTest, AMissingKeyIsNamedAndHoldsUpNoOther) {
+  const packing::KeyName missing{.owner = 1, .tenant = 7};
+  const Outcomes outcomes = get_side_by_side({missing, {.owner = 1}});
+  EXPECT_EQ(outcomes[0].error().code(), Code::kNoKey);
+  EXPECT_THAT(outcomes[0].error().what(), testing::HasSubstr(describe(missing)));
+  EXPECT_TRUE(outcomes[1]);
+}
+
+// Stored data depends on it.
+TEST(SecretTest, ADerivedKeyNeverChanges) {
+  EXPECT_EQ(absl::BytesToHexString(derive_key(Secret{1, 2, 3}, stored({.owner = 5})).secret()),
+            "59a786bff6ba2a597770c19539dbbad0e889f27c994ffa77f8f9db66035cf7c4");
+}
+
+}  // namespace
+}  // namespace millpond::keys
