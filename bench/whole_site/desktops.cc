@@ -1,0 +1,228 @@
+// Thousands of light desktops for bench/whole_site/run, which check every byte that they read.
+// Takes the cluster's configuration file, and answers each line of JSON with another.
+#include <poll.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
+#include "runtime/os/os.h"
+#include "tools/storm/cluster_site.h"
+
+namespace millpond::bench {
+namespace {
+
+using nlohmann::json;
+
+constexpr uint64_t kDiskBytes = 40 * kGiB;
+// A desktop uses these many blocks. The first lie over its image's data, and the rest far apart.
+constexpr uint32_t kSlots = 1024;
+constexpr uint32_t kImageSlots = 32;
+constexpr uint64_t kStride = 9001;
+constexpr double kShareOfReads = 0.2;
+constexpr Duration kReconnectPause = 250ms;
+
+Range place_of(uint32_t slot) {
+  return {(slot < kImageSlots ? slot : slot * kStride) * kBlockBytes, kBlockBytes};
+}
+
+double seconds_of(Duration time) { return in_ms(time) / 1000; }
+
+// It has one request in flight, and repeats it until it is answered. So a read has one right
+// answer.
+struct Desktop {
+  Bytes contents(uint32_t slot) const {
+    const auto found = versions.find(slot);
+    if (found != versions.end()) return make_pattern({derive(seed, found->second)}, place_of(slot));
+    return make_pattern({image}, place_of(slot));
+  }
+
+  void hang_up() {
+    is_served = false;
+    if (link) link->close();
+  }
+
+  uint64_t image = 0;
+  uint64_t seed = 0;
+  double rate = 0;
+  std::map<uint32_t, uint32_t> versions;  // by slot
+  std::optional<uint32_t> unanswered;     // the slot of a write
+  std::string uri;                        // empty while it is being attached
+  std::unique_ptr<Link> link;
+  bool is_served = false;  // its connection has had an answer
+  bool must_read_back = false;
+  Time asked = kNever;
+  Condition changed;
+};
+
+class Desktops {
+ public:
+  Desktops(Env& env, const config::Config& config)
+      : env_(env), site_(cluster_site(config, {}, 0, 1)(env)), tasks_(env) {}
+
+  Task<json> obey(json order) {
+    const std::string verb = order["do"];
+    if (verb == "clone") co_return co_await clone(order["image"], order["count"], order["host"]);
+    if (verb == "report") co_return report();
+    const Site::Names names = order["disks"];
+    for (const std::string& name : names) {
+      Desktop& desktop = desktops_[name];
+      if (verb == "add") {
+        desktop.image = order["image"];
+        desktop.seed = env_.random();
+        tasks_.spawn(live(desktop));
+      }
+      if (verb == "rate") desktop.rate = order["rate"];
+      if (verb == "start") desktop.uri.clear();
+      if (verb == "start" || verb == "reconnect") desktop.hang_up();
+      if (verb == "read back") desktop.must_read_back = true;
+      desktop.changed.notify_all();
+    }
+    if (verb == "start") tasks_.spawn(start(names, order["host"]));
+    co_return json();
+  }
+
+ private:
+  Task<json> clone(uint64_t image, uint32_t count, std::string host) {
+    const std::string name = fmt::format("image{}", image);
+    DiskMaker& maker = *site_->maker();
+    co_await maker.create(name, kDiskBytes);
+    auto link = co_await site_->connect((co_await site_->attach({name}, host)).at(0));
+    co_await link->write(0, make_pattern({image}, {0, kImageSlots * kBlockBytes}));
+    link.reset();
+    co_await maker.snapshot(name + "@gold");
+    co_await site_->detach({name});
+    co_return json(co_await maker.clone(name + "@gold", fmt::format("desk{}", image), count));
+  }
+
+  // As a platform starts VMs: each gets a new attachment.
+  Task<> start(Site::Names names, std::string host) {
+    Result<Site::Names> uris;
+    while (!(uris = co_await attempt(site_->attach(names, host)))) {
+      trouble_ = uris.error().what();
+      co_await env_.sleep(kReconnectPause);
+    }
+    for (size_t i = 0; i < names.size(); ++i) {
+      desktops_.at(names[i]).uri = uris->at(i);
+      desktops_.at(names[i]).changed.notify_all();
+    }
+  }
+
+  Task<> live(Desktop& desktop) {
+    for (;;) {
+      while (desktop.uri.empty()) co_await desktop.changed.wait();
+      const Result<> used = co_await attempt(use_connection(desktop));
+      desktop.hang_up();
+      if (used) continue;
+      errors_ += used.error().code() != Code::kUnavailable;
+      trouble_ = used.error().what();
+      const Duration jitter(dice_.below(kReconnectPause.count()));
+      co_await desktop.changed.wait_until(env_.now() + kReconnectPause + jitter);
+    }
+  }
+
+  Task<> use_connection(Desktop& desktop) {
+    desktop.link = co_await site_->connect(desktop.uri);
+    co_await write(desktop, desktop.unanswered.value_or(dice_.below(kSlots)));
+    desktop.is_served = true;
+    last_served_ = env_.now();
+    while (desktop.is_served) {
+      desktop.asked = kNever;
+      if (desktop.must_read_back) {
+        for (const auto& [slot, version] : desktop.versions) co_await read(desktop, slot);
+        desktop.must_read_back = false;
+      }
+      const Time due = desktop.rate == 0
+                           ? kNever
+                           : env_.now() + from_seconds(dice_.exponential(1 / desktop.rate));
+      if (co_await desktop.changed.wait_until(due)) continue;
+      desktop.asked = env_.now();
+      const uint32_t slot = dice_.below(kSlots);
+      if (dice_.chance(kShareOfReads)) {
+        const auto own = desktop.versions.lower_bound(slot);
+        co_await read(desktop, own == desktop.versions.end() ? slot % kImageSlots : own->first);
+      } else {
+        co_await write(desktop, slot);
+      }
+      longest_wait_ = std::max(longest_wait_, env_.now() - desktop.asked);
+    }
+  }
+
+  Task<> write(Desktop& desktop, uint32_t slot) {
+    desktop.unanswered = slot;
+    ++desktop.versions[slot];
+    co_await desktop.link->write(place_of(slot).offset, desktop.contents(slot));
+    desktop.unanswered.reset();
+    ++writes_;
+  }
+
+  Task<> read(Desktop& desktop, uint32_t slot) {
+    if (co_await desktop.link->read(place_of(slot)) != desktop.contents(slot)) ++wrong_;
+    ++reads_;
+  }
+
+  // The longest wait is that since the last report.
+  json report() {
+    Duration longest = std::exchange(longest_wait_, {});
+    size_t served = 0;
+    size_t reading_back = 0;
+    for (const auto& [name, desktop] : desktops_) {
+      served += desktop.is_served;
+      reading_back += desktop.must_read_back;
+      if (desktop.is_served && desktop.asked != kNever) {
+        longest = std::max(longest, env_.now() - desktop.asked);
+      }
+    }
+    return {{"served", served},
+            {"last_served", seconds_of(last_served_.time_since_epoch())},
+            {"longest_wait", seconds_of(longest)},
+            {"reading_back", reading_back},
+            {"writes", writes_},
+            {"reads", reads_},
+            {"wrong", wrong_},
+            {"errors", errors_},
+            {"trouble", trouble_}};
+  }
+
+  Env& env_;
+  std::unique_ptr<Site> site_;
+  Dice dice_{env_.random()};
+  std::map<std::string, Desktop> desktops_;
+  Time last_served_;
+  Duration longest_wait_{};
+  uint64_t writes_ = 0;
+  uint64_t reads_ = 0;
+  uint64_t wrong_ = 0;
+  uint64_t errors_ = 0;
+  std::string trouble_;
+  TaskGroup tasks_;
+};
+
+Task<> obey_input(Env& env, config::Config config) {
+  Desktops desktops(env, config);
+  std::array<char, 65536> buffer{};
+  for (std::string input;;) {
+    co_await os::wait_ready(env, STDIN_FILENO, POLLIN);
+    const ssize_t size = ::read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (size <= 0) co_return;
+    input.append(buffer.data(), size);
+    if (!input.ends_with('\n')) continue;
+    const json answer = co_await desktops.obey(json::parse(std::exchange(input, {})));
+    std::cout << answer << '\n' << std::flush;
+  }
+}
+
+}  // namespace
+}  // namespace millpond::bench
+
+int main(int argc, char** argv) try {
+  using namespace millpond;
+  if (argc != 2) throw Error(Code::kInvalid, "usage: site-desktops CONFIG");
+  os::run([&](Env& env) { return bench::obey_input(env, config::load(argv[1])); });
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
