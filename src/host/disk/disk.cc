@@ -26,16 +26,22 @@ Disk::Disk(Context& context, Claim claim)
       reading_{context, tenure_, stack_, tail_},
       tasks_(context.env) {}
 
-Task<> Disk::open(bool accept_loss, meta::Era era) {
+Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch) {
   context_.pool.connect_ahead();
   Recovered recovered;
-  if (needs_recovery_) recovered = co_await recover(context_, tenure_, accept_loss, era);
+  if (needs_recovery_) {
+    stopwatch.end_phase("claim");
+    recovered = co_await recover(context_, tenure_, accept_loss, era);
+    stopwatch.end_phase("survey");
+  }
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
   co_await stack_.reload(nullptr);
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
+    stopwatch.end_phase("chain");
     co_await begin_first_epoch(context_, tenure_, recovered, [this] { destager_.hurry(); });
+    stopwatch.end_phase("epoch");
   }
   tenure_.check();
   turnstile_.set_limits(record().limits());

@@ -11,6 +11,7 @@
 #include "host/disk/shared_cut.h"
 #include "host/disk/snapshot_reader.h"
 #include "host/disk/takeover.h"
+#include "host/disk/takeover_times.h"
 #include "protocol/meta/withdrawal.h"
 #include "storage/admission/turnstile.h"
 #include "storage/cleaner/cleaner.pb.h"
@@ -22,7 +23,7 @@ class Disk {
   Disk(Context& context, Claim claim);
 
   // Recovers the log and loads the chain. Nothing else may be called before it returns.
-  Task<> open(bool accept_loss, meta::Era era);
+  Task<> open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch);
 
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }

@@ -7,11 +7,16 @@ constexpr Duration kNoticeableWait = 1ms;
 
 }  // namespace
 
+pb::Latencies latencies_of(const Histogram& times, Duration total) {
+  pb::Latencies latencies;
+  latencies.mutable_counts()->Add(times.counts().begin(), times.counts().end());
+  latencies.set_total_ns(total.count());
+  return latencies;
+}
+
 pb::Requests Traffic::figures() const {
   pb::Requests requests;
-  pb::Latencies& latency = *requests.mutable_latency();
-  latency.mutable_counts()->Add(latencies.counts().begin(), latencies.counts().end());
-  latency.set_total_ns(total.count());
+  *requests.mutable_latency() = latencies_of(latencies, total);
   requests.set_bytes(bytes);
   requests.set_failed(failed);
   requests.set_held(held);

@@ -8,6 +8,8 @@
 
 namespace millpond::disk {
 
+pb::Latencies latencies_of(const Histogram& times, Duration total);
+
 // A host's requests of one kind.
 struct Traffic {
   Histogram latencies;

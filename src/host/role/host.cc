@@ -112,6 +112,7 @@ class Host {
     *figures.mutable_host() = heartbeat().host();
     *figures.mutable_read() = context_.reads.figures();
     *figures.mutable_write() = context_.writes.figures();
+    disks_.takeover_times().describe(figures);
     if (request.disks()) disks_.add_figures(figures);
     return cluster::stamped(network_.env(), std::move(figures));
   }

@@ -383,8 +383,9 @@ Task<> OwnedDisks::see_through(std::shared_ptr<OwnedDisk> owned, Task<> call) {
 Task<> OwnedDisks::keep(std::shared_ptr<OwnedDisk> owned, pb::AttachOrder order, Wish wish) {
   std::optional<Error> why;
   try {
+    const disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
     owned->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
-    co_await owned->disk->open(order.accept_loss(), meta::era_of(order));
+    co_await owned->disk->open(order.accept_loss(), meta::era_of(order), stopwatch);
     owned->enter(OwnedDisk::State::kServing);
     owned->opened.set();
     why = co_await owned->disk->ended();

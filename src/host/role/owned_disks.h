@@ -47,6 +47,7 @@ class OwnedDisks {
 
   size_t size() const { return held_.size(); }
   void add_figures(pb::Figures& figures) const;
+  const disk::TakeoverTimes& takeover_times() const { return takeover_times_; }
   // Null unless the disk is serving here.
   std::shared_ptr<OwnedDisk> find(DiskId disk) const;
   std::shared_ptr<OwnedDisk> find(const std::string& name) const;
@@ -96,6 +97,7 @@ class OwnedDisks {
   rpc::Network& network_;
   cluster::Uplink& uplink_;
   disk::Context& context_;
+  disk::TakeoverTimes takeover_times_;
   std::map<DiskId, std::shared_ptr<OwnedDisk>> held_;
   std::set<DiskId> down_;      // those that outlast_loss is at work on
   std::set<DiskId> unopened_;  // and outlast_stuck_image
