@@ -41,6 +41,8 @@ class Keys {
  public:
   Keys() = default;
   explicit Keys(const Key& key) : keys_{key} {}
+  // Empty for null.
+  static Keys of(const Key* key) { return key == nullptr ? Keys() : Keys(*key); }
 
   // Null if it is not among them.
   const Key* find(KeyName name) const {

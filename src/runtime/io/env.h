@@ -142,6 +142,8 @@ class Env : public Scheduler {
   // Runs `work` off this thread, and rethrows what it throws. It owns all that it touches, since it
   // may outlive a cancelled caller.
   virtual Task<> offload(std::function<void()> work) = 0;
+  // The same, for work that a guest awaits. It goes before the other kind.
+  virtual Task<> offload_urgently(std::function<void()> work) { return offload(std::move(work)); }
 
   // Runs `main` on a new thread with its own Env, and rethrows what it throws. Cancelling this call
   // cancels `main` and joins the thread. `main` is kept alive until then.
@@ -152,10 +154,15 @@ class Env : public Scheduler {
 
 // Offloads `work` and returns its result.
 template <class Work, class T = std::invoke_result_t<Work>>
-Task<T> compute(Env& env, Work work) {
+Task<T> compute(Env& env, Work work, decltype(&Env::offload) offload = &Env::offload) {
   auto result = std::make_shared<std::optional<T>>();
-  co_await env.offload([result, work = std::move(work)]() mutable { result->emplace(work()); });
+  co_await (env.*offload)([result, work = std::move(work)]() mutable { result->emplace(work()); });
   co_return std::move(**result);
+}
+
+template <class Work>
+auto compute_urgently(Env& env, Work work) {
+  return compute(env, std::move(work), &Env::offload_urgently);
 }
 
 }  // namespace millpond

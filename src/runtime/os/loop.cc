@@ -140,6 +140,8 @@ Task<std::unique_ptr<File>> Loop::open_to_read(std::string path) {
 
 Task<> Loop::offload(std::function<void()> work) { return background_.run(std::move(work)); }
 
+Task<> Loop::offload_urgently(std::function<void()> work) { return helpers_.run(std::move(work)); }
+
 Task<> Loop::run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) {
   constexpr size_t kMaxThreadName = 15;
   const Doorbell stop;

@@ -43,6 +43,7 @@ class Loop final : public Env {
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;
   Task<std::unique_ptr<File>> open_to_read(std::string path) override;
   Task<> offload(std::function<void()> work) override;
+  Task<> offload_urgently(std::function<void()> work) override;
   Task<> run_on_new_thread(std::string name, std::function<Task<>(Env&)> main) override;
   const std::shared_ptr<Mailbox>& mailbox() override { return mailbox_; }
 

@@ -96,7 +96,12 @@ Task<SealedRun> Client::State::load(Address address, uint32_t count) {
     run = co_await copies.read(address, count, Purpose::kGuest);
     counts.from_nodes += count;
   }
-  co_return run;
+  co_return co_await unpack(address, std::move(run));
+}
+
+Task<SealedRun> Client::State::load_ahead(Address address, uint32_t count) {
+  counts.ahead += count;
+  co_return co_await unpack(address, co_await copies.read(address, count, Purpose::kGuest));
 }
 
 Client::Client(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
@@ -165,16 +170,13 @@ Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag
   SealedRun run =
       co_await state_->reach.note(address.group, state_->copies.read(address, count, purpose));
   check_tags(address, {run}, tag);
-  co_return Rope{std::move(run.data)};
+  co_return Rope{(co_await unpack(address, std::move(run))).data};
 }
 
 Task<> Client::read_ahead(Address address, uint32_t count) {
   check_range(address, count);
   if (state_->local != nullptr && state_->local->holds(address)) co_return;
-  const auto loader = [this](Address first, uint32_t blocks) {
-    state_->counts.ahead += blocks;
-    return state_->copies.read(first, blocks, Purpose::kGuest);
-  };
+  const auto loader = std::bind_front(&State::load_ahead, state_.get());
   co_await state_->cached.load_ahead(loader, address, count);
 }
 

@@ -55,6 +55,12 @@ class Client : public BlockSource {
   // kUnavailable if a node is slow to answer.
   Task<std::vector<SealedRun>> fetch(std::vector<Step> steps, Purpose purpose);
 
+  Task<std::vector<SealedRun>> fetch_unpacked(std::vector<Step> steps, Purpose purpose);
+
+  // Checked blocks as they are stored, made plain for a guest or the cache. Throws kNoKey.
+  Task<SealedRun> unpack(Address address, SealedRun run);
+  Task<Bytes> unpack(Block block);
+
   ExtentCache& cache();
   keys::Ring& keys();
   // It knows of the reads that go past the cache.

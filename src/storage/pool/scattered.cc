@@ -87,7 +87,7 @@ Task<Rope> Client::read_scattered(std::vector<Short> reads) {
     cached[i].clear();
     steps.push_back({address, count});
   }
-  std::vector<SealedRun> fetched = co_await fetch(std::move(steps), Purpose::kDestage);
+  std::vector<SealedRun> fetched = co_await fetch_unpacked(std::move(steps), Purpose::kDestage);
 
   Rope blocks;
   auto next = fetched.begin();
