@@ -55,7 +55,7 @@ struct StrictExports final : nbd::Exports {
     if (name != "d" && name != "d@s") throw Error(Code::kNotFound, "there is no {}", name);
     co_return nbd::ExportInfo{kSize, name == "d@s"};
   }
-  Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer /*peer*/) override {
+  Task<std::unique_ptr<nbd::Opened>> open(std::string name, Peer /*peer*/) override {
     const nbd::ExportInfo info = co_await describe(std::move(name), {});
     co_return std::make_unique<StrictExport>(info.read_only, opened);
   }

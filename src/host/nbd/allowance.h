@@ -1,6 +1,7 @@
-// Memory for requests in flight. Everything here belongs to the server's thread.
+// Memory for requests in flight. An Allowance belongs to its server's thread.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "host/nbd/limits.h"
@@ -13,11 +14,16 @@ inline constexpr uint64_t kRequestOverheadBytes = 4 * kKiB;
 // A request of up to this much is always served whole. A longer one may be served in such pieces.
 inline constexpr uint32_t kPieceBytes = 256 * kKiB;
 
-// What all the connections of a server hold, in one direction.
+// What all the connections of a process hold, in one direction.
 struct SharedMemory {
-  uint64_t own = 0;
-  uint64_t borrowed = 0;
-  size_t connections = 0;
+  std::atomic<uint64_t> own = 0;
+  std::atomic<uint64_t> borrowed = 0;
+  std::atomic<size_t> connections = 0;
+};
+
+struct RequestMemory {
+  SharedMemory for_reads;
+  SharedMemory for_writes;
 };
 
 // What one connection may hold, in one direction.

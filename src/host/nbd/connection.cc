@@ -38,12 +38,19 @@ Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
     : commons_(commons),
       stream_(std::move(stream)),
       remote_(remote),
-      read_allowance_(commons.limits, commons.for_reads),
-      write_allowance_(commons.limits, commons.for_writes),
+      read_allowance_(commons.limits, commons.memory->for_reads),
+      write_allowance_(commons.limits, commons.memory->for_writes),
       mutations_(commons.scheduler),
       inspections_(commons.scheduler),
       watchers_(commons.scheduler),
       intake_(commons.scheduler) {}
+
+Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
+                       std::unique_ptr<Export> served, Terms terms)
+    : Connection(commons, std::move(stream), std::nullopt) {
+  opened_ = std::move(served);
+  terms_ = std::move(terms);
+}
 
 Task<> Connection::run() {
   intake_.spawn(converse());
@@ -59,13 +66,36 @@ Task<> Connection::run() {
   // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
   co_await commons_.scheduler.yield();
   mutations_.cancel();
+  if (!opened_) co_return;
   if (parting_ == Parting::kHungUp && stream_->lost_peer()) parting_ = Parting::kLost;
-  if (export_) export_->disconnected(parting_);
+  opened_->disconnected(parting_);
+}
+
+Task<> Connection::pause() {
+  paused_ = true;
+  while (!between_requests_ && phase_ == Phase::kServing) co_await pause_changed_.wait();
+  co_await mutations_.join();
+  co_await inspections_.join();
+  co_await stream_->park();
+}
+
+void Connection::resume() {
+  paused_ = false;
+  stream_->unpark();
+  pause_changed_.notify_all();
+}
+
+Packed Connection::pack() {
+  watchers_.cancel();
+  advance(Phase::kClosed);
+  opened_.reset();
+  return {std::exchange(stream_, nullptr)->pack(), terms_};
 }
 
 void Connection::advance(Phase phase) {
   phase_ = std::max(phase_, phase);
   advanced_.notify_all();
+  pause_changed_.notify_all();
 }
 
 void Connection::close() {
@@ -85,15 +115,23 @@ void Connection::finish() {
 
 Task<> Connection::converse() {
   try {
-    Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
-                                               commons_.limits.patience, remote_);
-    export_ = std::move(agreement.served);
-    terms_ = agreement.terms;
+    if (!opened_) {
+      Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
+                                                 commons_.limits.patience, remote_);
+      opened_ = std::move(agreement.served);
+      terms_ = agreement.terms;
+    }
+    export_ = dynamic_cast<Export*>(opened_.get());
+    if (export_ == nullptr) {
+      co_await with_timeout(commons_.scheduler, commons_.limits.patience, stream_->park());
+      const std::unique_ptr<Opened> referral = std::move(opened_);
+      co_return dynamic_cast<Referral&>(*referral).follow(pack());
+    }
     watchers_.spawn(cut_off_once_revoked());
     co_await receive();
   } catch (const Error& error) {
     spdlog::debug("an NBD connection ends: {}", error.what());
-    if (export_) close();
+    if (opened_) close();
   }
   advance(Phase::kFinishing);
 }
@@ -105,7 +143,10 @@ Task<> Connection::receive() {
       watch_for_hang_up();
       co_await stream_->drain(read_allowance_.backlog_limit());
     }
-    while (!stream_->has(sizeof(Request))) co_await stream_->arrival();
+    between_requests_ = true;
+    if (paused_) pause_changed_.notify_all();
+    while (paused_ || !stream_->has(sizeof(Request))) co_await next_chance();
+    between_requests_ = false;
     const auto request = load<Request>(stream_->take_in_place(sizeof(Request)));
     if (request.magic != kRequestMagic) throw Error(Code::kInvalid, "not an NBD request");
     if (request.command == kCmdDisconnect) {

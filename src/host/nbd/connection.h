@@ -14,24 +14,32 @@ namespace millpond::nbd {
 
 // What the connections of one server share.
 struct Commons {
-  Commons(Scheduler& loop, Exports& offered, const Limits& bounds)
-      : scheduler(loop), exports(offered), limits(bounds) {}
-
   Scheduler& scheduler;
   Exports& exports;
   const Limits limits;
-  SharedMemory for_reads;
-  SharedMemory for_writes;
+  const std::shared_ptr<RequestMemory> memory;
 };
 
 class Connection {
  public:
   Connection(Commons& commons, std::unique_ptr<Stream> stream, std::optional<Remote> remote);
+  // One that has had its handshake.
+  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::unique_ptr<Export> served,
+             Terms terms);
 
   // Returns when the socket is closed and no request is running.
   Task<> run();
   // Reads no more, answers the requests in flight, and closes.
   void finish();
+
+  // Null unless it is taking requests.
+  Export* served() const { return phase_ == Phase::kServing ? export_ : nullptr; }
+  // Takes no further request until resume(), even if it is cancelled. Returns once the earlier ones
+  // are answered.
+  Task<> pause();
+  void resume();
+  // Once pause() has returned, if it still serves. Its export is destroyed, but not disconnected.
+  Packed pack();
 
  private:
   enum class Phase : uint8_t { kServing, kFinishing, kClosed };
@@ -42,6 +50,7 @@ class Connection {
 
   Task<> converse();
   Task<> receive();
+  Waiter next_chance() { return paused_ ? pause_changed_.wait() : stream_->arrival(); }
   Task<> refuse(Request request, Bytes reply);
 
   Task<> serve_in_pieces(Request request, Allowance& allowance);
@@ -63,10 +72,14 @@ class Connection {
   Commons& commons_;
   std::unique_ptr<Stream> stream_;
   const std::optional<Remote> remote_;
-  std::unique_ptr<Export> export_;  // null during the handshake
+  std::unique_ptr<Opened> opened_;  // null during the handshake
+  Export* export_ = nullptr;        // the same, unless it is a Referral
   Terms terms_;
   Phase phase_ = Phase::kServing;
   Condition advanced_;
+  bool paused_ = false;
+  bool between_requests_ = false;
+  Condition pause_changed_;  // either of those two, or the phase
   Parting parting_ = Parting::kHungUp;
   bool watching_hang_up_ = false;
   // A read's reply is leaving in pieces. No other read is in flight then, and writes' replies wait.

@@ -39,16 +39,23 @@ enum class Parting : uint8_t {
   kCutOff,  // by the server, so the client may come back to send its requests again
 };
 
+// What a client has opened: an Export, or a Referral to one.
+class Opened {
+ public:
+  virtual ~Opened() = default;
+
+  virtual ExportInfo info() const = 0;
+  // The connection has closed, and no request is running.
+  virtual void disconnected(Parting parting) = 0;
+};
+
 // One connection's disk or snapshot. The server cancels the requests that are still running when
 // the connection closes, since nobody can be told of them, and then destroys the Export.
 //
 // kNoSpace, kDamaged, kDenied and kInvalid become error replies. Any other Error is a passing fault
 // or a lost disk: it closes the connection with no reply, so that the client reconnects.
-class Export {
+class Export : public Opened {
  public:
-  virtual ~Export() = default;
-
-  virtual ExportInfo info() const = 0;
   virtual Task<Rope> read(uint64_t offset, uint32_t length) = 0;
   // Durable on return, so flush and FUA need nothing more. `data` may be a slice of a large buffer.
   virtual Task<> write(uint64_t offset, Bytes data) = 0;
@@ -66,8 +73,6 @@ class Export {
 
   // Returns when the export can serve no more. The server then closes the connection.
   virtual Task<> revoked() = 0;
-  // The connection has closed, and no request is running.
-  virtual void disconnected(Parting parting) = 0;
 };
 
 // Where an export may differ from some base. Its errors are treated as an Export's.
@@ -89,7 +94,7 @@ class Exports {
   virtual Task<Names> list() = 0;
   // What `open` would give. Attaches nothing.
   virtual Task<ExportInfo> describe(std::string name, Peer peer) = 0;
-  virtual Task<std::unique_ptr<Export>> open(std::string name, Peer peer) = 0;
+  virtual Task<std::unique_ptr<Opened>> open(std::string name, Peer peer) = 0;
 
   // Some bases that the export can be compared with. Both throw kNotFound for a wrong name.
   virtual Task<std::vector<std::string>> list_bitmaps(std::string /*name*/, Peer /*peer*/) {

@@ -225,9 +225,9 @@ class Handshake {
   }
 
   // An opening ends when its client leaves. If it went on, it could yet displace another client.
-  Task<std::unique_ptr<Export>> open_while_wanted(std::string name) {
+  Task<std::unique_ptr<Opened>> open_while_wanted(std::string name) {
     bool has_left = false;
-    std::optional<Result<std::unique_ptr<Export>>> opened;
+    std::optional<Result<std::unique_ptr<Opened>>> opened;
     Condition changed;
     TaskGroup tasks(scheduler_);
     tasks.spawn(watch_for_end(has_left, changed));
@@ -239,7 +239,7 @@ class Handshake {
   }
 
   Task<> open(std::string name) {
-    std::unique_ptr<Export> opened = co_await open_while_wanted(name);
+    std::unique_ptr<Opened> opened = co_await open_while_wanted(name);
     if (selection_.name == name && selection_.bitmap &&
         selection_.bitmap->export_id != opened->info().id) {
       throw Rejection{kRepErrUnknown,
@@ -270,7 +270,7 @@ class Handshake {
   uint32_t client_flags_ = 0;
   Selection selection_;
   Terms terms_;
-  std::unique_ptr<Export> served_;
+  std::unique_ptr<Opened> served_;
 };
 
 }  // namespace

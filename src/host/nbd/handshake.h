@@ -15,8 +15,21 @@ struct Terms {
   std::shared_ptr<Bitmap> bitmap;
 };
 
+// A connection on its way to another thread's server, between two requests.
+struct Packed {
+  Stream::Parcel stream;
+  Terms terms;  // with no bitmap
+};
+
+// Stands for an Export that another thread has opened.
+class Referral : public Opened {
+ public:
+  // Takes the connection there.
+  virtual void follow(Packed connection) = 0;
+};
+
 struct Agreement {
-  std::unique_ptr<Export> served;
+  std::unique_ptr<Opened> served;
   Terms terms;
 };
 

@@ -8,9 +8,33 @@
 
 namespace millpond::nbd {
 
-Server::Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits)
-    : commons_(env, exports, limits), serving_(env), accepting_(env) {
-  accepting_.spawn(accept_clients(std::move(listener)));
+Server::Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits,
+               std::shared_ptr<RequestMemory> memory)
+    : env_(env), commons_{env, exports, limits, std::move(memory)}, serving_(env), accepting_(env) {
+  if (listener) accepting_.spawn(accept_clients(std::move(listener)));
+}
+
+void Server::adopt(Packed connection, std::unique_ptr<Export> served) {
+  std::unique_ptr<Stream> stream;
+  try {
+    if (!is_shut_down_) stream = connection.stream(env_);
+  } catch (const Error& error) {
+    spdlog::warn("closing an NBD connection: {}", error.what());
+  }
+  if (!stream) return served->disconnected(Parting::kCutOff);
+  serving_.spawn(serve(connections_.insert(
+      connections_.end(),
+      std::make_shared<Connection>(commons_, std::move(stream), std::move(served),
+                                   std::move(connection.terms)))));
+}
+
+std::vector<std::shared_ptr<Connection>> Server::connections_to(uint64_t id) const {
+  std::vector<std::shared_ptr<Connection>> found;
+  for (const std::shared_ptr<Connection>& connection : connections_) {
+    const Export* served = connection->served();
+    if (served != nullptr && served->info().id == id) found.push_back(connection);
+  }
+  return found;
 }
 
 void Server::serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls) {
@@ -20,7 +44,8 @@ void Server::serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls
 
 Task<> Server::shut_down() {
   accepting_.cancel();
-  for (Connection& connection : connections_) connection.finish();
+  is_shut_down_ = true;
+  for (const std::shared_ptr<Connection>& connection : connections_) connection->finish();
   co_await serving_.join();
 }
 
@@ -45,16 +70,16 @@ Task<> Server::secure(std::unique_ptr<Stream> stream) {
 }
 
 void Server::admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote) {
-  if (connections_.size() < commons_.limits.connections) {
-    serving_.spawn(
-        serve(connections_.emplace(connections_.end(), commons_, std::move(stream), remote)));
+  if (commons_.memory->for_reads.connections < commons_.limits.connections) {
+    serving_.spawn(serve(connections_.insert(
+        connections_.end(), std::make_shared<Connection>(commons_, std::move(stream), remote))));
   } else {
     probe("nbd.too_many_clients");
   }
 }
 
-Task<> Server::serve(std::list<Connection>::iterator connection) {
-  co_await connection->run();
+Task<> Server::serve(Connections::iterator connection) {
+  co_await (*connection)->run();
   connections_.erase(connection);
 }
 

@@ -16,7 +16,14 @@ using StartTls = std::function<Task<std::unique_ptr<Stream>>(std::unique_ptr<Str
 
 class Server {
  public:
-  Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits = {});
+  // `listener` may be null. The limits are for all the servers that share `memory` together.
+  Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits = {},
+         std::shared_ptr<RequestMemory> memory = std::make_shared<RequestMemory>());
+
+  // Goes on with a connection of another server.
+  void adopt(Packed connection, std::unique_ptr<Export> served);
+  // Those that are taking requests for the export with that id.
+  std::vector<std::shared_ptr<Connection>> connections_to(uint64_t id) const;
 
   // Its clients must start TLS before anything else.
   void serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls);
@@ -26,15 +33,19 @@ class Server {
   Task<> shut_down();
 
  private:
+  using Connections = std::list<std::shared_ptr<Connection>>;
+
   Task<> accept_clients(std::unique_ptr<Listener> listener);
   Task<> accept_strangers(std::unique_ptr<Listener> listener);
   Task<> secure(std::unique_ptr<Stream> stream);
   void admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote);
-  Task<> serve(std::list<Connection>::iterator connection);
+  Task<> serve(Connections::iterator connection);
 
+  Env& env_;
   Commons commons_;
   StartTls start_tls_;
-  std::list<Connection> connections_;
+  Connections connections_;
+  bool is_shut_down_ = false;
   TaskGroup serving_;
   TaskGroup accepting_;
 };

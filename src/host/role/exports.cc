@@ -100,7 +100,7 @@ Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
   co_return export_info(disk, attachment);
 }
 
-Task<std::unique_ptr<nbd::Export>> Exports::open(std::string name, Peer peer) {
+Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
   const Caller caller = identify(name, std::move(peer));
   if (caller.name.path.snapshot.empty()) {
     co_return co_await despite_lost_races([&] { return open_disk(caller); });

@@ -20,7 +20,7 @@ class Exports : public nbd::Exports {
 
   Task<Names> list() override;
   Task<nbd::ExportInfo> describe(std::string name, Peer peer) override;
-  Task<std::unique_ptr<nbd::Export>> open(std::string name, Peer peer) override;
+  Task<std::unique_ptr<nbd::Opened>> open(std::string name, Peer peer) override;
   // A snapshot can be compared with any other: SNAPSHOT of the same disk, or DISK@SNAPSHOT.
   Task<std::vector<std::string>> list_bitmaps(std::string name, Peer peer) override;
   Task<std::unique_ptr<nbd::Bitmap>> open_bitmap(std::string name, std::string base,

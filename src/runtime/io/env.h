@@ -15,6 +15,7 @@
 
 namespace millpond {
 
+class Env;
 class Mailbox;
 
 // A connected socket. Destroying it closes it, and drops what has not been sent.
@@ -65,6 +66,15 @@ class Stream {
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;
   virtual Peer peer() const = 0;
+
+  // These three move a stream to another thread. The first sends the backlog and stops receiving,
+  // even if it is cancelled. Nobody may read or write from then on, until the second.
+  virtual Task<> park() = 0;
+  virtual void unpark() = 0;
+  // Gives the stream again, with all that was not yet read. If it is dropped, the socket closes.
+  using Parcel = std::move_only_function<std::unique_ptr<Stream>(Env&)>;
+  // Once park() has returned. What is left must be destroyed at once.
+  virtual Parcel pack() = 0;
 };
 
 class Listener {
@@ -119,6 +129,8 @@ class Env : public Scheduler {
   virtual uint64_t random() = 0;
   // For showing to people. Never used to order events.
   virtual int64_t unix_seconds() const = 0;
+  // How long this thread has had a core.
+  virtual Duration cpu_time() const = 0;
   // How long a process of this machine has run, at most. Nothing once it is surely gone.
   virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
   // Whether a Peer's socket is known to be open still, though its connection may have ended.

@@ -93,6 +93,10 @@ class Semaphore {
   // An amount above the capacity is granted when nothing else is held.
   Task<Permit> acquire(uint64_t amount = 1);
   uint64_t held() const { return held_; }
+  void set_capacity(uint64_t capacity) {
+    capacity_ = capacity;
+    wake_first();
+  }
 
  private:
   struct Request;

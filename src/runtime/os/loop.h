@@ -33,6 +33,7 @@ class Loop final : public Env {
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
+  Duration cpu_time() const override { return thread_cpu_time(); }
   std::optional<Duration> age_of(const ProcessName& process) const override {
     return os::age_of(process, now());
   }

@@ -74,6 +74,36 @@ class Socket::Handle final : public Stream {
   Peer peer() const override { return peer_of(fd()); }
   int fd() const { return socket_->fd(); }
 
+  Task<> park() override {
+    const std::shared_ptr<Socket> socket = socket_;
+    socket->parked_ = true;
+    socket->schedule();
+    co_await drain(socket, 0);
+    while (socket->is_receiving()) co_await socket->drained_.wait();
+  }
+
+  void unpark() override {
+    socket_->parked_ = false;
+    socket_->schedule();
+  }
+
+  Parcel pack() override {
+    Socket& from = *socket_;
+    const size_t size = from.inbox_.size();
+    return [fd = std::move(from.fd_), route = route_, unread = from.inbox_.take(size, size),
+            closed = std::exchange(from.closed_, true), ended = from.input_ended_,
+            error = from.error_](Env& env) mutable -> std::unique_ptr<Stream> {
+      auto handle = std::make_unique<Handle>(Loop::of(env), std::move(fd), route);
+      Socket& to = *handle->socket_;
+      if (!unread.empty()) to.inbox_.lend(unread);
+      to.inbox_.keep();
+      to.input_ended_ = ended;
+      to.error_ = error;
+      if (closed) handle->close();
+      return handle;
+    };
+  }
+
  private:
   static bool has(Socket& socket, size_t size) {
     socket.schedule();
@@ -130,6 +160,7 @@ void Socket::on_received(ssize_t result) {
     error_ = static_cast<int>(-result);
   }
   if (input_ended_ || inbox_.satisfied()) arrived_.notify_all();
+  if (parked_) drained_.notify_all();
   schedule();
 }
 

@@ -41,12 +41,15 @@ class Socket : private Link {
   Socket(Descriptor fd, Agenda& agenda) : fd_(std::move(fd)), agenda_(agenda) { schedule(); }
 
   virtual void serve() = 0;
+  // Whether the kernel may yet deliver bytes that were asked for.
+  virtual bool is_receiving() const { return false; }
   void schedule() {
     if (alone()) agenda_.sockets_.push_back(*this);
   }
 
   int fd() const { return fd_.get(); }
-  bool wants_to_receive() const { return !input_ended_ && inbox_.has_room(); }
+  bool wants_to_receive() const { return !input_ended_ && !parked_ && inbox_.has_room(); }
+  bool is_parked() const { return parked_; }
   bool wants_to_send() const { return outbox_.size() > 0; }
 
   // Each takes the result of a system call: a count of bytes, or a negated errno. Received bytes
@@ -63,11 +66,12 @@ class Socket : private Link {
   Descriptor fd_;
   Agenda& agenda_;
   bool closed_ = false;
+  bool parked_ = false;
   bool input_ended_ = false;  // a peer that has only stopped sending can still be answered
   bool output_ended_ = false;
   int error_ = 0;
   Condition arrived_;
-  Condition drained_;
+  Condition drained_;  // or, while it is parked, a receive has ended
 };
 
 }  // namespace millpond::os

@@ -13,12 +13,16 @@ constexpr size_t kLeastHelpedBytes = 32 * kKiB;
 
 }  // namespace
 
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 // It goes by the thread's own time on a core, so a machine that has no core to spare gives no help.
 void Strain::watch(Time now) {
   if (now < since_ + kSpan) return;
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  const Duration worked = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  const Duration worked = thread_cpu_time();
   const double share = 1.0 * (worked - worked_before_) / (now - since_);
   if (share > kStrained) least_helped_ = kLeastHelpedBytes;
   if (share < kRelaxed) least_helped_ = SIZE_MAX;

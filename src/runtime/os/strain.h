@@ -6,6 +6,8 @@
 
 namespace millpond::os {
 
+Duration thread_cpu_time();
+
 class Strain {
  public:
   // Called by the loop's thread, once a turn.

@@ -38,9 +38,13 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
     if (receive_ == Receive::kStanding && (!wants_to_receive() || inbox_.wants_bulk())) {
       receive_ = Receive::kWithdrawing;
       ring_.cancel(receiver_);
+    } else if (is_parked() && (receive_ == Receive::kOnce || receive_ == Receive::kDirect)) {
+      ring_.cancel(receiver_);
     }
     if (receive_ == Receive::kNone && wants_to_receive()) start_receive();
   }
+
+  bool is_receiving() const override { return receive_ != Receive::kNone; }
 
   void start_send() {
     sender_.socket = shared_from_this();

@@ -25,12 +25,12 @@ constexpr size_t kMostAtOnce = kMiB;
 
 }  // namespace
 
-Session::Session(Scheduler& scheduler, const Secrets& secrets, std::unique_ptr<Stream> wire,
-                 uint64_t bytes_per_key)
+Session::Session(Scheduler& scheduler, std::unique_ptr<Stream> wire, std::shared_ptr<Opener> opener,
+                 std::shared_ptr<Outgoing> outgoing)
     : loop_(dynamic_cast<os::Loop*>(&scheduler)),
       wire_(std::move(wire)),
-      opener_(std::make_shared<Opener>(secrets.receiving)),
-      outgoing_(new Outgoing{.sealer = {secrets.sending, bytes_per_key}}),
+      opener_(std::move(opener)),
+      outgoing_(std::move(outgoing)),
       tasks_(scheduler) {
   tasks_.spawn(keep_sealing());
 }
@@ -40,8 +40,27 @@ Task<std::unique_ptr<Session>> Session::establish(Ssl ssl, std::unique_ptr<Strea
   Scheduler* scheduler = co_await ThisScheduler();
   Secrets secrets;
   co_await negotiate(std::move(ssl), *wire, secrets);
-  co_return std::unique_ptr<Session>(
-      new Session(*scheduler, secrets, std::move(wire), bytes_per_key));
+  std::shared_ptr<Outgoing> outgoing(new Outgoing{.sealer = {secrets.sending, bytes_per_key}});
+  co_return std::unique_ptr<Session>(new Session(*scheduler, std::move(wire),
+                                                 std::make_shared<Opener>(secrets.receiving),
+                                                 std::move(outgoing)));
+}
+
+Task<> Session::park() {
+  while (helped_to_open_) co_await opened_.wait();
+  co_await drain(0);
+  co_await wire_->park();
+}
+
+Stream::Parcel Session::pack() {
+  return [wire = wire_->pack(), opener = opener_, outgoing = outgoing_, closed = closed_,
+          key_requested = key_requested_](Env& env) mutable -> std::unique_ptr<Stream> {
+    std::unique_ptr<Session> session(
+        new Session(env, wire(env), std::move(opener), std::move(outgoing)));
+    session->closed_ = closed;
+    session->key_requested_ = key_requested;
+    return session;
+  };
 }
 
 bool Session::wants_help_with(size_t bytes) const {

@@ -41,6 +41,9 @@ class Session final : public Stream {
   bool lost_peer() const override { return wire_->lost_peer(); }
   bool is_local() const override { return wire_->is_local(); }
   Peer peer() const override { return wire_->peer(); }
+  Task<> park() override;
+  void unpark() override { wire_->unpark(); }
+  Parcel pack() override;
 
   const Stream& wire() const { return *wire_; }
   // Leaves TLS. Both ends must do so at the same point, having read all that the other wrote, and
@@ -57,8 +60,8 @@ class Session final : public Stream {
     Bytes sealed;
   };
 
-  Session(Scheduler& scheduler, const Secrets& secrets, std::unique_ptr<Stream> wire,
-          uint64_t bytes_per_key);
+  Session(Scheduler& scheduler, std::unique_ptr<Stream> wire, std::shared_ptr<Opener> opener,
+          std::shared_ptr<Outgoing> outgoing);
   bool wants_help_with(size_t bytes) const;
   bool open_more(size_t wanted);
   Task<> open_with_help(Bytes sealed, size_t wanted);

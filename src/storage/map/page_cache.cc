@@ -66,7 +66,15 @@ void PageCache::insert(const Key& key, Item item) {
   slot.item = std::move(item);
   clock_.push_back(slot);
   used_bytes_ += charge(slot);
+  evict_excess();
+}
 
+void PageCache::set_capacity(uint64_t bytes) {
+  capacity_bytes_ = bytes;
+  evict_excess();
+}
+
+void PageCache::evict_excess() {
   while (used_bytes_ > capacity_bytes_) {
     auto& candidate = static_cast<Slot&>(clock_.front());
     if (std::exchange(candidate.used, false)) {

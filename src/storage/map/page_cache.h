@@ -27,6 +27,7 @@ class PageCache {
             pool::Purpose purpose = pool::Purpose::kPage)
       : env_(env), source_(source), capacity_bytes_(capacity_bytes), purpose_(purpose) {}
 
+  void set_capacity(uint64_t bytes);
   uint64_t used_bytes() const { return used_bytes_; }
   uint64_t bytes_read() const { return bytes_read_; }  // from the pool, since the start
 
@@ -67,6 +68,7 @@ class PageCache {
   class Flight;
 
   static uint64_t charge(const Slot& slot);
+  void evict_excess();
 
   Env& env_;
   pool::BlockSource& source_;

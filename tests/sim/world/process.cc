@@ -88,6 +88,7 @@ Duration Loop::next_turn() const {
 
 void Loop::take_turn() {
   busy_until_ = world_.now() + world_.random().draw(process_.turn_latency);
+  cpu_time_ += busy_until_ - world_.now();
   if (std::exchange(has_mail_, false)) mailbox_->open_all();
   run();
 }

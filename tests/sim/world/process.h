@@ -25,6 +25,7 @@ class Loop final : public Env {
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
+  Duration cpu_time() const override { return cpu_time_; }
   std::optional<Duration> age_of(const ProcessName& program) const override;
   bool is_open(uint64_t socket) const override;
   uint32_t read_pid_file(const std::string& path) const override;
@@ -47,6 +48,7 @@ class Loop final : public Env {
   std::string name_;
   // A turn takes time, so that work gathers meanwhile and a spinning task cannot stop the clock.
   Duration busy_until_{};
+  Duration cpu_time_{};
   bool has_mail_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };

@@ -35,7 +35,9 @@ Bytes Socket::Queue::pop(size_t size) {
 class Socket::Handle final : public Stream {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
-  ~Handle() override { socket_->close(); }
+  ~Handle() override {
+    if (socket_) socket_->close();
+  }
 
   Task<Bytes> read_some(size_t least, size_t most) override {
     CHECK(least <= most);
@@ -89,6 +91,14 @@ class Socket::Handle final : public Stream {
   bool is_local() const override { return socket_->local_; }
   Peer peer() const override { return socket_->caller; }
   bool lost_peer() const override { return socket_->broken_; }
+
+  Task<> park() override { return drain(0); }
+  void unpark() override {}
+  Parcel pack() override {
+    return [stream = std::exchange(socket_, nullptr)->stream()](Env& /*env*/) mutable {
+      return std::move(stream);
+    };
+  }
 
  private:
   std::shared_ptr<Socket> socket_;

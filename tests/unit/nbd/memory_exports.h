@@ -117,7 +117,7 @@ class MemoryExports final : public Exports {
 
   Task<ExportInfo> describe(std::string name, Peer /*peer*/) override { co_return find(name).info; }
 
-  Task<std::unique_ptr<Export>> open(std::string name, Peer /*peer*/) override {
+  Task<std::unique_ptr<Opened>> open(std::string name, Peer /*peer*/) override {
     if (find(name).busy) throw Error(Code::kBusy, "{} is in use on another host", name);
     co_return std::make_unique<MemoryExport>(find(name));
   }

@@ -213,6 +213,34 @@ LOOP_TEST(Sessions, ChangeKeysAsTheyGo) {
   EXPECT_EQ(co_await wire_bytes(env, 4 * kMiB), under_one_key + 3 * kKeyUpdateBytes);
 }
 
+// Sends back what it reads, and goes on from a new thread after each piece.
+Task<> echo_on_the_move(Env& env, std::unique_ptr<Stream> stream, std::span<const size_t> pieces) {
+  stream->write(co_await stream->read(pieces.front()));
+  co_await stream->park();
+  if (pieces.size() == 1) co_return;
+  Stream::Parcel parcel = std::exchange(stream, nullptr)->pack();
+  co_await env.run_on_new_thread(
+      "echo", [&](Env& next) { return echo_on_the_move(next, parcel(next), pieces.subspan(1)); });
+}
+
+LOOP_TEST(Sessions, MoveBetweenThreadsWithWhatIsUnread) {
+  const std::array<size_t, 6> pieces{1, 70'000, 28, 300'000, 5, 4096};
+  const Bytes bytes = noise(374'130, 2);
+  for (const Encryption encryption : {Encryption::kAlways, Encryption::kNever}) {
+    auto [client, server] =
+        co_await secure(env, co_await connect_pair(env), encryption, encryption);
+    TaskGroup echo(env);
+    echo.spawn(echo_on_the_move(env, std::move(server), pieces));
+    // The first moves find bytes waiting, and the last a receive that must be withdrawn.
+    for (const Bytes& part : {bytes.slice(0, 370'034), bytes.slice(370'034)}) {
+      client->write(part);
+      EXPECT_TRUE(co_await client->read(part.size()) == part);
+      co_await env.sleep(20ms);
+    }
+    co_await echo.join();
+  }
+}
+
 TEST(Keys, SurviveTheirFile) {
   const os::ScratchDirectory directory;
   const Key key = Key::generate();
